@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"strings"
 	"testing"
 
 	cdppage "github.com/chromedp/cdproto/page"
@@ -74,7 +73,7 @@ func TestAnAbandonedPaymentThatGotThroughNeedsNoAnswer(t *testing.T) {
 	eval[chromedp.Void](b, `{
 		const send = WebSocket.prototype.send;
 		WebSocket.prototype.send = function (frame) {
-			if (frame.length >= 500) this.onmessage = null;
+			if (`+isWrite+`) this.onmessage = null;
 			send.call(this, frame);
 		};
 	}`)
@@ -82,32 +81,29 @@ func TestAnAbandonedPaymentThatGotThroughNeedsNoAnswer(t *testing.T) {
 	b.click("#confirm")
 	eventually(t, "it is paid", func() bool { return len(n.inbox(n.desk(0))) == 1 })
 	b.reopensDaysLater()
-	b.shows("#activity", "Waiting for the recipient")
+	b.shows("#activity .state", "Arrived")
 	b.hides("#question")
 }
 
 func TestAPaymentOfAnotherDeviceThatCameBackIsNotCalledPaid(t *testing.T) {
 	n, b := fundedPage(t)
-	friend := n.newWallet("friend.key")
 	check := func() {
 		t.Helper()
-		b.shows("#elsewhere .state", "Came back")
-		equal(t, "it is called paid", strings.Contains(b.text("#elsewhere"), "Paid"), false)
-		b.enters("#pay", n.address(friend), "5", "")
+		b.shows("#activity .state", "Came back")
+		b.shows("#activity", "Sent back: sold out")
+		b.shows("#activity", "Your payment came back\n+5.00 USD")
+		b.shows("#balances", "100.00 USD")
+		b.enters("#pay", n.address(n.desk(1)), "5", "")
 		b.shows("#review", "5.00 USD")
 		equal(t, "the warning", b.text("#review-warning"), "")
 		b.click("#back")
 	}
-	n.transfer("pay", n.wallet, friend, 500)
-	n.passOn(0, "the payment")
-	eventually(t, "it has arrived", func() bool { return len(n.inbox(friend)) == 1 })
-	n.client("receive", "--key", friend, "--network", n.distrustful(), "--credit-from", "none").exits(0)
-	n.passOn(0, "its return")
+	n.transfer("pay", n.wallet, n.desk(1), 500)
+	n.turnsDown(1, "sold out")
 	check()
 
 	n.collects(n.wallet, 10_000)
 	b.reloads()
-	b.shows("#elsewhere", "with what came back\n+5.00 USD")
 	check()
 	b.screenshot("came-back")
 }

@@ -33,7 +33,7 @@ func TestTheWalletPageNeverShowsADeclinedNoteAsArrived(t *testing.T) {
 	b.open(n.walletURL(0))
 	b.unlocks()
 	b.shows("#activity .state", "Came back\nCame back")
-	equal(t, "something is green", b.count("#activity .saved"), 0)
+	equal(t, "all that is green", b.text("#activity .saved"), "Received")
 }
 
 func TestTheWalletPageFindsThatANoteWhichItLeftWasTaken(t *testing.T) {
@@ -64,16 +64,16 @@ func TestTheWalletPageSaysThatADeskHasLeft(t *testing.T) {
 func TestTheWalletPageFindsAReturnBehindTheNotesThatItLists(t *testing.T) {
 	n, b := fundedPage(t)
 	friend, c := n.newWallet("friend.key"), n.library()
+	n.mint(n.wallet, 50_000)
+	b.shows("#balances", "600.00 USD")
 	for range 51 {
 		note := try.Value(client.Seal(c.Network(), client.GenerateKey(), client.Payment{To: try.Value(client.LoadKey(n.wallet)).Address()}))
 		try.OK(t, c.SendNotes(t.Context(), note)[0].Err)
 	}
-	b.pays("#pay", n.address(friend), "5", "", "Saved")
-	n.passOn(0, "the payment")
-	b.shows("#activity .state", "Arrived")
+	b.pays("#pay", n.address(friend), "500", "", "Saved") // from its own balance, which nobody else believes
+	b.shows("#activity .state", "Waiting")
 	eventually(t, "it has arrived", func() bool { return len(n.inbox(friend)) == 1 })
-	n.client("receive", "--key", friend, "--network", n.distrustful(), "--credit-from", "none").exits(0)
-	n.passOn(0, "its return")
+	n.client("receive", "--key", friend).exits(0)
 	b.shows("#activity .state", "Came back")
 }
 
@@ -111,7 +111,8 @@ func TestAFrozenTabHoldsUpNoOther(t *testing.T) {
 	})()`)
 	b.toFront()
 	b.pays("#pay", n.address(n.desk(0)), "2", "", "Saved")
-	n.payWallet(1, 500)
+	n.client("receive", "--key", n.wallet, "--credit-from", n.address(n.wallet)).exits(0)
+	n.transfer("send", n.wallet, n.wallet, 500)
 	b.click("#collect")
 	b.shows("#balances", "102.00 USD")
 }

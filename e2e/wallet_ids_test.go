@@ -12,7 +12,7 @@ func TestAnIDThatTheBrowserRefusedIsPaidByNoOtherStore(t *testing.T) {
 	shop := n.desk(1)
 	for _, id := range []string{"order", client.NewPayID()} {
 		equal(t, "the first try", script[string](n, b, "leaveInDoubt", n.wallet, shop, id), "in_doubt")
-		n.receive(n.desk(0), n.arrives(n.desk(0), n.transfer("pay", n.wallet, n.desk(0), 30)))
+		n.transfer("pay", n.wallet, n.desk(2), 30)
 		equal(t, "its repeat elsewhere", script[outcome](n, b, "fresh", n.wallet, shop, "pay", id, 60).Outcome, "refused")
 		n.receive(n.wallet, n.payWallet(0, 30))
 		equal(t, "the first store", script[string](n, b, "settle", n.wallet, shop), "unknown refused")
@@ -23,11 +23,9 @@ func TestAnIDThatTheBrowserRefusedIsPaidByNoOtherStore(t *testing.T) {
 
 func TestTheBrowserClientGuessesNoFate(t *testing.T) {
 	n, b := walletPage(t)
-	n.receive(n.wallet, n.payWallet(0, 40))
-	n.receive(n.wallet, n.payWallet(1, 20))
-	n.transfer("pay", n.wallet, n.desk(0), 60, "--id", "in two parts")
-	n.collects(n.desk(0), 40)
-	equal(t, "while a part waits", script[string](n, b, "fateElsewhere", n.wallet, n.desk(0), "in two parts"), "unknown")
+	n.mint(n.wallet, 60)
+	n.transfer("pay", n.wallet, n.desk(0), 60, "--id", "elsewhere")
+	equal(t, "while it waits", script[string](n, b, "fateElsewhere", n.wallet, n.desk(0), "elsewhere"), "unknown")
 
 	// Another payment takes the number of one in doubt, and comes back.
 	friend := n.newWallet("friend.key")

@@ -18,7 +18,7 @@ func TestTheBrowserClientForgetsTheRegisterOfLostTransitions(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			n, b := walletPage(t)
 			friend := n.newWallet("friend.key")
-			n.receive(n.wallet, n.payWallet(0, 70))
+			n.mint(n.wallet, 70)
 			pay := func(ids ...string) string { return script[string](n, b, "payEach", n.wallet, friend, c.stayOpen, ids) }
 			for i := range c.kept {
 				pay(fmt.Sprint("kept ", i))
@@ -35,7 +35,7 @@ func TestTheBrowserClientForgetsTheRegisterOfLostTransitions(t *testing.T) {
 func TestTheBrowserClientRepeatsALostPaymentOnce(t *testing.T) {
 	n, b := walletPage(t)
 	friend := n.newWallet("friend.key")
-	n.receive(n.wallet, n.payWallet(0, 70))
+	n.mint(n.wallet, 70)
 	pay := func(ids ...string) string { return script[string](n, b, "payEach", n.wallet, friend, false, ids) }
 	payElsewhere := func(id string) { script[struct{}](n, b, "fresh", n.wallet, friend, "pay", id, 1) }
 	pay("kept")
@@ -54,24 +54,36 @@ func TestTheBrowserClientRepeatsALostPaymentOnce(t *testing.T) {
 func TestTheBrowserClientDoesNotRepeatALostRefusalOfWhatIsPaid(t *testing.T) {
 	n, b := walletPage(t)
 	friend := n.newWallet("friend.key")
-	n.receive(n.wallet, n.payWallet(0, 1))
+	n.payWallet(0, 1)
 	pay := func(id string) string { return script[string](n, b, "payEach", n.wallet, friend, false, []string{id}) }
 	n.losing(func() {
+		n.startTellers()
 		pay("all there is")
 		equal(t, "before the loss", pay("rent"), "refused 0")
 	})
+	n.startTellers()
 	script[struct{}](n, b, "fresh", n.wallet, friend, "pay", "rent", 1)
 	equal(t, "once another device has paid it", pay("rent"), "saved 0")
 }
 
+func TestTheBrowserClientRepeatsALostOrderOnceAndALostRefusalNever(t *testing.T) {
+	n, b := walletPage(t)
+	n.payWallet(0, 2)
+	pay := func(ids ...string) string { return script[string](n, b, "payEach", n.wallet, n.desk(1), false, ids) }
+	n.losing(func() {
+		n.startTellers()
+		equal(t, "before the loss", pay("lost", "forgotten", "rent"), "saved,refused 0")
+	})
+	n.startTellers()
+	equal(t, "the payment's fate", script[string](n, b, "fateOfStored", n.wallet, n.desk(1), "lost"), "unknown")
+	equal(t, "the refusal", pay("rent"), "refused 2")
+	equal(t, "the payment", pay("lost", "lost"), "saved 1")
+}
+
 func TestTheBrowserClientDoesNotCallALostPaymentReturned(t *testing.T) {
 	n, b := walletPage(t)
-	friend := n.newWallet("friend.key")
-	n.receive(n.wallet, n.payWallet(0, 70))
-	n.losing(func() { script[string](n, b, "payEach", n.wallet, friend, false, []string{"lost"}) })
-	n.client("account", "hand-over", "--key", n.desk(0), "--to", n.address(n.desk(1))).exits(0)
-	eventually(t, "the output key and the debts arrive", func() bool { return len(n.inbox(n.desk(1))) == 2 })
-	n.collects(n.desk(1), 0)
+	n.mint(n.wallet, 70)
+	n.losing(func() { script[string](n, b, "payEach", n.wallet, n.desk(0), false, []string{"lost"}) })
 	n.removeDesk(n.desk(0))
-	equal(t, "its fate", script[string](n, b, "fateOfStored", n.wallet, friend, "lost"), "unknown")
+	equal(t, "its fate", script[string](n, b, "fateOfStored", n.wallet, n.desk(0), "lost"), "unknown")
 }

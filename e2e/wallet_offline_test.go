@@ -47,10 +47,13 @@ func TestATabThatStopsInTheMiddleOfAStoreCallHoldsUpNoOther(t *testing.T) {
 				return begin.apply(this, args);
 			};
 			const go = (window.go = new BroadcastChannel("go"));
-			go.onmessage = () => store.`+call+`;
+			go.onmessage = () => (window.ending = store.`+call+`.then(() => "done", String));
 		})`)
 		eval[chromedp.Void](b, `new BroadcastChannel("go").postMessage(0)`)
 		eventually(t, "the tab stops", func() bool { return len(stopped) == 1 })
 		equal(t, "beside "+call, eval[int](b, opening+`.then(async (store) => (await store.put("b", 2), store.get("b")))`), 2)
+		// After a minute the browser would have let the other tab through, by aborting this one's call.
+		cdpDo(tab, debugger.Resume, debugger.ResumeParams{})
+		equal(t, call, eval[string](tab, "ending"), "done")
 	}
 }

@@ -68,11 +68,11 @@ func (b *browser) reloads() {
 // fundedPage opens the network's wallet on a phone, with 100.00 USD that desk 0 has paid it.
 func fundedPage(t *testing.T) (*network, *browser) {
 	n, b := walletPage(t)
-	n.receive(n.wallet, n.payWallet(0, 10_000))
+	n.payWallet(0, 10_000)
 	b.phone()
 	b.opens("restore", n.token(), n.wallet)
 	b.shows("#balances", "100.00 USD")
-	b.shows("#elsewhere", "+100.00 USD") // it comes later, and would move a button from under a click
+	b.shows("#activity", "+100.00 USD") // it comes later, and would move a button from under a click
 	return n, b
 }
 
@@ -126,12 +126,15 @@ func TestTheWalletPagePaysAndCollectsWhileAnOperatorIsDown(t *testing.T) {
 
 	const markup = `<img src=x onerror="alert(1)"> <b>refund</b>`
 	n.transfer("pay", n.desk(0), key, 400, "--memo", markup)
+	b.shows("#activity", markup)
+	b.shows("#balances", "4.00 USD")
+	n.transfer("send", n.wallet, key, 0, "--memo", markup)
 	b.shows("#inbox", markup)
 	eval[chromedp.Void](b, "scrollTo(0, 0)")
-	b.shows("#waiting", "+4.00 USD")
-	equal(t, "a payment shows on the first screen", b.onScreen("#waiting") && b.onScreen("#collect"), true)
+	b.shows("#waiting", "1 note waiting")
+	equal(t, "a note shows on the first screen", b.onScreen("#waiting") && b.onScreen("#collect"), true)
 	b.doubleClick("#collect")
-	b.shows("#balances", "4.00 USD")
+	b.shows("#waiting", "No notes")
 	equal(t, "the message", b.text("#collection .notice"), "Collected 1 note.")
 	n.holds(key, 400)
 
@@ -139,10 +142,10 @@ func TestTheWalletPagePaysAndCollectsWhileAnOperatorIsDown(t *testing.T) {
 	b.shows("#payment .notice", "too low")
 	b.pays("#pay", desk, "1,50 ", "Order 18", "Saved")
 	b.shows("#balances", "2.50 USD")
-	n.transfer("pay", key, n.desk(1), 30) // the Go client takes over the browser's chain
+	n.transfer("pay", key, n.desk(1), 30)
 	b.shows("#balances", "2.20 USD")
 	n.transfer("pay", n.desk(0), key, 75, "--memo", "Dividend, first quarter")
-	b.shows("#inbox", "Dividend")
+	b.shows("#activity", "Dividend")
 	b.screenshot("phone")
 	act(b, chromedp.EmulateViewport(1200, 800))
 	b.screenshot("desktop")
@@ -156,7 +159,7 @@ func TestTheWalletPagePaysAndCollectsWhileAnOperatorIsDown(t *testing.T) {
 	b.screenshot("outage")
 	n.restart(0, 1, 2)
 	n.awaitVoters(0, 1, 2, 3, 4)
-	b.click("#collect")
+	b.hides("#balance-age")
 	b.shows("#balances", "2.95 USD")
 	eventually(t, "the desk has the payment from the balance", func() bool {
 		return slices.ContainsFunc(n.inbox(n.desk(0)), func(got note) bool { return got.Memo == "Order 18" })
@@ -190,25 +193,25 @@ func TestTheWalletPageShowsAPaymentBeforeItPaysOnce(t *testing.T) {
 	b.shows("#review-warning", "already paid")
 	b.click("#back")
 	n.holds(n.wallet, 8750)
-	equal(t, "entries", b.count("#activity li"), 1)
+	equal(t, "entries", b.count("#activity li"), 2)
 }
 
 func TestTheWalletPageSettlesItsOwnDoubts(t *testing.T) {
 	n, b := fundedPage(t)
 	desk := n.address(n.desk(0))
 
-	// The transition is held back until three operators are frozen. Its operator may admit it or decline it,
+	// The order is held back until three operators are frozen. Its operator may admit it or decline it,
 	// and that answer is lost.
 	eval[chromedp.Void](b, `{
 		const send = WebSocket.prototype.send;
 		WebSocket.prototype.send = function (frame) {
-			if (frame.length < 500) return send.call(this, frame);
+			if (!`+isWrite+`) return send.call(this, frame);
 			window.release ??= () => { WebSocket.prototype.send = send; this.onmessage = null; this.send(frame) };
 		};
 	}`)
 	b.enters("#pay", desk, "40", "Order 19")
 	b.click("#confirm")
-	eventually(t, "the transition is on its way", func() bool { return eval[bool](b, `"release" in window`) })
+	eventually(t, "the order is on its way", func() bool { return eval[bool](b, `"release" in window`) })
 	n.signal(syscall.SIGSTOP, 2, 3, 4)
 	eval[chromedp.Void](b, "release()")
 	b.shows("#payment .notice", "Do not pay it again")
@@ -222,7 +225,8 @@ func TestTheWalletPageSettlesItsOwnDoubts(t *testing.T) {
 	b.shows("#payment .notice", "still being confirmed")
 
 	n.signal(syscall.SIGCONT, 2, 3, 4)
-	b.shows("#activity", "Waiting for the recipient")
+	b.shows("#activity .state", "Arrived")
+	b.hides("#payment .notice")
 	b.hides("#doubts")
 	b.shows("#balances", "60.00 USD")
 	n.holds(n.wallet, 6000)
@@ -322,7 +326,7 @@ func TestTheWalletPageReachesEveryNote(t *testing.T) {
 	b.click("#more-inbox")
 	b.shows("#waiting", "60 notes")
 	b.click("#collect")
-	b.shows("#more-activity", "10 older")
+	b.shows("#more-activity", "11 older")
 	b.click("#more-activity")
 	b.hides("#more-activity")
 	listed := eval[string](b, `document.querySelector("#activity").textContent`)

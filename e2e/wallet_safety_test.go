@@ -18,7 +18,7 @@ func TestTheWalletPageReadsAnAmountAsItWasMeant(t *testing.T) {
 	n := newNetwork(t)
 	n.serveDirectory(0, "GOLD=3")
 	n.receive(n.desk(0), n.transfer("send", n.wallet, n.desk(0), 2_000_000_000, "--asset", "GOLD"))
-	n.receive(n.wallet, n.transfer("pay", n.desk(0), n.wallet, 2_000_000_000, "--asset", "GOLD"))
+	n.credits(n.desk(0), n.wallet, 2_000_000_000, "--asset", "GOLD")
 	b, desk := n.restoredAt(0, n.wallet), n.address(n.desk(0))
 	b.shows("#balances", "2,000,000.000 GOLD")
 

@@ -68,7 +68,7 @@ func measureGo(n *network, payer, payee string, load walletLoad) timing {
 	payment := client.Payment{To: to, Asset: "USD", Amount: 1, Memo: make([]byte, load.MemoBytes)}
 	write, drawID := outbox.Send, func() string { return outbox.NewID(payment) }
 	if load.Pay {
-		write, drawID = writer.Pay, client.NewPayID
+		write, drawID = writer.Pay, func() string { return writer.NewID(payment) }
 	}
 	try.OK(n.T, c.Connect(ctx))
 

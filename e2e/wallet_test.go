@@ -44,11 +44,38 @@ func (n *network) openWalletPage() *browser {
 	return b
 }
 
-// payWallet has a desk pay the network's wallet, and waits until the note has arrived.
+// payWallet has a desk pay the network's wallet, and returns the id of the teller's advice once that has arrived.
 func (n *network) payWallet(desk int, amount uint64) string {
 	n.Helper()
 	n.fund(n.desk(desk), amount)
-	return n.arrives(n.wallet, n.transfer("pay", n.desk(desk), n.wallet, amount))
+	return n.credits(n.desk(desk), n.wallet, amount)
+}
+
+// credits pays a wallet's account, and returns the id of the teller's advice once that has arrived.
+func (n *network) credits(payer, wallet string, amount uint64, flags ...string) (advice string) {
+	n.Helper()
+	before := n.inbox(wallet)
+	n.transfer("pay", payer, wallet, amount, flags...)
+	eventually(n.T, "the advice arrives", func() bool {
+		return slices.ContainsFunc(n.inbox(wallet), func(got note) bool {
+			advice = got.NoteID
+			return got.Amount == fmt.Sprint(amount) && !slices.Contains(before, got)
+		})
+	})
+	return advice
+}
+
+// turnsDown has a desk send back the one payment that waits for it.
+func (n *network) turnsDown(desk int, words string) {
+	n.Helper()
+	eventually(n.T, "the payment waits at the desk", func() bool { return len(n.inbox(n.desk(desk))) == 1 })
+	options := client.WriterOptions{Accept: func(payment *client.Incoming) bool {
+		payment.Discarded = words
+		return false
+	}}
+	writer := try.Value(n.library().OpenWriter(n.Context(), try.Value(client.LoadKey(n.desk(desk))), options))
+	try.OK(n.T, writer.Receive(n.Context()))
+	try.OK(n.T, writer.Close())
 }
 
 // arrives waits until a note is in a key's mailbox, and returns its id.
@@ -71,9 +98,22 @@ func script[T any](n *network, b *browser, function, key, payee string, args ...
 }
 
 func TestTheBrowserClientSettlesWritesLeftInDoubt(t *testing.T) {
-	n, b := walletPage(t)
-	n.payWallet(0, 100)
-	equal(t, "outcomes", script[string](n, b, "doubts", n.wallet, n.desk(0)), `collection lost: in_doubt
+	t.Parallel()
+	t.Run("from an account", func(t *testing.T) {
+		n, b := walletPage(t)
+		n.payWallet(0, 100)
+		settlesDoubts(n, b)
+	})
+	t.Run("from its own balance", func(t *testing.T) {
+		n, b := walletPage(t)
+		n.client("receive", "--key", n.wallet, "--credit-from", n.address(n.wallet)).exits(0)
+		n.transfer("send", n.wallet, n.wallet, 100)
+		settlesDoubts(n, b)
+	})
+}
+
+func settlesDoubts(n *network, b *browser) {
+	equal(n.T, "outcomes", script[string](n, b, "doubts", n.wallet, n.desk(0)), `collection lost: in_doubt
 answer lost: in_doubt
 collected again: saved 100
 answer lost: in_doubt
@@ -137,13 +177,13 @@ func TestTheWalletsGuide(t *testing.T) {
 	if _, err := exec.LookPath("node"); err != nil {
 		t.Skip("the guide's example needs Node.js 20 or later on the PATH")
 	}
-	runGuide(t, "docs/wallets.md", "/wallet/", "send: saved", "collect: saved 1", "pay: saved", "USD 15", "After transition 2:\n  USD  15")
+	runGuide(t, "docs/wallets.md", "/wallet/", "send: saved", "collect: saved 1", "pay: saved", "USD 15", "USD  15")
 }
 
 // Each payment is a new device's, so every snapshot is made from the other client's.
 func TestTheTwoClientsReadEachOthersSnapshots(t *testing.T) {
 	n, b := walletPage(t)
-	n.receive(n.wallet, n.payWallet(0, 100))
+	n.mint(n.wallet, 100)
 	c, key, desk := n.library(), try.Value(client.LoadKey(n.wallet)), try.Value(client.LoadKey(n.desk(0)))
 	byGo := func(id string) string {
 		w := try.Value(c.OpenWriter(t.Context(), key, client.WriterOptions{}))
@@ -164,9 +204,4 @@ func TestTheTwoClientsReadEachOthersSnapshots(t *testing.T) {
 		}
 	}
 	n.holds(n.wallet, 100-48)
-
-	// An id that another device may have signed for is refused only once a transition stands in that one's place.
-	refusal := script[map[string]string](n, b, "fresh", n.wallet, n.desk(0), "pay", client.NewPayID(), 1000)
-	equal(t, "an overdraft", refusal["outcome"], "refused")
-	equal(t, "transitions", try.Value(c.Balance(t.Context(), key)).Number, 1+48+1)
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -51,41 +52,24 @@ func (b *browser) toFront() {
 	cdpDo(b, cdppage.BringToFront, cdp.Empty{})
 }
 
-// losesWrites drops the page's large frames, until it is reloaded.
+// isWrite tells from a frame of the page whether it holds a note or a transition: its first request has no key and tag 2, or a key and tag 5.
+const isWrite = `((frame) => {
+	const key = frame.findIndex((byte, i) => i > 0 && byte < 128) + 1;
+	return frame[key] === 0 ? frame[key + 1] === 2 : frame[key + 97] === 5;
+})(frame)`
+
+// losesWrites drops the page's writes, until it is reloaded.
 func (b *browser) losesWrites() {
 	b.Helper()
 	eval[chromedp.Void](b, `{
 		const send = WebSocket.prototype.send;
-		WebSocket.prototype.send = function (frame) { frame.length < 500 ? send.call(this, frame) : (window.lost = true) };
+		WebSocket.prototype.send = function (frame) { `+isWrite+` ? (window.lost = true) : send.call(this, frame) };
 	}`)
 }
 
 func (b *browser) awaitLoss() {
 	b.Helper()
 	eventually(b.T, "a write is lost", func() bool { return eval[bool](b, `"lost" in window`) })
-}
-
-func TestTheWalletPageSaysWhereAPaymentIs(t *testing.T) {
-	n, b := walletPage(t)
-	n.serveDirectory(0, "USD=2")
-	n.receive(n.wallet, n.payWallet(0, 7000))
-	n.receive(n.wallet, n.payWallet(1, 3000))
-	act(b, chromedp.Reload())
-	b.phone()
-	b.opens("restore", n.token(), n.wallet)
-	b.shows("#balances", "100.00 USD")
-
-	friend := n.newWallet("friend.key")
-	b.pays("#pay", n.address(friend), "100", "", "Saved")
-	b.shows("#activity", "70.00 USD: Waiting for desk <b>Harbour</b>")
-	equal(t, "something is green", b.count("#activity .saved, #payment .saved"), 0)
-	n.client("receive", "--key", n.desk(1)).exits(0)
-	b.shows("#activity", "30.00 USD: Arrived")
-	b.shows("#activity .state", "Waiting")
-	b.screenshot("waiting")
-	n.client("receive", "--key", n.desk(0)).exits(0)
-	b.shows("#activity .state.saved", "Arrived")
-	n.collects(friend, 10_000)
 }
 
 func TestTwoTabsDoNotPayOneInvoiceTwiceUnasked(t *testing.T) {
@@ -131,7 +115,7 @@ func TestTwoOperatorsPagesDoNotPayOneInvoiceTwiceUnasked(t *testing.T) {
 	b.pays("#pay", desk, "2.50", "", "Saved")
 	other.click("#confirm")
 	other.shows("#payment .notice", "Saved")
-	equal(t, "its entries", other.count("#activity li"), 1)
+	equal(t, "its entries", strings.Count(other.text("#activity .sum"), "−1.00 USD"), 1)
 	n.holds(n.wallet, 8400)
 }
 
@@ -152,7 +136,7 @@ func TestAPaymentInDoubtIsNotRepeatedAfterAnotherPageHasPaid(t *testing.T) {
 	b.unlocks()
 	b.shows("#question", "Do you still want to pay it?")
 	b.shows("#activity", "Not paid")
-	b.shows("#elsewhere", "−40.00 USD")
+	b.shows("#activity", "−40.00 USD")
 	b.screenshot("question")
 	b.click("#question-yes")
 	b.shows("#review-warning", "from another page or device")
@@ -203,7 +187,7 @@ func TestADesksKeyShowsNoClaimAsMoney(t *testing.T) {
 func TestEveryOperatorsPageWritesAnAmountAlike(t *testing.T) {
 	n := newNetwork(t)
 	n.receive(n.desk(0), n.transfer("send", n.wallet, n.desk(0), 1250, "--asset", "GOLD"))
-	n.receive(n.wallet, n.transfer("pay", n.desk(0), n.wallet, 1250, "--asset", "GOLD"))
+	n.credits(n.desk(0), n.wallet, 1250, "--asset", "GOLD")
 	b := n.restoredAt(4, n.wallet)
 	b.shows("#balances", "1,250 smallest units of GOLD")
 	n.serveDirectory(0, "GOLD=3")
@@ -228,7 +212,7 @@ func TestLockLocksEveryTab(t *testing.T) {
 	}
 }
 
-func TestASavedKeyBringsBackTheTokenAndWhatTheChainKnows(t *testing.T) {
+func TestASavedKeyBringsBackTheTokenAndTheHistory(t *testing.T) {
 	n, b := walletPage(t)
 	b.opens("new", n.token(), "")
 	b.shows("#reminder", "with no passphrase")
@@ -236,28 +220,34 @@ func TestASavedKeyBringsBackTheTokenAndWhatTheChainKnows(t *testing.T) {
 	try.OK(t, os.Chmod(key, 0o600))
 	equal(t, "the file warns", strings.HasPrefix(readText(t, key), "# This file is not encrypted."), true)
 	n.fund(n.desk(0), 5000)
-	n.transfer("pay", n.desk(0), key, 5000)
-	b.click("#collect")
+	n.transfer("pay", n.desk(0), key, 5000, "--memo", "Wages")
 	b.shows("#balances", "50.00 USD")
-	b.pays("#pay", n.address(n.desk(0)), "12.50", "", "Saved")
-	b.shows("#activity", "Waiting")
-	equal(t, "its own activity, listed as another's", b.text("#elsewhere"), "")
+	b.pays("#pay", n.address(n.desk(0)), "12.50", "Order 17", "Saved")
+	n.client("receive", "--key", key).exits(0) // so these two are in the chain, and the next in the mailbox
+	b.pays("#pay", n.address(n.desk(1)), "2", "Order 18", "Saved")
+	b.shows("#activity .state", "Arrived\nArrived\nReceived")
+	equal(t, "rows", b.count("#activity li"), 3)
 
 	fresh := phoneAt(t, n.walletURL(2))
 	fresh.opens("restore", "", key)
-	fresh.shows("#balances", "37.50 USD")
-	fresh.shows("#elsewhere", "−12.50 USD\nCollected\n+50.00 USD")
+	fresh.shows("#balances", "35.50 USD")
+	fresh.shows("#activity .state", "Arrived\nArrived\nReceived")
+	const rows = "#activity :is(.party, .sum, .memo)"
+	equal(t, "its rows", fresh.text(rows), b.text(rows))
+	fresh.click("#backup summary")
+	paid := fmt.Sprintf(`"%s","0.00","12.50","USD","","Arrived","Order 17"`, n.address(n.desk(0)))
+	equal(t, "the file has a payment", strings.Contains(readText(t, fresh.download("#save-history")), paid), true)
 	fresh.screenshot("restored")
 }
 
 func TestAPaymentThatAReloadInterruptsIsListedAsNotPaid(t *testing.T) {
 	n, b := fundedPage(t)
 	n.signal(syscall.SIGSTOP, 2, 3, 4)
-	// One operator's answer lets the page sign and send, and the payment is then rightly in doubt. The reload undoes this.
+	// One operator's answer lets the page send its order, and the payment is then rightly in doubt. The reload undoes this.
 	eval[chromedp.Void](b, "void (WebSocket.prototype.send = () => {})")
 	b.enters("#pay", n.address(n.desk(0)), "40", "")
 	b.click("#confirm")
-	eventually(t, "it is stored", func() bool { return strings.Contains(eval[string](b, storedText), "nrpay1.") })
+	eventually(t, "it is stored", func() bool { return strings.Contains(eval[string](b, storedText), "nrpay2.") })
 	b.reloads()
 	b.shows("#activity", "Not paid")
 	b.shows("#activity", "closed before it was sent")
@@ -278,10 +268,13 @@ func TestTheWalletPagesErrorsGiveTheNextStep(t *testing.T) {
 	}
 	fails(desk[:40], "1", "Copy it from the recipient again")
 	fails(desk, "120", "Pay less")
-	n.payWallet(0, 5000)
+	n.mint(n.wallet, 1000)
+	n.transfer("send", n.wallet, n.wallet, 5000)
 	n.transfer("send", n.newWallet("stranger.key"), n.wallet, 700)
 	b.shows("#waiting", "2 notes")
 	b.shows("#inbox", "Ask the sender")
+	b.shows("#balances", "110.00 USD")
+	fails(desk, "105", "one payment can be at most 100.00 USD")
 	fails(desk, "120", "Press Collect first, to add the 50.00 USD")
 	eval[chromedp.Void](b, `void (document.querySelector("#memo").value = "m".repeat(300_000))`)
 	fails(desk, "1", "Shorten it")

@@ -26,7 +26,7 @@ func (n *network) collects(key string, want uint64, flags ...string) {
 	})
 }
 
-// mint gives a wallet money that no desk owes it.
+// mint gives a wallet money in its own balance, which no treasury stands behind.
 func (n *network) mint(key string, amount uint64) {
 	n.Helper()
 	before, _ := n.balance(key)
@@ -67,30 +67,8 @@ func TestTwoBrowsersTakeTurnsWithOneKey(t *testing.T) {
 
 func TestTheBrowserClientResumesFromAStoredRegister(t *testing.T) {
 	n, b := walletPage(t)
-	n.receive(n.wallet, n.payWallet(0, 55))
-	n.receive(n.wallet, n.payWallet(1, 45))
-	// The forty small payments leave desk 1 owing 5.
-	equal(t, "the last payment's parts", script[string](n, b, "resume", n.wallet, n.newWallet("friend.key")), "saved 55,5")
-}
-
-func TestTheBrowserClientPaysThroughTheDesksThatOweIt(t *testing.T) {
-	n, b := walletPage(t)
-	friend := n.newWallet("friend.key")
-	n.receive(n.wallet, n.payWallet(0, 70))
-	n.payWallet(1, 50)
-	equal(t, "collection", script[outcome](n, b, "fresh", n.wallet, friend, "collect", "", 0).Outcome, "saved")
-	equal(t, "payment", script[outcome](n, b, "fresh", n.wallet, friend, "pay", "rent", 100).Outcome, "saved")
-	n.transfer("pay", n.wallet, friend, 20) // the Go client knows which desk owes the rest
-	eventually(t, "the desks have passed it all on", func() bool {
-		for _, key := range []string{n.desk(0), n.desk(1), friend} {
-			n.client("receive", "--key", key).exits(0)
-		}
-		got, _ := n.balance(friend)
-		return got == 120
-	})
-	for _, key := range []string{n.wallet, n.desk(0), n.desk(1)} {
-		n.holds(key, 0)
-	}
+	n.mint(n.wallet, 105)
+	equal(t, "the last payment", script[string](n, b, "resume", n.wallet, n.newWallet("friend.key")), "saved 5")
 }
 
 func TestTheWalletPageCreditsNoStrangerAndShowsWhatComesBack(t *testing.T) {
@@ -107,7 +85,7 @@ func TestTheWalletPageCreditsNoStrangerAndShowsWhatComesBack(t *testing.T) {
 	n.holds(n.wallet, 10_000)
 	n.collects(stranger, 500)
 
-	// No desk owes the wallet this much, so the stranger returns both payments. Each client credits the other's.
+	// The wallet's account lacks this much, so the stranger returns both payments. Each client credits the other's.
 	n.mint(n.wallet, 40_000)
 	b.shows("#balances", "500.00 USD")
 	b.pays("#pay", n.address(stranger), "200", "From the page", "Saved")
@@ -120,7 +98,7 @@ func TestTheWalletPageCreditsNoStrangerAndShowsWhatComesBack(t *testing.T) {
 	b.shows("#activity", "Came back")
 	b.screenshot("returns")
 
-	b.shows("#elsewhere", "−300.00 USD") // or the page learns of that like payment only when this one is confirmed, and asks again
+	b.shows("#activity", "−300.00 USD") // or the page learns of that like payment only when this one is confirmed, and asks again
 	b.pays("#pay", n.address(stranger), "300", "", "Saved")
 	eventually(t, "the payment has arrived", func() bool { return len(n.inbox(stranger)) == 1 })
 	n.collects(stranger, 500)
@@ -164,7 +142,7 @@ const firstRelease = `async (code, token, secret, to) => {
 
 func TestTheWalletPageOpensWhatTheFirstReleaseStored(t *testing.T) {
 	n, b := walletPage(t)
-	n.payWallet(0, 10_000)
+	n.transfer("send", n.wallet, n.wallet, 10_000) // that release credited anyone
 	page := eval[string](b, "location.href")
 	b.open(strings.Replace(page, "wallet/", "network.json", 1)) // the same origin, with no policy against other code
 	args, err := json.Marshal([]string{readText(t, "testdata/first-client.js"), n.token(), readText(t, n.wallet), n.address(n.desk(1))})

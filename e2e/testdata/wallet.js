@@ -5,19 +5,19 @@
   const open = async ({ token, secret }, options) =>
     new relay.Wallet({ network, token, key: relay.Key.parse(secret), store: await relay.browserStore(), timeoutMs: 60_000, ...options });
 
-  // Opens a wallet whose connections all end as it submits a transition, which first gets through or not.
+  // Opens a wallet whose connections all end as it sends a transition or an order, which first gets through or not.
   async function cutOff(login, delivered) {
     const store = await relay.browserStore();
     let stored = false;
     const put = async (name, value) => {
       await store.put(name, value);
-      stored ||= Boolean(value.transition ?? value.header); // the next large frame is the transition
+      stored ||= Boolean(value.sent?.parts ?? value.header); // that is in the next large frame
     };
     const dial = (url) => {
       const socket = new WebSocket(url);
       const send = socket.send.bind(socket);
       socket.send = (frame) => {
-        if (!stored || frame.length < 300) return send(frame);
+        if (!stored || frame.length < 280) return send(frame);
         if (!delivered) return wallet.close();
         send(frame);
         socket.onmessage = () => wallet.close();
@@ -28,16 +28,18 @@
     return wallet;
   }
 
-  // Opens a wallet whose first large frame, a transition, vanishes without a word.
-  function ignoredOnce(login) {
-    let dropped = false;
+  // Opens a wallet whose first transition or order vanishes without a word.
+  async function ignoredOnce(login) {
+    const store = await relay.browserStore();
+    let [stored, dropped] = [false, false];
+    const put = (name, value) => ((stored ||= Boolean(value.sent?.parts)), store.put(name, value));
     const dial = (url) => {
       const socket = new WebSocket(url);
       const send = socket.send.bind(socket);
-      socket.send = (frame) => (dropped || frame.length < 500 ? send(frame) : (dropped = true));
+      socket.send = (frame) => (dropped || !stored || frame.length < 280 ? send(frame) : (dropped = true));
       return socket;
     };
-    return open(login, { dial });
+    return open(login, { store: { ...store, put }, dial });
   }
 
   const summary = ({ outcome, notes }) => `${outcome} ${notes.map((note) => note.amount)}`.trim();
@@ -109,8 +111,8 @@
     const payment = { to: login.to, asset: "USD", amount: 1n };
     const first = await open(login);
     for (let i = 0; i < 40; i++) await first.pay(relay.newPayID(), payment);
-    const { outcome, parts } = await (await open(login)).pay(relay.newPayID(), { ...payment, amount: 60n });
-    return `${outcome} ${parts.map(({ amount }) => amount)}`;
+    const { outcome } = await (await open(login)).pay(relay.newPayID(), { ...payment, amount: 60n });
+    return `${outcome} ${(await first.balance()).balances.get("USD")}`;
   }
 
   // Repeats a payment or a direct note of 60, and says where it is.
@@ -136,7 +138,7 @@
     for (const id of ids) outcomes.add((await wallet.pay(id, { to: login.to, asset: "USD", amount: 1n })).outcome);
     const { balances } = await wallet.balance();
     if (!stayOpen) wallet.close();
-    return `${[...outcomes]} ${balances.get("USD")}`;
+    return `${[...outcomes]} ${balances.get("USD") ?? 0}`;
   }
 
   // Says where a payment of 60 is, as a device that has nothing but the key.
@@ -145,7 +147,7 @@
     return (await wallet.fate(await wallet.pay(id, { to: login.to, asset: "USD", amount: 60n }))).state;
   }
 
-  // Leaves a payment of 60 in doubt in the browser's store, with a transition that never left.
+  // Leaves a payment of 60 in doubt in the browser's store, which never left.
   async function leaveInDoubt(login, id) {
     return (await (await cutOff(login, false)).pay(id, { to: login.to, asset: "USD", amount: 60n })).outcome;
   }
@@ -171,6 +173,39 @@
     return (await (await open({ token: slowToken, secret: recipientSecret })).collect()).outcome;
   }
 
+  // Lists the key's history and balance, as a device that has nothing but the key.
+  async function statement(login) {
+    const wallet = await open(login, { store: relay.memoryStore() });
+    const { entries } = await wallet.statement();
+    const lines = entries.map(({ kind, party, amount, memo }) => `${kind} ${party} ${amount} ${memo ? relay.toText(memo) : ""}`);
+    return [...lines, `${(await wallet.balance()).balances.get("USD")}`];
+  }
+
+  // Pays 1 for each memo, each time as a new device that is closed at once.
+  async function payAndClose(login, memos) {
+    for (const memo of memos) {
+      const wallet = await open(login, { store: relay.memoryStore() });
+      const sent = await wallet.pay(undefined, { to: login.to, asset: "USD", amount: 1n, memo: relay.fromText(memo) });
+      wallet.close();
+      if (sent.outcome !== "saved") throw new Error(`${memo}: ${sent.outcome}: ${sent.reason}`);
+    }
+  }
+
+  // Pays until the advices are cleared, and returns what a collection then reports.
+  async function collectAfterClearing(login) {
+    const wallet = await open(login);
+    for (let i = 0; i < 16; i++) await wallet.pay(undefined, { to: login.to, asset: "USD", amount: 1n });
+    await wallet.clear();
+    return `${(await wallet.balance()).number}, ${summary(await wallet.collect())}, ${summary(await wallet.collect())}`;
+  }
+
+  // Recalls a payment, as a device that has nothing but the key.
+  async function recall(login, id) {
+    const wallet = await open(login, { store: relay.memoryStore() });
+    const { outcome, obstacle = "", failure } = await wallet.recall(id).catch((error) => error);
+    return failure ?? `${outcome} ${obstacle}`.trim();
+  }
+
   // The twin of measureGo.
   async function measure(login, { Count, AtOnce, Pay, MemoBytes }) {
     const wallet = await open(login);
@@ -194,5 +229,5 @@
     return { Took: took, Latencies: latencies };
   }
 
-  window.scripts = { doubts, sendUnmarked, writeByDefault, collectAndPay, fresh, race, resume, fate, fateOfStored, payEach, fateElsewhere, leaveInDoubt, settle, crowdReturns, measure };
+  window.scripts = { doubts, sendUnmarked, writeByDefault, collectAndPay, fresh, race, resume, fate, fateOfStored, payEach, fateElsewhere, leaveInDoubt, settle, crowdReturns, statement, payAndClose, collectAfterClearing, recall, measure };
 })();

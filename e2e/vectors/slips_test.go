@@ -29,7 +29,7 @@ func slipNotes(direct bool, slips ...slip.Slip) (notes []*format.Note) {
 		}
 		bundle, notes = append(bundle, seal.Unsealed{Note: &note, Slip: s}), append(notes, &note)
 	}
-	must(seal.Bundle(home, alice, alice.Seed(), bundle))
+	must(seal.Bundle(home, alice, seal.DeskOutputKey(home, alice), bundle))
 	return notes
 }
 

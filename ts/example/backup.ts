@@ -12,7 +12,7 @@ const cell = (text: string) => `"${text.replace(/^(?=\s*[=+\-@])/, "'").replaceA
 
 function historyCSV(entries: Entry[]): string {
   const rows = entries.map((entry) => [
-    new Date(entry.time).toISOString(),
+    entry.time ? new Date(entry.time).toISOString() : "",
     describe(entry).party,
     decimal(effectOf(entry) > 0n ? entry.amount : 0n, entry.asset),
     decimal(effectOf(entry) < 0n ? entry.amount : 0n, entry.asset),

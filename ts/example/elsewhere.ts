@@ -1,48 +1,49 @@
-// What other pages and devices have done with the key, as far as its chain tells.
-import type { Incoming, Movement, Sent } from "../src/index.js";
+// Turns the key's statement into rows, for all that this browser's own records lack.
+import { fromText, reasonText, type Received, type Sent, type StatementEntry } from "../src/index.js";
 
-export interface Deed extends Movement {
-  /** How much of what it sent has come back. */
-  cameBack: "none" | "part" | "all";
-  /** It collected a payment that came back. */
-  collectsReturn: boolean;
-}
+/** A payment that another page or device has made. */
+export type SentElsewhere = Sent & { elsewhere: true; cameBack: StatementEntry["cameBack"] };
 
-/** Returns the movements that no entry of this browser accounts for, newest first. `returns` may still wait in the mailbox. */
-export function madeElsewhere(movements: Movement[], sent: Sent[], received: { number: bigint }[], returns: Incoming[]): Deed[] {
-  const notes = new Set(sent.map(({ noteID }) => noteID));
-  const collections = new Set(received.map(({ number }) => number));
-  const isKnown = ({ number, payments, changes }: Movement) => {
-    if (payments.length > 0) return payments.every(({ noteID }) => notes.has(noteID));
+const none = new Uint8Array();
+/** Why a row adds nothing to the balance. */
+export const swept = "it was in the balance before";
+const byAnother = "another page or device has collected it";
+
+export function paidElsewhere(entries: StatementEntry[], sent: Sent[]): SentElsewhere[] {
+  const names = new Set(sent.flatMap(({ noteID, ref }) => [noteID, ref]));
+  const isKnown = ({ noteID, ref, asset, amount }: StatementEntry) =>
     // The first release's transitions do not name their payments.
-    return collections.has(number) || sent.some(({ direct, asset, amount }) => !direct && changes.get(asset) === -amount);
+    (noteID ?? ref)
+      ? names.has(noteID ?? ref)
+      : sent.some((paid) => !paid.direct && !paid.ref && paid.asset === asset && paid.amount === amount);
+  return entries
+    .filter((entry) => ["paid", "refused"].includes(entry.kind) && !isKnown(entry))
+    .map(({ kind, party, reason, cameBack, ...entry }) => {
+      const verdict =
+        kind === "paid" ? ({ outcome: "saved" } as const) : ({ outcome: "refused", reason: reasonText(reason ?? 0) } as const);
+      return { id: "", time: 0, memo: none, ...entry, to: party, direct: false, ...verdict, elsewhere: true, cameBack };
+    });
+}
+
+/** All that has come into an account is listed from the statement, since that needs no collecting. So is what other devices have collected. */
+export function allReceived(entries: StatementEntry[], here: Received[]): Received[] {
+  const collections = new Set(here.filter(({ outcome }) => outcome === "saved").map(({ number }) => number));
+  const payments = new Map(entries.filter(({ kind }) => kind === "paid").map(({ ref, noteID }) => [ref, noteID]));
+  const verdicts: Partial<Record<StatementEntry["kind"], Partial<Received>>> = {
+    received: {},
+    refunded: {},
+    taken_back: { takenBack: true },
+    swept: { discarded: swept },
+    sent_back: { discarded: byAnother, returned: true },
+    uncredited: { discarded: byAnother },
   };
-  const collectors = collectorsOfReturns(movements);
-  const toDeed = (movement: Movement): Deed => ({
-    ...movement,
-    cameBack: cameBack(movement, collectors.get(movement.number)?.size ?? 0, returns),
-    collectsReturn: [...collectors.values()].some((notes) => [...notes.values()].includes(movement.number)),
+  const listed = entries.flatMap(({ kind, party, reason = 0, memoCut, ...entry }): Received[] => {
+    const { treasury, ref, number = 0n } = entry;
+    if (!verdicts[kind] || (!treasury && collections.has(number))) return [];
+    const memo =
+      (memoCut && here.find((note) => note.ref === ref && note.payer === party)?.memo) || (entry.memo ?? fromText(reasonText(reason)));
+    const returns = kind === "refunded" ? { returns: payments.get(ref) ?? "an earlier payment", memoUnproved: false } : {};
+    return [{ noteID: "", time: 0, direct: false, ...entry, number, from: party, memo, outcome: "saved", ...verdicts[kind], ...returns }];
   });
-  return movements
-    .filter((movement) => movement.changes.size > 0 && !isKnown(movement))
-    .map(toDeed)
-    .reverse();
-}
-
-/** Maps each movement to its notes that came back, and those to the movement that collected them. A snapshot names them again. */
-function collectorsOfReturns(movements: Movement[]): Map<bigint, Map<number, bigint>> {
-  const collectors = new Map(movements.map(({ number }) => [number, new Map<number, bigint>()]));
-  for (const collector of movements) {
-    for (const { number, index } of collector.returned) {
-      const notes = collectors.get(number);
-      if (notes && !notes.has(index)) notes.set(index, collector.number);
-    }
-  }
-  return collectors;
-}
-
-function cameBack({ payments, notesPaid }: Movement, collected: number, returns: Incoming[]): Deed["cameBack"] {
-  const seen = payments.filter(({ noteID }) => returns.some((note) => note.returns === noteID)).length;
-  const back = Math.max(collected, seen);
-  return back === 0 ? "none" : back < notesPaid ? "part" : "all";
+  return [...here.filter(({ treasury }) => !treasury), ...listed];
 }

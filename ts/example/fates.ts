@@ -4,37 +4,47 @@ import { isOnHold } from "./questions.js";
 
 /** How many payments one look asks after, so that a long list does not use up the token's rate. */
 const perLook = 8;
+/** A teller answers each question with a note. So the pause between two doubles, up to this. */
+const longestPauseMs = 10 * 60_000;
 
-const underWay = (fate: Fate | undefined) => !fate || fate.legs.some(({ state }) => state === "waiting" || state === "unknown");
+const underWay = (fate: Fate | undefined) => !fate || fate.legs.some(({ state }) => ["waiting", "unclaimed", "unknown"].includes(state));
+const nameOf = ({ noteID, id }: Sent) => noteID ?? id;
 
 export class Fates {
   readonly #known = new Map<string, Fate>();
-  readonly #asked = new Map<string, number>();
+  readonly #asked = new Map<string, { at: number; pauseMs: number; ofAccount: boolean }>();
   readonly #unanswered = new Set<string>();
 
   constructor(private readonly wallet: Wallet) {}
 
   of(sent: Sent): Fate | undefined {
-    return this.#known.get(sent.id);
+    return this.#known.get(nameOf(sent));
   }
 
-  /** Makes the next looks ask once more after the payments that have arrived. */
+  /** Makes the next looks ask once more after the payments that have arrived. The statement tells all about those from an account. */
   askAgain(): void {
-    this.#asked.clear();
+    for (const [name, { ofAccount }] of this.#asked) if (!ofAccount) this.#asked.delete(name);
+  }
+
+  /** Makes the next look ask after a payment. */
+  askAfter(sent: Sent): void {
+    this.#asked.delete(nameOf(sent));
   }
 
   /** Asks after those that are still under way, or whose last question failed, the longest neglected first. */
   async look(payments: Sent[]): Promise<void> {
-    const asked = (sent: Sent) => this.#asked.get(sent.id) ?? 0;
+    const asked = (sent: Sent) => this.#asked.get(nameOf(sent)) ?? { at: 0, pauseMs: 0 };
     const due = payments
-      .filter((sent) => sent.outcome === "saved" || isOnHold(sent))
-      .filter((sent) => underWay(this.of(sent)) || !asked(sent) || this.#unanswered.has(sent.id))
-      .sort((a, b) => asked(a) - asked(b));
+      .filter((sent) => (sent.outcome === "saved" || isOnHold(sent)) && Math.abs(Date.now() - asked(sent).at) >= asked(sent).pauseMs)
+      .filter((sent) => underWay(this.of(sent)) || !asked(sent).at || this.#unanswered.has(nameOf(sent)))
+      .sort((a, b) => asked(a).at - asked(b).at);
     const ask = async (sent: Sent) => {
-      this.#asked.set(sent.id, Date.now());
-      this.#unanswered.add(sent.id);
-      this.#known.set(sent.id, await this.wallet.fate(sent));
-      this.#unanswered.delete(sent.id);
+      const [name, ofAccount] = [nameOf(sent), sent.treasury !== undefined];
+      const pauseMs = ofAccount && sent.outcome === "saved" ? Math.min(2 * asked(sent).pauseMs || 1000, longestPauseMs) : 0;
+      this.#asked.set(name, { at: Date.now(), pauseMs, ofAccount });
+      this.#unanswered.add(name);
+      this.#known.set(name, await this.wallet.fate(sent));
+      this.#unanswered.delete(name);
     };
     const questions = due.slice(0, perLook).map(ask);
     await Promise.allSettled(questions); // or a late answer could replace the next look's

@@ -1,5 +1,6 @@
 // The wallet page: an example of the client.
 import { browserStore, Key, messageOf, Wallet, type Directory } from "../src/index.js";
+import { needsCollecting } from "./activity.js";
 import { wireBackup } from "./backup.js";
 import { field, find, ignoreDoubleClicks, onSubmit, say, tell } from "./dom.js";
 import { enter, saveToken } from "./entry.js";
@@ -22,7 +23,8 @@ function wireCollection(session: Session): void {
   let clearing: ReturnType<typeof setTimeout> | undefined;
   onSubmit("#collection", async () => {
     clearTimeout(clearing);
-    const { notes, ...verdict } = await session.write(() => session.wallet.collect());
+    const { notes: all, ...verdict } = await session.write(() => session.wallet.collect());
+    const notes = all.filter(needsCollecting);
     const count = notes.length > 0 ? `Collected ${counted(notes.length, "note")}. ` : "";
     if (verdict.outcome === "saved") tell(notice, count || "Nothing was left to collect.", "saved");
     else tell(notice, `${count}${why(verdict)} The notes that wait are safe.`, verdict.outcome);

@@ -5,7 +5,7 @@ import { field, find, onSubmit, say, sentence, tell } from "./dom.js";
 import { formatMoney, parseAmount, parseAsset } from "./money.js";
 import { whoIs } from "./names.js";
 import { askAbout } from "./questions.js";
-import { repeatsOf, type Repeats } from "./repeats.js";
+import { repeatsOf, stillSettling, type Repeats } from "./repeats.js";
 import type { Session } from "./session.js";
 import { outcomeOf, whyFailed } from "./words.js";
 
@@ -26,7 +26,7 @@ function readAddress(): string {
 
 function readForm(session: Session): Required<Payment> {
   const to = readAddress();
-  const asset = parseAsset(field("asset").value, [...(session.balances.value?.keys() ?? [])]);
+  const asset = parseAsset(field("asset").value, [...(session.balances.value?.balances.keys() ?? [])]);
   if (!/^[!-~]+$/.test(asset)) throw new Error("Name the asset, such as USD, in plain letters and without spaces.");
   const memo = fromText(field("memo").value);
   if (memo.length > maxMemo) throw new Error(`The memo is too long. Shorten it to ${maxMemo / 1024} KB.`);
@@ -34,11 +34,20 @@ function readForm(session: Session): Required<Payment> {
 }
 
 function checkFunds({ balances, inbox }: Session, { asset, amount }: Payment): void {
-  const held = balances.value?.get(asset) ?? 0n;
-  if (!balances.current || held >= amount) return;
-  const waiting = (inbox.value?.notes ?? []).filter((note) => note.asset === asset).reduce((sum, note) => sum + effectOf(note), 0n);
-  const advice =
-    waiting > 0n ? `Press Collect first, to add the ${formatMoney(waiting, asset)} waiting for you.` : "Pay less, or add money first.";
+  if (!balances.current || !balances.value) return;
+  const total = (amounts: bigint[]) => amounts.reduce((sum, part) => sum + part, 0n);
+  const ofAsset = <T extends { asset: string }>(all: T[] = []) => all.filter((each) => each.asset === asset);
+  const held = balances.value.balances.get(asset) ?? 0n;
+  const accounts = balances.value.accounts.map((account) => account.balances.get(asset) ?? 0n);
+  const most = accounts.reduce((a, b) => (a > b ? a : b), held - total(accounts));
+  if (most >= amount) return;
+  if (held >= amount) throw new Error(`Your money is kept in several places, so one payment can be at most ${formatMoney(most, asset)}.`);
+
+  const waiting = total(ofAsset(inbox.value?.notes).map((note) => (note.treasury ? 0n : effectOf(note))));
+  const coming = total(ofAsset(balances.value.onItsWay).map((due) => due.amount));
+  let advice = "Pay less, or add money first.";
+  if (coming > 0n) advice = `Another ${formatMoney(coming, asset)} is on its way, and cannot be spent yet.`;
+  if (waiting > 0n) advice = `Press Collect first, to add the ${formatMoney(waiting, asset)} waiting for you.`;
   throw new Error(`${tooLow}: it is ${formatMoney(held, asset)}. ${advice}`);
 }
 
@@ -60,7 +69,7 @@ function review({ to, asset, amount, memo }: Required<Payment>, direct: boolean,
 
 /**
  * Sends a payment, unless it repeats one that the user was not told of: then it returns undefined.
- * Tabs take turns here. Other devices are caught by the chain, which must have no payment past the one that was checked.
+ * Tabs take turns here. Other devices are caught by the client, which looks for their payments once more just before it pays.
  */
 async function sendIfNoNewRepeat(session: Session, payment: Payment, direct: boolean, told: Repeats): Promise<Sent | undefined> {
   for (;;) {
@@ -71,7 +80,7 @@ async function sendIfNoNewRepeat(session: Session, payment: Payment, direct: boo
     } catch (error) {
       if (!(error instanceof Rejected && error.failure === "paid_since")) throw error;
     }
-    await session.readChain().catch((error: unknown) => {
+    await session.readStatement().catch((error: unknown) => {
       throw new Error(`Nothing was paid. ${whyFailed(error)}`);
     });
   }
@@ -110,6 +119,7 @@ export function wirePayment(session: Session): void {
   let doubtful: Sent | undefined; // the last payment, until its outcome is known
   session.onActivity = () => {
     askAbout(paymentsOf(session.activity));
+    if (find(notice).textContent === stillSettling && !session.activity.some(isSettling)) tell(notice, "");
     const now = paymentsOf(session.activity).find((sent) => sent.id === doubtful?.id);
     if (!now || isSettling(now)) return;
     doubtful = undefined;

@@ -17,7 +17,7 @@ const isLeft = (sent: Sent): boolean => answerTo(sent) === "no";
 
 /**
  * Reports whether a payment in doubt leaves only if its user says so. No consent outlasts the wait, and only that to a payment
- * with `seen` outlasts a reload, since the chain shows whether another has replaced it. One with no id can never leave.
+ * with `seen` outlasts a reload, since the statement shows whether another has replaced it. One with no id can never leave.
  */
 export function isOnHold(sent: Sent): boolean {
   if (sent.outcome !== "in_doubt" || sent.id === "") return false;
@@ -51,5 +51,6 @@ export function askAbout(payments: Sent[]): void {
 
 function reviewAgain({ to, asset, amount, memo }: Sent): void {
   for (const [name, text] of Object.entries({ to, asset, amount: decimal(amount, asset), memo: toText(memo) })) field(name).value = text;
+  field("desks").value = "";
   find("#pay").click();
 }

@@ -1,41 +1,50 @@
 // An open wallet: what the page knows of it, and the loop that keeps that fresh and settles its doubts.
-import { Unanswered, type Balances, type Movement, type Network, type OperatorState, type Received, type Wallet } from "../src/index.js";
-import { follow, inOrder, isSettling, paymentsOf, type Entry } from "./activity.js";
+import {
+  Unanswered,
+  type Holdings,
+  type Network,
+  type OperatorState,
+  type Received,
+  type Sent,
+  type Statement,
+  type Wallet,
+} from "../src/index.js";
+import { follow, inOrder, isSettling, needsCollecting, paymentsOf, type Entry } from "./activity.js";
 import { find, tell } from "./dom.js";
-import { madeElsewhere, type Deed } from "./elsewhere.js";
+import { allReceived, paidElsewhere } from "./elsewhere.js";
 import { Fates } from "./fates.js";
+import { formatMoney } from "./money.js";
 import { isOnHold } from "./questions.js";
 import { everyMs, Reading } from "./reading.js";
-import { showActivity, showBalances, showElsewhere, showInbox, showOperators, type Inbox } from "./view.js";
-import { whyFailed } from "./words.js";
+import { showActivity, showBalances, showInbox, showOperators, type Inbox } from "./view.js";
+import { why, whyFailed } from "./words.js";
 
 /** How many rows a list starts with, and grows by. */
 const pageOfRows = 50;
-/** How far back the page reads the chain. */
-const mostMovements = 200;
 /** How often it looks for returns behind the notes that it lists. */
 const unlistedMs = 15_000;
 
 export class Session {
-  readonly balances: Reading<Balances>;
+  readonly balances: Reading<Holdings>;
   /** What is in doubt first, and then the newest. */
   activity: Entry[] = [];
-  /** What other pages and devices have done with the key, newest first. */
-  elsewhere: Deed[] = [];
   onActivity = () => {};
-  /** Is called when a transition may have changed the balances. */
+  /** Is called when the balances may have changed. */
   onBalances: () => unknown = () => {};
   readonly inbox: Reading<Inbox>;
   readonly #fates: Fates;
-  readonly #past: Reading<void>; // the chain's movements, and where the payments are
-  #movements: Movement[] = [];
+  readonly #past: Reading<void>; // the statement
+  readonly #whereabouts: Reading<void>; // of the payments
+  #statement: Statement = { number: 0n, entries: [] };
   #held = { noteIDs: new Set<string>(), asOf: 0n }; // the notes whose money has yet to go back
-  #head = 0n; // the chain's last number, when the balances were read
+  /** Each names the state of the chain and the accounts: as the balances last showed it, and as far as the statement has followed. */
+  readonly #versions = { balances: "", statement: "" };
   readonly #operators: Reading<OperatorState>[];
   readonly #rows = { inbox: pageOfRows, activity: pageOfRows };
+  #lastRead = Promise.resolve();
   #writes = 0;
   #payments = 0; // those of the writes that the user waits for
-  #returns = { count: 0, at: 0 }; // that it knew of, when it last asked after the payments
+  #returns = { known: "", at: 0 }; // that it knew of, when it last asked after the payments
 
   constructor(
     private readonly network: Network,
@@ -45,6 +54,7 @@ export class Session {
     this.balances = new Reading(() => this.#readBalances(), draw);
     this.#fates = new Fates(wallet);
     this.#past = new Reading(() => this.#readPast(), draw, true);
+    this.#whereabouts = new Reading(() => this.#readWhereabouts(), draw, true);
     this.inbox = new Reading(() => this.#readInbox(), draw, true);
     this.#operators = network.operators.map((_, i) => new Reading(() => wallet.operatorState(i), draw));
   }
@@ -56,7 +66,7 @@ export class Session {
     };
     find("#more-activity").onclick = () => {
       this.#rows.activity += pageOfRows;
-      showActivity(this.activity, this.#rows.activity);
+      this.#showActivity();
     };
     const tick = () => void this.#tick().catch((error: unknown) => tell("#fatal", whyFailed(error), "refused"));
     document.addEventListener("visibilitychange", tick);
@@ -79,7 +89,7 @@ export class Session {
     } finally {
       this.#writes--;
       await this.readActivity();
-      this.#past.poll();
+      this.#whereabouts.poll();
       void this.balances.renew();
       if (mayCollect) void this.inbox.renew();
       this.#draw();
@@ -90,7 +100,8 @@ export class Session {
     this.#draw();
     // The waiting notes may be large, and on a slow line they would hold up a write.
     const light = [this.balances, ...this.#operators];
-    if (!document.hidden) for (const reading of this.#payments > 0 ? light : [...light, this.inbox, this.#past]) reading.poll();
+    if (!document.hidden)
+      for (const reading of this.#payments > 0 ? light : [...light, this.inbox, this.#past, this.#whereabouts]) reading.poll();
     if (this.#writes > 0) return; // a write under way is stored as in doubt, and needs no warning yet
     if (!document.hidden) await this.readActivity();
     // Doubts are settled in a hidden tab too: the recipient may be waiting.
@@ -108,66 +119,86 @@ export class Session {
   async #readInbox(): Promise<Inbox> {
     const notes = [];
     for await (const note of this.wallet.inbox()) {
+      if (!needsCollecting(note)) continue;
       if (notes.length === this.#rows.inbox) return { notes, more: true };
       notes.push(note);
     }
     return { notes, more: false };
   }
 
-  async #readBalances(): Promise<Balances> {
-    const { number, balances } = await this.wallet.balance();
-    if (number > this.#head) this.onBalances();
-    this.#head = number;
-    return balances;
+  async #readBalances(): Promise<Holdings> {
+    const holdings = await this.wallet.balance();
+    const version = [holdings.number, ...holdings.accounts.map(({ changes }) => changes)].join();
+    if (version !== this.#versions.balances) {
+      this.#versions.balances = version;
+      this.onBalances();
+      this.#past.poll();
+    }
+    return holdings;
   }
 
   async #readPast(): Promise<void> {
-    await this.#readMovements();
-    await this.#readHeld();
-    await this.#fates.look(paymentsOf(this.activity.slice(0, this.#rows.activity)));
+    const version = this.#versions.balances;
+    if (version === this.#versions.statement) return;
+    await this.readStatement();
+    const asOf = this.#statement.number;
+    if (asOf > this.#held.asOf) this.#held = { noteIDs: new Set(await this.wallet.heldReturns()), asOf };
+    this.#versions.statement = version;
+    if (this.#writes === 0) await this.readActivity();
+    await this.wallet.clear();
+  }
+
+  async #readWhereabouts(): Promise<void> {
+    await this.#fates.look(paymentsOf(this.activity.slice(0, this.#rows.activity)).filter((sent) => !sent.elsewhere || sent.treasury));
     if (this.#writes === 0) await this.readActivity();
   }
 
-  async #readHeld(): Promise<void> {
-    const asOf = this.#head;
-    if (asOf > this.#held.asOf) this.#held = { noteIDs: new Set(await this.wallet.heldReturns()), asOf };
+  /** Learns at once what other devices have done. Reads take turns, or a late answer could replace a newer one. */
+  readStatement(): Promise<void> {
+    const read = async () => void (this.#statement = await this.wallet.statement());
+    return (this.#lastRead = this.#lastRead.then(read, read));
   }
 
-  /** Learns at once what other devices have written. */
-  async readChain(): Promise<void> {
-    await this.#readBalances();
-    await this.#readMovements();
-  }
-
-  get #lastMovement(): bigint {
-    return this.#movements.at(-1)?.number ?? 0n;
-  }
-
-  async #readMovements(): Promise<void> {
-    if (this.#head <= this.#lastMovement) return;
-    const oldest = this.#head - BigInt(mostMovements);
-    const more = await this.wallet.history(oldest > this.#lastMovement ? oldest : this.#lastMovement, this.#head);
-    const news = more.filter(({ number }) => number > this.#lastMovement); // another read may have ended meanwhile
-    this.#movements = [...this.#movements, ...news].slice(-mostMovements);
-  }
-
-  /** Reads this browser's store, and returns the number of the last transition that the lists now account for. */
+  /** Reads this browser's store, and returns the number of the last transition that the list now accounts for. */
   async readActivity(): Promise<bigint> {
-    const [sent, received] = await Promise.all([this.wallet.sent(), this.wallet.received()]);
+    const [sent, collected] = await Promise.all([this.wallet.sent(), this.wallet.received()]);
+    const { number, entries } = this.#statement;
+    const received = allReceived(entries, collected);
     const returns = [...received, ...(this.inbox.value?.notes ?? [])].filter((note) => note.returns ?? note.declines);
-    const inChain = new Set(this.#movements.flatMap(({ payments }) => payments.map(({ noteID }) => noteID)));
+    const verdicts = entries.filter(({ kind }) => kind === "paid" || kind === "refused");
+    const stated = new Map(verdicts.map((entry) => [entry.treasury ? entry.ref : entry.noteID, entry]));
+    const entryOf = ({ treasury, ref, noteID }: Sent) => stated.get((treasury ? ref : noteID) ?? "");
     this.activity = inOrder([
-      ...sent.map((payment) => follow(payment, this.#fates.of(payment), returns, inChain.has(payment.noteID ?? ""))),
-      ...received.map((note) => this.#markHeld(note)),
+      ...[...sent, ...paidElsewhere(entries, sent)].map((payment) => follow(payment, this.#fates.of(payment), returns, entryOf(payment))),
+      ...received.map((note) => this.#markHeld(note)).reverse(),
     ]);
-    const elsewhere = madeElsewhere(this.#movements, sent, received, returns);
-    if (elsewhere[0]?.number !== this.elsewhere[0]?.number) this.#fates.askAgain(); // another device may have collected a return
-    this.#heedReturns(returns.length);
-    this.elsewhere = elsewhere;
-    showActivity(this.activity, this.#rows.activity);
-    showElsewhere(this.elsewhere);
+    this.#heedReturns(`${returns.length} ${number}`); // another device may have collected one
+    this.#showActivity();
     this.onActivity();
-    return this.#lastMovement;
+    return number;
+  }
+
+  #showActivity(): void {
+    showActivity(this.activity, this.#rows.activity, (sent) => void this.#recall(sent));
+  }
+
+  async #recall(sent: Sent): Promise<void> {
+    const say = (text: string, tone: Parameters<typeof tell>[2] = "") => {
+      tell("#recalled", text, tone);
+      find("#recalled").scrollIntoView({ block: "nearest" });
+    };
+    say("Taking it back…");
+    try {
+      const verdict = await this.write(() => this.wallet.recall(sent).finally(() => this.#fates.askAfter(sent)));
+      const words = {
+        saved: `${formatMoney(sent.amount, sent.asset)} is back in your balance.`,
+        refused: `Nothing was taken back. ${why(verdict)}`,
+        in_doubt: `${why(verdict)} The money may still come back, and it is safe to try again.`,
+      };
+      say(words[verdict.outcome], verdict.outcome);
+    } catch (error) {
+      say(whyFailed(error), "refused");
+    }
   }
 
   #markHeld(note: Received): Entry {
@@ -175,10 +206,10 @@ export class Session {
   }
 
   /** Has the client look at a return that is new, so that it remembers that, and now and then for those past the listed notes. */
-  #heedReturns(count: number): void {
+  #heedReturns(known: string): void {
     const mayHideOne = this.inbox.value?.more === true && Date.now() - this.#returns.at > unlistedMs;
-    if (count === this.#returns.count && !mayHideOne) return;
-    this.#returns = { count, at: Date.now() };
+    if (known === this.#returns.known && !mayHideOne) return;
+    this.#returns = { known, at: Date.now() };
     this.#fates.askAgain();
   }
 

@@ -1,8 +1,16 @@
 // Draws what the page knows. A figure that is unknown or old says so.
-import { toText, Unanswered, type Balances, type Incoming, type Network, type OperatorState } from "../src/index.js";
+import {
+  toText,
+  Unanswered,
+  type Balances,
+  type Holdings,
+  type Incoming,
+  type Network,
+  type OperatorState,
+  type Sent,
+} from "../src/index.js";
 import { find, make, say, show, tell } from "./dom.js";
 import { describe, effectOf, isSettling, signed, stateOf, type Entry } from "./activity.js";
-import type { Deed } from "./elsewhere.js";
 import { formatMoney } from "./money.js";
 import { nameOf } from "./names.js";
 import type { Reading } from "./reading.js";
@@ -41,15 +49,28 @@ function age({ current, value, at, error }: Reading<unknown>): string {
   return `${value === undefined ? "" : `As of ${since}. `}${cause}${retrying}`;
 }
 
-export function showBalances(reading: Reading<Balances>): void {
+export function showBalances(reading: Reading<Holdings>): void {
   const { value, current, error } = reading;
-  const amounts = [...(value ?? [])].map(([asset, amount]) => formatMoney(amount, asset));
-  const instead = value ? "Nothing yet" : error ? "Balance unavailable" : "…";
+  const amounts = [...(value?.balances ?? [])].map(([asset, amount]) => formatMoney(amount, asset));
+  const instead = value
+    ? value.accounts.some(({ changes }) => changes > 1n)
+      ? "Nothing left"
+      : "Nothing yet"
+    : error
+      ? "Balance unavailable"
+      : "…";
   const lines = (amounts.length > 0 ? amounts : [instead]).map((textContent) => make("li", { textContent }));
   show("#balances", lines);
+  show("#on-its-way", onItsWay(value?.onItsWay ?? []));
   say("#balance-title", value && !current ? "Last known balance" : "Balance");
   say("#balance-age", age(reading));
   find(".purse").classList.toggle("old", !current);
+}
+
+function onItsWay(dues: Holdings["onItsWay"]): HTMLElement[] {
+  const lines = dues.map(({ desk, asset, amount }) => `${formatMoney(amount, asset)} more is on its way from desk ${nameOf(desk)}.`);
+  if (dues.length > 0) lines.push("You can spend it once that desk has upgraded, and handed it to your teller.");
+  return lines.map((textContent) => make("li", { textContent }));
 }
 
 export function showInbox(reading: Reading<Inbox>, heldReturns: number): void {
@@ -61,7 +82,10 @@ export function showInbox(reading: Reading<Inbox>, heldReturns: number): void {
   // A long inbox on a slow phone is never current, and only collecting makes it shorter.
   find("#collect").hidden = !reading.sound || (heldReturns === 0 && notes.every((note) => note.unjudged));
   say("#inbox-state", reading.current && notes.length === 0 ? summary(notes, more) : age(reading));
-  show("#inbox", notes.map(row));
+  show(
+    "#inbox",
+    notes.map((note) => row(note)),
+  );
   find("#inbox").classList.toggle("old", !reading.current);
   find("#more-inbox").hidden = !more;
 }
@@ -70,45 +94,38 @@ function summary(notes: Incoming[], more: boolean): string {
   if (notes.length === 0) return "No notes are waiting.";
   if (more) return `More than ${notes.length} notes are waiting`;
   const totals: Balances = new Map();
-  for (const note of notes) if (effectOf(note) > 0n) totals.set(note.asset, (totals.get(note.asset) ?? 0n) + note.amount);
+  for (const note of notes) if (effectOf(note) > 0n && !note.treasury) totals.set(note.asset, (totals.get(note.asset) ?? 0n) + note.amount);
   const worth = [...totals].map(([asset, amount]) => signed(amount, asset));
   return `${counted(notes.length, "note")} waiting${worth.length > 0 && worth.length <= 3 ? `: ${worth.join(", ")}` : ""}`;
 }
 
-function row(entry: Entry): HTMLElement {
+function row(entry: Entry, recall?: (sent: Sent) => void): HTMLElement {
   const item = find("li", find<HTMLTemplateElement>("#note").content).cloneNode(true) as HTMLElement;
   const set = (selector: string, properties: Partial<HTMLElement>) => Object.assign(find(selector, item), properties);
   const { party, title, sum, remark } = describe(entry);
   set(".party", { textContent: title });
   set(".sum", { textContent: sum });
-  set(".memo", { textContent: toText(entry.memo.subarray(0, 8000)) });
-  set(".remarks", { textContent: [when(entry.time), remark].filter(Boolean).join(" · ") });
+  set(".memo", {
+    textContent: toText(entry.memo.subarray(0, 8000)),
+    className: "memoUnproved" in entry && entry.memoUnproved ? "memo unproved" : "memo",
+  });
+  set(".remarks", { textContent: [entry.time && when(entry.time), remark].filter(Boolean).join(" · ") });
   const { state, tone } = stateOf(entry);
   set(".state", { textContent: state, className: `state ${tone}` });
   set(".address", { textContent: party || "unknown" });
-  set(".id", { textContent: entry.noteID ?? "none was made" });
+  set(".id", { textContent: entry.noteID || (entry.ref ?? "none") });
+  if ("to" in entry && !entry.cameBack && entry.legs.some(({ recallable }) => recallable)) {
+    item.append(make("button", { className: "plain recall", textContent: "Take it back", onclick: () => recall?.(entry) }));
+  }
   return item;
 }
 
-export function showElsewhere(movements: Deed[]): void {
-  const movementRow = ({ changes, payments: [paid], cameBack, collectsReturn }: Deed) => {
-    const item = make("li", { className: "row" });
-    const debits = [...changes.values()].some((change) => change < 0n);
-    // The chain does not say that a payment has arrived.
-    const title = paid ? `Sent on ${when(paid.time)}` : debits ? "Sent" : collectsReturn ? "Collected, with what came back" : "Collected";
-    const sum = [...changes].map(([asset, change]) => signed(change, asset)).join(", ");
-    item.append(make("span", { className: "party", textContent: title }), make("bdi", { className: "sum", textContent: sum }));
-    const state = cameBack === "all" ? "Came back" : "Part came back";
-    if (cameBack !== "none") item.append(make("span", { className: "state refused", textContent: state }));
-    return item;
-  };
-  show("#elsewhere ul", movements.map(movementRow));
-  find("#elsewhere").hidden = movements.length === 0;
-}
-
 /** Shows the first of the entries, and warns while any is in doubt. */
-export function showActivity(entries: Entry[], limit: number): void {
-  show("#activity", entries.slice(0, limit).map(row));
+export function showActivity(entries: Entry[], limit: number, recall: (sent: Sent) => void): void {
+  show(
+    "#activity",
+    entries.slice(0, limit).map((entry) => row(entry, recall)),
+  );
   find("#more-activity").hidden = entries.length <= limit;
   say("#more-activity", `Show more (${entries.length - limit} older)`);
 

@@ -10,6 +10,10 @@ export const counted = (count: number, noun: string): string => `${count} ${noun
 export const obstacles: Partial<Record<Obstacle, string>> = {
   busy: "The network is busy.",
   no_answer: "Too few operators answered in time.",
+  teller_silent: "The teller that keeps your money has not answered.",
+  expired: "The order reached your teller too late. If that happens again, check this device's clock.",
+  claimed: "The recipient has collected it meanwhile.",
+  too_soon: "The recipient still has time to collect it.",
   paid_since: "It was not repeated, because this wallet had made another payment by then.",
   interrupted: "The page was closed before it was sent. Pay again if you still want to.",
   denied: "The operators no longer accept your access token. Enter another under “Key and token”.",
@@ -30,9 +34,12 @@ export function why({ obstacle, reason }: Omit<Verdict, "outcome">): string {
 const toRecipient: Record<string, string> = {
   "the recipient does not credit this sender":
     "No desk of the treasury stands behind it. Ask the sender to pay with money that a desk has paid them.",
-  "the recipient is a wallet, and passes no payment on": "It asks you to pass money on, which only a desk does.",
-  "the recipient holds too many assets to take another from a stranger": "You hold too many assets to take another from a stranger.",
+  "the desk does not owe the sender that much": "It asks you to pass money on, which only a desk does.",
+  "the recipient cannot hold more assets, or more of this one": "You hold too many assets to take another from a stranger.",
 };
+
+/** Why a payment from before there were tellers credits nothing. */
+export const atHome = "its money is in the payee's account at a teller";
 
 export const whyNotCredited = (reason: string): string => toRecipient[reason] ?? sentence(reason);
 
@@ -41,7 +48,7 @@ export function whyFailed(error: unknown): string {
   return why({ obstacle: known ? obstacleOf(error) : undefined, reason: messageOf(error) });
 }
 
-const passing: (Obstacle | undefined)[] = ["busy", "no_answer", "recipient_full", "disks_full", "rival"];
+const passing: (Obstacle | undefined)[] = ["busy", "no_answer", "recipient_full", "disks_full", "rival", "expired"];
 
 export function outcomeOf(sent: Sent): string {
   const money = formatMoney(sent.amount, sent.asset);
@@ -50,6 +57,6 @@ export function outcomeOf(sent: Sent): string {
       ? "Saved as a direct note. Your balance is unchanged, and the recipient decides whether to credit it."
       : `Saved: ${money} has left your balance. Its row under Activity says when it arrives.`,
     refused: `Nothing was paid. ${why(sent)}${passing.includes(sent.obstacle) ? " You can safely try again." : ""}`,
-    in_doubt: `Your ${money} is not confirmed yet. Do not pay it again: this page keeps checking, and never pays twice.`,
+    in_doubt: `Your ${money} is not confirmed yet. ${sent.obstacle === "teller_silent" ? `${why(sent)} ` : ""}Do not pay it again: this page keeps checking, and never pays twice.`,
   }[sent.outcome];
 }

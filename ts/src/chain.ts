@@ -1,8 +1,8 @@
 import { equalBytes } from "@noble/curves/utils.js";
-import { maxU64 } from "./codec.js";
+import { encode, maxU64 } from "./codec.js";
 import { ask, Unanswered } from "./request.js";
 import { check } from "./errors.js";
-import { zeroHash, type Claim, type Header, type Stretch, type Transition } from "./format.js";
+import { NoteIDs, zeroHash, type Claim, type Header, type Stretch, type Transition } from "./format.js";
 import type { Key } from "./keys.js";
 import { emptyHead, headOf, type Head, type Step } from "./ledger.js";
 import type { Network } from "./network.js";
@@ -12,9 +12,11 @@ import { Reason, type ReplyOf } from "./wire.js";
 
 /** How often to outrank a rival before giving way to it. */
 const maxOutbids = 5;
+/** To read more transitions than this could cost more than to fetch the notes again. */
+const mostIdleSteps = 16n;
 /** Asks for the chain from its last snapshot on, as one operator has it. */
 const fromSnapshot = maxU64;
-const deskKey = "this is a desk's key, and a wallet does not write a desk's chain: use the noterelay command";
+export const deskKey = "this is a desk's key, and a wallet does not write a desk's chain: use the noterelay command";
 
 /** One key's chain at the operators. All that it returns is verified. */
 export class Chain {
@@ -157,6 +159,16 @@ export class Chain {
         });
       },
     );
+  }
+
+  /** Returns the chain's last number, if no transition after this one has consumed a note. */
+  async idleUntil(after: bigint): Promise<bigint | undefined> {
+    const [last] = await this.read(0n);
+    const head = last?.header.number ?? 0n;
+    if (head < after || head > after + mostIdleSteps) return undefined;
+    const nothing = this.#net.digest("spent", encode(NoteIDs, []));
+    for await (const { header } of this.steps(after + 1n, head)) if (!equalBytes(header.spentHash, nothing)) return undefined;
+    return head;
   }
 
   /** Yields the transitions from one number to another, which the chain must have reached. */

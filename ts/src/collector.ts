@@ -1,16 +1,16 @@
 // Consumes a wallet's notes, and keeps what they said, since operators delete what is consumed.
-import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
-import { encode } from "./codec.js";
-import { Departures, mustWait } from "./departures.js";
 import { isConsumed } from "./direct.js";
 import type { Draft } from "./draft.js";
 import { check } from "./errors.js";
-import { NoteIDs, type Header, type Transition } from "./format.js";
-import { Inbox } from "./inbox.js";
+import type { Header, Transition } from "./format.js";
+import type { Inbox } from "./inbox.js";
+import { describe, isBookkeeping, type Incoming } from "./incoming.js";
 import type { Head } from "./ledger.js";
-import { describe, pagesFrom, waitingPages, type Incoming, type Waiting } from "./mailbox.js";
+import { waitingPages, type Sealed } from "./mailbox.js";
+import { maxKeptMemo } from "./movements.js";
+import type { Opener, Waiting } from "./opening.js";
 import { failed, saved, unproved, unsent, type Verdict } from "./outcome.js";
 import type { Pool } from "./pool.js";
 import { hashOf } from "./proof.js";
@@ -39,8 +39,11 @@ interface Batch {
 }
 
 const doubtful = "collecting";
-/** To read more transitions than this could cost more than to fetch the notes again. */
-const mostIdleSteps = 16n;
+/** Where the notes are that `clear` has consumed, until `collect` returns them. */
+const untold = "untold";
+
+/** So many advices share one transition, which then costs each payment little. */
+export const clearAt = 16;
 
 /** What one collection may still do, and what the operators have told it. */
 class Limits {
@@ -60,73 +63,104 @@ class Limits {
 }
 
 export class Collector {
-  readonly #inbox = new Inbox({
-    pagesFrom: (floor, cursor, seen) => pagesFrom(this.pool, floor, cursor, seen),
-    idleUntil: (after) => this.#idleUntil(after),
-  });
-
   constructor(
     private readonly pool: Pool,
     private readonly chain: Chain,
     private readonly writer: Writer,
     private readonly store: Store,
+    private readonly inbox: Inbox,
+    private readonly opener: Opener,
   ) {}
 
   /** Yields the waiting notes as a collection would book them. */
   async *preview(): AsyncGenerator<Incoming> {
-    let book: ((page: Waiting[]) => AsyncIterable<Incoming> | Iterable<Incoming>) | undefined;
-    for await (const page of this.#inbox.pages()) {
+    let book: ((page: Sealed[]) => AsyncIterable<Incoming | undefined>) | undefined;
+    for await (const page of this.inbox.pages()) {
       book ??= await this.#booker();
-      yield* book(page);
+      // A caller who wants only the first notes does not wait for all to be opened.
+      for (let at = 0; at < page.length; at += 64) for await (const note of book(page.slice(at, at + 64))) if (note) yield note;
     }
   }
 
-  async #idleUntil(after: bigint): Promise<bigint | undefined> {
-    const [last] = await this.chain.read(0n);
-    const head = last?.header.number ?? 0n;
-    if (head < after || head > after + mostIdleSteps) return undefined;
-    const nothing = this.pool.login.network.digest("spent", encode(NoteIDs, []));
-    for await (const { header } of this.chain.steps(after + 1n, head)) if (!equalBytes(header.spentHash, nothing)) return undefined;
-    return head;
-  }
-
-  async #booker(): Promise<(page: Waiting[]) => AsyncIterable<Incoming> | Iterable<Incoming>> {
-    const head = await this.chain.head();
-    if (head.bound) return (page) => page.map((waiting) => ({ ...describe(waiting), unjudged: true }));
-    const [draft, departures] = [await this.writer.draft(head), new Departures(this.pool)];
-    const unanswered = new Map<string, Unanswered>();
-    const mark = (page: Waiting[]) => this.#meetSenders(page, draft, unanswered);
+  async #booker(): Promise<(page: Sealed[]) => AsyncIterable<Incoming | undefined>> {
+    const [head, { opener }, { network }] = [await this.chain.head(), this, this.pool.login];
+    if (head.bound) {
+      return async function* (page) {
+        for (const waiting of await opener.open(page)) yield { ...describe(network, waiting), unjudged: true };
+      };
+    }
+    const [draft, unanswered] = [await this.writer.draft(head), new Map<string, Unanswered>()];
+    const open = (page: Sealed[]) => this.#openFor(draft, page, unanswered);
     return async function* (page) {
-      for (const waiting of await mark(page)) yield draft.consume(await draft.open(waiting, departures));
+      for (const waiting of await open(page)) yield await draft.consume(waiting);
     };
   }
 
-  /** Finds out what the draft must know of a page's senders. */
-  async #meetSenders(page: Waiting[], draft: Draft, unanswered: Map<string, Unanswered>): Promise<Waiting[]> {
+  /** Opens a page, and finds out what the draft must know of its senders. */
+  async #openFor(draft: Draft, sealed: Sealed[], unanswered: Map<string, Unanswered>): Promise<Waiting[]> {
+    const page = await this.opener.open(sealed);
     if (page.some((waiting) => draft.lacksPolicyFor(waiting))) draft.adopt(await this.writer.earlyPolicy());
     return markReplacedKeys(page, draft.policy, (mailbox, note) => isConsumed(this.pool, mailbox, note), unanswered);
+  }
+
+  /** Opens the tellers' notes that need nobody's attention. A payer's memo that the chain would cut waits to be collected. */
+  async #clearable(sealed: Sealed[]): Promise<Waiting[]> {
+    const { network } = this.pool.login;
+    const notes = await this.opener.open(sealed.filter(({ note }) => network.isFromTeller(note)));
+    return notes.filter((note) => isBookkeeping(network, note) || (note.slip?.type === "advice" && note.memo.length <= maxKeptMemo));
   }
 
   /** Consumes all that waits, and first settles the collections that were left in doubt. */
   async collect(): Promise<Collected> {
     const notes: Incoming[] = [];
+    const verdict = await this.#run(async (limits, first) => {
+      notes.push(...(await this.#takeUntold()));
+      return this.#consumeAll(notes, limits, first, false);
+    });
+    return { ...verdict, notes };
+  }
+
+  /** Puts the waiting advices into the chain, if there are so many, and leaves all other notes. */
+  clear(atLeast = 0): Promise<Verdict> {
+    return this.#run(async (limits, first) => {
+      if (atLeast > 0 && !(await this.hasToClear(atLeast))) return saved; // the clearing before this one has taken them
+      const notes: Incoming[] = [];
+      return this.#consumeAll(notes, limits, first, true).finally(() => this.#keepUntold(notes));
+    });
+  }
+
+  async hasToClear(atLeast: number): Promise<boolean> {
+    return (await this.#clearable((await this.inbox.ofBalance()).notes)).length >= atLeast;
+  }
+
+  async #keepUntold(notes: Incoming[]): Promise<void> {
+    await Promise.all(notes.map((note) => this.store.put(`${untold}/${note.noteID}`, note)));
+  }
+
+  async #takeUntold(): Promise<Incoming[]> {
+    const notes = (await this.store.list(untold)) as Incoming[];
+    await Promise.all(notes.map((note) => this.store.delete(`${untold}/${note.noteID}`)));
+    return notes;
+  }
+
+  /** Runs a collection in its turn, and again whenever the operators have taught it a limit. */
+  #run(consume: (limits: Limits, first: boolean) => Promise<Verdict>): Promise<Verdict> {
     const limits = new Limits(Math.ceil(this.pool.login.token.grant.rate / 2)); // so the token is never in debt for returns
-    const verdict = await this.writer.inRounds(async (first) => {
+    return this.writer.inRounds(async (first) => {
       try {
         for (;;) {
           const before = limits.lessons;
-          const verdict = await this.#consumeAll(notes, limits, first);
+          const verdict = await consume(limits, first);
           if (limits.lessons === before) return verdict;
         }
       } catch (error) {
         return (await this.#doubtful()).length > 0 ? failed(error, true) : unsent(error);
       }
     });
-    return { ...verdict, notes };
   }
 
   /** Adds what it consumes to `notes`. It stops at the first transition that fails, and goes on past a note that lacks an answer. */
-  async #consumeAll(notes: Incoming[], limits: Limits, mayPresume: boolean): Promise<Verdict> {
+  async #consumeAll(notes: Incoming[], limits: Limits, mayPresume: boolean, onlyAdvices: boolean): Promise<Verdict> {
     const open = await this.#doubtful();
     const presumed = mayPresume && open.length === 0 ? await this.writer.presume() : undefined;
     let head = presumed ?? (await this.#settle(open, notes));
@@ -156,22 +190,22 @@ export class Collector {
     };
 
     // Held returns go first, or a forger's new notes could use up every collection's share. They leave half, since it has any number of keys.
-    draft.releaseHeld(1 / 2);
-    const [departures, unanswered] = [new Departures(this.pool), new Map<string, Unanswered>()];
+    if (!onlyAdvices) await draft.releaseHeld(1 / 2);
+    const unanswered = new Map<string, Unanswered>();
     let leftFor: Unanswered | undefined;
     for await (const sealed of waitingPages(this.pool, head.number)) {
-      const marked = await this.#meetSenders(sealed, draft, unanswered);
-      const opened = await Promise.all(marked.map((waiting) => draft.open(waiting, departures)));
-      leftFor ??= opened.find(({ waits }) => waits)?.waits;
-      const page = opened.filter((waiting) => !mustWait(waiting));
+      const page = await (onlyAdvices ? this.#clearable(sealed) : this.#openFor(draft, sealed, unanswered));
       for (const waiting of page) {
-        booked.push(draft.consume(waiting));
-        if (draft.hasRoom && waiting !== page.at(-1)) continue;
+        const note = await draft.consume(waiting);
+        if (note && draft.hasConsumed(waiting)) booked.push(note);
+        leftFor ??= draft.leftFor;
+        if (draft.isEmpty || (draft.hasRoom && waiting !== page.at(-1))) continue;
         const verdict = await commit();
         if (verdict.outcome !== "saved") return verdict;
       }
     }
-    for (draft.releaseHeld(); !draft.isEmpty; draft.releaseHeld()) {
+    if (onlyAdvices) return saved;
+    for (await draft.releaseHeld(); !draft.isEmpty; await draft.releaseHeld()) {
       const verdict = await commit();
       if (verdict.outcome !== "saved") return verdict;
     }

@@ -103,11 +103,11 @@ export class Connection {
     if (this.closed) return Promise.reject(this.closed);
     const id = ++this.#lastID;
     // Operators are not told who sends a note, or who asks after one.
-    const key = ["ping", "send", "lookup", "search", "askStanding"].includes(body.type)
+    const key = ["ping", "send", "await", "lookup", "search", "askStanding"].includes(body.type)
       ? undefined
       : this.#credential(body.signer ?? this.login.key);
     if (this.#queue.push({ id, key, body }) === 1) queueMicrotask(() => this.#flush());
-    if (body.type === "ping") return this.#replyTo(id);
+    if (body.type === "ping" || body.type === "await") return this.#replyTo(id); // neither takes room in a window
     const kind = classOf(body);
     this.#load[kind]++;
     if (bulkyUntil !== undefined) this.#bulky.set(id, bulkyUntil);

@@ -52,6 +52,17 @@ const usedOtherwise: Verdict = {
   reason: "the operators do not have this note, and it is not sent again, since another store has used its id otherwise",
 };
 
+/** Gives a direct note to the operators, and returns its verified receipt. */
+export function post(pool: Pool, note: Note, withheld?: () => boolean): Promise<Receipt> {
+  const accept = ({ proof, notes: [first] }: ReplyOf<"receipts">) => {
+    check(first, "bad_reply", "it sent no receipt");
+    const receipt = { path: first.path, proof };
+    verifyReceipt(pool.login.network, note.id, receipt);
+    return receipt;
+  };
+  return ask(pool, { type: "send", notes: [note] }, "receipts", accept, withheld);
+}
+
 /** Asks whether a mailbox's owner has consumed a note. The answer is one operator's word. */
 export function isConsumed(pool: Pool, mailbox: Uint8Array, note: Uint8Array): Promise<boolean> {
   return ask(pool, { type: "lookup", mailbox, note }, "fate", (fate) => fate.consumed);
@@ -162,12 +173,9 @@ export class Sender {
   /** `again` says that the note may have been saved before. */
   async #offer({ keep, withheld }: Sending, note: Note, again: boolean): Promise<Result> {
     await keep(note);
-    const accept = ({ proof, notes: [first] }: ReplyOf<"receipts">) => {
-      check(first, "bad_reply", "it sent no receipt");
-      const receipt = { path: first.path, proof };
-      verifyReceipt(this.pool.login.network, note.id, receipt);
-      return { ...saved, receipt };
-    };
-    return ask(this.pool, { type: "send", notes: [note] }, "receipts", accept, withheld).catch((error: unknown) => failed(error, again));
+    return post(this.pool, note, withheld).then(
+      (receipt) => ({ ...saved, receipt }),
+      (error: unknown) => failed(error, again),
+    );
   }
 }

@@ -53,4 +53,12 @@ export function rejectAs<T>(failure: FailureClass, message: string, run: () => T
   }
 }
 
+/** Returns nothing in place of a Rejected. */
+export function unlessRejected<T>(task: Promise<T>): Promise<T | undefined> {
+  return task.catch((error: unknown) => {
+    if (error instanceof Rejected) return undefined;
+    throw error;
+  });
+}
+
 export const messageOf = (error: unknown): string => (error instanceof Error ? error.message : String(error));

@@ -1,32 +1,41 @@
 // Finds where a payment is. docs/wallets.md explains the states.
-import { hexToBytes } from "@noble/hashes/utils.js";
+import { equalBytes } from "@noble/curves/utils.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
 import { toText } from "./codec.js";
 import type { Collector } from "./collector.js";
-import { Departures, deskLeft } from "./departures.js";
 import { isConsumed, search } from "./direct.js";
 import { check } from "./errors.js";
+import { standingsAt } from "./heirs.js";
+import type { History } from "./history.js";
+import type { Incoming } from "./incoming.js";
 import { parseAddress } from "./keys.js";
-import type { Incoming } from "./mailbox.js";
 import type { Sent } from "./outbox.js";
 import type { Part } from "./payer.js";
 import type { Pool } from "./pool.js";
+import { undone } from "./recall.js";
 import { records } from "./register.js";
+import { reasons, reasonText, wordsOf } from "./slips/reasons.js";
+import type { Slip } from "./slips/slip.js";
+import { newRef } from "./slips/source.js";
 import type { Store } from "./store.js";
+import type { Tellers } from "./teller.js";
 import type { Writer } from "./writer.js";
 
 /**
- * Waiting: in the mailbox of `via`, which is the recipient or a desk on the way. Arrived: that desk has passed it on to the
- * recipient's mailbox. Consumed: the recipient has taken it, and may still send it back. Returned: it was not credited.
- * Unknown: the operators do not have it, or another store made the payment, and only that one knows its notes.
+ * Waiting: in the mailbox of `via`, or on its way from that teller to the payee's. Arrived: `via` has passed it on to the recipient.
+ * Unclaimed: it is in the account of a key that has never been used. Consumed: the recipient has taken it, and may still send it back.
+ * Returned: it was not credited, or was recalled. Unknown: the operators do not have it, or only another store knows its notes.
  */
-export type LegState = "unknown" | "waiting" | "arrived" | "consumed" | "returned";
+export type LegState = "unknown" | "waiting" | "unclaimed" | "arrived" | "consumed" | "returned";
 
 /** One note of a payment, and where it is. */
 export interface Leg extends Part {
   state: LegState;
   /** Why it was returned, in the words of whoever returned it, if this store has seen them. */
   reason?: string;
+  /** It is unclaimed, and the treasury's period for claiming has passed. */
+  recallable?: boolean;
 }
 
 export interface Fate {
@@ -71,32 +80,63 @@ export class Tracer {
     private readonly writer: Writer,
     private readonly collector: Collector,
     private readonly store: Store,
+    private readonly tellers: Tellers,
+    private readonly history: History,
   ) {}
 
   async fateOf(sent: Sent): Promise<Fate> {
     const parts = partsOf(sent);
     if (parts.length === 0 || sent.outcome === "refused") return { state: "unknown", legs: [] };
+    if (sent.treasury) {
+      const found = await this.#ofOrder(sent, sent.treasury);
+      return { state: found.state, legs: parts.map((part) => ({ ...part, ...found })) };
+    }
     // Without its parts, a payment from the balance may be at any desks, so only a return of all of it tells anything.
     const placed = sent.direct || sent.parts !== undefined;
-    const departures = new Departures(this.pool);
     const legs = await Promise.all(
       parts.map(async (part): Promise<Leg> => {
         if (!placed) return { ...part, state: "unknown" };
-        const { closed } = await departures.standing(parseAddress(part.via)); // first, since such a desk consumes no more
+        const { closed } = await standingsAt(this.pool)(parseAddress(part.via)); // first, since such a desk consumes no more
         const found = await search(this.pool, ...placeOf(part), sent.number);
         if (found === "consumed") return { ...part, state: part.via === sent.to ? "consumed" : "arrived" };
         if (!found) return { ...part, state: "unknown" };
-        return closed ? { ...part, state: "returned", reason: deskLeft } : { ...part, state: "waiting" };
+        return closed ? { ...part, state: "returned", reason: reasonText(reasons.payeeLeft) } : { ...part, state: "waiting" };
       }),
     );
     if (legs.some(({ state }) => state !== "waiting")) await this.#markReturns(sent, legs);
     return { state: summarize(legs.map(({ state }) => state)), legs };
   }
 
+  /** The statement has the verdict and any return. Only the payee's teller knows whether the payee has claimed the money. */
+  async #ofOrder({ to, ref = "" }: Sent, treasury: string): Promise<Omit<Leg, keyof Part>> {
+    const { network, key } = this.pool.login;
+    const entries = (await this.history.statement()).entries.filter((entry) => entry.treasury === treasury && entry.ref === ref);
+    const back = entries.find(({ kind }) => kind === "refunded");
+    if (back) return { state: "returned", reason: wordsOf({ reason: back.reason ?? reasons.none, words: back.memo ?? new Uint8Array() }) };
+    const payee = parseAddress(to);
+    const teller = network.homeOf(payee, hexToBytes(treasury));
+    if (!teller || !entries.some(({ kind }) => kind === "paid")) return { state: "unknown" };
+
+    // An account that is open stays so, and a desk has none.
+    const claims = `claims/${treasury}/${to}`;
+    if ((await this.store.get(claims)) ?? bytesToHex((await standingsAt(this.pool)(payee)).account) === treasury)
+      return { state: "arrived" };
+    const asked = newRef();
+    const question = { type: "question", payer: key.address, payee, ref: hexToBytes(ref), asked } as const;
+    const isAnswer = (slip: Slip) => slip.type === "denial" && equalBytes(slip.ref, asked);
+    const { slip } = await this.tellers.ask({ teller, slip: question, ref: asked, isAnswer });
+    const reason = slip?.type === "denial" ? slip.reason : reasons.none;
+    if (undone.includes(reason)) return { state: "returned", reason: reasonText(reason) };
+    if (reason === reasons.tooSoon || reason === reasons.unclaimed) return { state: "unclaimed", recallable: reason === reasons.unclaimed };
+    if (reason !== reasons.claimed) return { state: "waiting" };
+    await this.store.put(claims, true);
+    return { state: "arrived" };
+  }
+
   /** A return moves from the mailbox into the chain, so it looks in that order. */
   async #markReturns(sent: Sent, legs: Leg[]): Promise<void> {
     const mark = (note: Incoming) => {
-      const leg = legs.find((leg) => bringsBack(note, leg, sent.direct));
+      const leg = legs.find((leg) => bringsBack(note, leg, sent.direct || leg.via !== sent.to)); // a desk that has swept declines to pass on
       if (leg) Object.assign(leg, { state: "returned", reason: toText(note.memo) });
     };
     for await (const note of this.collector.preview()) mark(note);
@@ -106,7 +146,11 @@ export class Tracer {
     const committed = legs.some(({ state }) => state !== "unknown");
     if (sent.number === undefined || !committed) return;
     const register = await this.writer.registerAt(await this.chain.head());
-    for (const [index, leg] of legs.entries()) if (register.records.has(records.returned(sent.number, index))) leg.state = "returned";
+    for (const [index, leg] of legs.entries()) {
+      const cameBack = sent.ref ? records.cameBack(hexToBytes(sent.ref)) : records.returned(sent.number, index);
+      const wasDeclined = leg.via !== sent.to && register.records.has(records.declined(...placeOf(leg)));
+      if (wasDeclined || register.records.has(cameBack)) leg.state = "returned";
+    }
   }
 
   /** Another device may collect the notice that a direct note was declined. The chain then has no reason, and under an earlier release no record. */

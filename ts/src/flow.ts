@@ -18,7 +18,7 @@ const busyLimitMs = 2000;
 const doubtMs = 3000;
 
 export function classOf({ type }: Request): Class {
-  if (type === "send") return "notes";
+  if (type === "send" || type === "await") return "notes";
   return type === "claim" || type === "submit" ? "chain" : "read";
 }
 

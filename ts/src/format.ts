@@ -9,6 +9,8 @@ export const zeroHash: Uint8Array = new Uint8Array(32);
 
 export const Stamp = struct({ account: Hash, partition: Address, number: u64, index: u16 });
 export type Stamp = Of<typeof Stamp>;
+/** Reports whether a stamp, a header or a standing is a treasury's member's. A lone key's has no account. */
+export const isOfAccount = ({ account }: { account: Uint8Array }): boolean => account.some((byte) => byte !== 0);
 export const Sealed = bytes(266240);
 export const Note = struct({ id: NoteID, to: Address, stamp: option(Stamp), sealed: Sealed });
 export type Note = Of<typeof Note>;

@@ -1,14 +1,21 @@
-// What a wallet's chain remembers of its past, whichever device wrote it. It has no memo.
-import { bytesToNumberBE, equalBytes } from "@noble/curves/utils.js";
+// What a wallet's chain and mailbox say of its past, whichever device wrote it.
+import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
+import type { Accounts } from "./accounts.js";
 import type { Chain } from "./chain.js";
-import { zeroHash, type Header } from "./format.js";
+import { guessEntries } from "./earlier/entries.js";
+import { returnsIn } from "./earlier/tags.js";
+import { check } from "./errors.js";
+import { isOfAccount, zeroHash } from "./format.js";
+import { advisedEntry } from "./incoming.js";
 import type { Key } from "./keys.js";
-import { advance, isPaid, openChange, type Balances, type Edit } from "./ledger.js";
+import { advance, isPaid, openChange, type Balances, type Head, type Step } from "./ledger.js";
 import { decodeMovements, type Entry } from "./movements.js";
 import type { Network } from "./network.js";
-import { records, tagBytes } from "./register.js";
-import { saltBytes, timeOf } from "./seal.js";
+import { hashOf } from "./proof.js";
+import { timeOf } from "./seal.js";
+import { noteIDOf, refOf } from "./slips/source.js";
+import { memoryStore } from "./store.js";
 
 /** One transition of the chain. */
 export interface Movement {
@@ -17,48 +24,98 @@ export interface Movement {
   time?: number;
   /** Its payments, and the notes with an amount that it consumed. Earlier releases did not record those either. */
   entries?: Entry[];
-  /** What it added to each balance that it changed. A debit is negative. */
+  /** What it added to each of the key's own balances that it changed. A debit is negative. */
   changes: Balances;
-  /** Its payments, each by its first note. The time is in Unix milliseconds, by the payer's clock. */
-  payments: { noteID: string; time: number }[];
-  /** How many notes those payments took. */
+  /** Its payments from the key's own balance, each by its first note. The time is in Unix milliseconds, by the payer's clock. */
+  payments: { noteID: string; time: number; ref: string }[];
+  /** How many notes an earlier release's payment took. */
   notesPaid: number;
-  /** The notes that came back, each by its transition and its place there. A snapshot repeats the earlier ones. */
+  /** Those notes that came back, each by its transition and its place there. A snapshot repeats the earlier ones. */
   returned: { number: bigint; index: number }[];
 }
 
-/** Reads the transitions after one number, up to another that the chain has reached. */
-export async function readHistory(net: Network, key: Key, chain: Chain, after: bigint, upTo: bigint): Promise<Movement[]> {
-  const balances: Balances = after > 0n ? (await chain.head(after)).balances : new Map<string, bigint>();
-  const movements = [];
-  for await (const step of chain.steps(after + 1n, upTo)) {
-    const before = new Map(balances);
-    const change = openChange(net, key, step);
-    advance(balances, step.header, change);
-    const payments = change.payouts.filter(isPaid).map(({ note }) => ({ noteID: bytesToHex(note), time: timeOf(note) }));
-    movements.push({
-      number: step.header.number,
-      changes: difference(before, balances),
-      payments,
-      ...(change.movements && isWallet(step.header) ? decodeMovements(change.movements) : {}),
-      ...returnsIn(step.header.number, change.edits ?? []),
-    });
-  }
-  return movements;
+/** An entry of a statement. One of an earlier release has no party, and a time only if it is a payment. */
+export interface StatementEntry extends Entry {
+  /** The transition that records it. An advice that still waits has none. */
+  number?: bigint;
+  /** Of a payment, as `pay` returned it. */
+  noteID?: string;
+  /** How much of an earlier release's payment has come back. Any other has a "refunded" entry with its ref. */
+  cameBack?: "part" | "all";
 }
 
-/** A desk's record names its colleagues by number, and only its own program knows those. */
-const isWallet = ({ account }: Header) => equalBytes(account, zeroHash);
+export interface Statement {
+  /** Of the chain's last transition. */
+  number: bigint;
+  entries: StatementEntry[];
+}
 
-function returnsIn(number: bigint, edits: Edit[]): Pick<Movement, "notesPaid" | "returned"> {
-  const tags = edits.find(({ key }) => bytesToHex(key) === records.tags(number))?.value.subarray(0, -saltBytes) ?? new Uint8Array();
-  return {
-    notesPaid: tags.filter((byte, i) => i % tagBytes === 0 && byte !== 0).length,
-    returned: edits.flatMap(({ key }) => {
-      const place = { number: bytesToNumberBE(key.subarray(1, 9)), index: Number(bytesToNumberBE(key.subarray(9, 11))) };
-      return bytesToHex(key) === records.returned(place.number, place.index) ? [place] : [];
-    }),
-  };
+export class History {
+  readonly #reading = memoryStore(); // for its lock
+  #known = { movements: [] as Movement[], hashes: [zeroHash], balances: new Map() as Balances };
+
+  constructor(
+    private readonly net: Network,
+    private readonly key: Key,
+    private readonly chain: Chain,
+    private readonly accounts: Accounts,
+  ) {}
+
+  /** Reads the transitions after one number, up to another that the chain has reached. */
+  async between(after: bigint, upTo: bigint): Promise<Movement[]> {
+    const balances: Balances = after > 0n ? (await this.chain.head(after)).balances : new Map<string, bigint>();
+    const movements = [];
+    for await (const step of this.chain.steps(after + 1n, upTo)) movements.push(this.#movementOf(step, balances));
+    return movements;
+  }
+
+  /** Lists all that the chain records, and then what the waiting advices add. It reads each transition only once. */
+  async statement(): Promise<Statement> {
+    const { head, waiting } = await this.accounts.look();
+    if (head.bound) return { number: head.number, entries: [] }; // a desk's own program has its statement
+    const movements = await this.#reading.exclusive("", () => this.#upTo(head));
+    const guesses = guessEntries(movements);
+    const recorded = movements.flatMap(({ number, time, entries, payments }): StatementEntry[] => {
+      const paid = [...payments];
+      return entries?.map((entry) => ({ ...(entry.id && paid.shift()), time: time ?? 0, ...entry, number })) ?? guesses.get(number) ?? [];
+    });
+    const advised = waiting.flatMap((note) => advisedEntry(this.net, note) ?? []).sort((a, b) => Number((a.entry ?? 0n) - (b.entry ?? 0n)));
+    const told = new Set<string>();
+    const isNews = ({ treasury, entry }: Entry) => !treasury || told.size < told.add(`${treasury} ${entry}`).size;
+    const named = (entry: Entry) => (entry.kind === "paid" && entry.ref ? { noteID: noteIDOf(entry.ref), ...entry } : entry);
+    return { number: head.number, entries: [...recorded, ...advised].filter(isNews).map(named) };
+  }
+
+  /** What is remembered counts only if it leads to the head. Operators that resume from old disks can give a number to another transition. */
+  async #upTo(head: Head, mayForget = true): Promise<Movement[]> {
+    const { movements, hashes, balances } = this.#known;
+    for await (const step of this.chain.steps(BigInt(hashes.length), head.number)) {
+      if (!equalBytes(step.header.previous, hashes.at(-1) ?? zeroHash)) break;
+      movements.push(this.#movementOf(step, balances));
+      hashes.push(hashOf(this.net, step.header));
+    }
+    if (equalBytes(hashes[Number(head.number)] ?? new Uint8Array(), head.hash)) return movements.slice(0, Number(head.number));
+    check(mayForget, "broken_chain", "the chain changed while it was read");
+    this.#known = { movements: [], hashes: [zeroHash], balances: new Map() };
+    return this.#upTo(head, false);
+  }
+
+  /** Also takes the balances past the transition, in place. */
+  #movementOf(step: Step, balances: Balances): Movement {
+    const { header } = step;
+    const [before, change] = [new Map(balances), openChange(this.net, this.key, step)];
+    advance(balances, header, change);
+    return {
+      number: header.number,
+      changes: difference(before, balances),
+      payments: change.payouts
+        .filter(isPaid)
+        .map(({ key, note }) => ({ noteID: bytesToHex(note), time: timeOf(note), ref: bytesToHex(refOf(this.net, this.key, key)) })),
+      // A desk's record names its colleagues by number, and only its own program knows those.
+      ...(change.movements && !isOfAccount(header) ? decodeMovements(change.movements) : {}),
+      ...returnsIn(header.number, change.edits ?? []),
+    };
+  }
 }
 
 function difference(before: Balances, after: Balances): Balances {

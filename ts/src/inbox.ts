@@ -1,45 +1,107 @@
-// Remembers the notes that wait. A page looks at its inbox every few seconds, and to fetch a large note each time would fill a slow line.
+// Remembers the notes that wait. A page looks at its inbox and its balance every few seconds, and to fetch a large note each time would fill a slow line.
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { front, type Cursor, type Page, type Waiting } from "./mailbox.js";
+import type { Note } from "./format.js";
+import { front, type Cursor, type Page, type Sealed } from "./mailbox.js";
+import { memoryStore } from "./store.js";
 
-/** How many sealed bytes are remembered. Later notes are fetched each time. */
+/** How many sealed bytes are remembered. Of later notes only those are kept that bear on the balance. */
 const mostBytes = 4 * 2 ** 20;
 
 export interface InboxSource {
-  pagesFrom(floor: bigint, cursor: Cursor, seen: Set<string>): AsyncIterable<Page>;
+  pagesFrom(floor: bigint, cursor: Cursor, seen: Set<string>): AsyncGenerator<Page>;
   /** Returns the chain's last number, if no transition after this one has consumed a note. */
   idleUntil(after: bigint): Promise<bigint | undefined>;
+  bearsOnBalance(note: Note): boolean;
+}
+
+/** What the mailbox has held since a note was last consumed. All who look at once share it, so each note is fetched once. */
+class Scan {
+  /** The front of the mailbox, and where that ends if the rest is too much. */
+  readonly front: Sealed[] = [];
+  rest: Cursor | undefined;
+  readonly ofBalance: Sealed[] = [];
+  /** No note that it has was consumed by this transition, or before. */
+  number: bigint | undefined;
+  /** Another node has taken over, or the node has started again. So some notes may be gone. */
+  spoilt = false;
+  readonly #seen = new Set<string>();
+  readonly #turns = memoryStore(); // for its lock
+  readonly #passes = { begun: 0, ended: 0 };
+  #pass: AsyncGenerator<Page> | undefined;
+  #cursor = front;
+  #bytes = 0;
+
+  constructor(private readonly source: InboxSource) {}
+
+  get isEmpty(): boolean {
+    return this.#seen.size === 0 && this.#passes.begun > 0 && !this.#pass;
+  }
+
+  /** Yields after each page, until a pass has ended that began after this call. */
+  async *pages(): AsyncGenerator<void> {
+    const wanted = this.#passes.begun + 1;
+    while (this.#passes.ended < wanted) {
+      await this.#turns.exclusive("", async () => this.#passes.ended < wanted && (await this.#fetch()));
+      yield;
+    }
+  }
+
+  async #fetch(): Promise<void> {
+    if (!this.#pass) this.#passes.begun++;
+    this.#pass ??= this.source.pagesFrom(this.number ?? 0n, this.#cursor, this.#seen);
+    const next = await this.#pass.next().catch((error: unknown) => {
+      this.#pass = undefined;
+      throw error;
+    });
+    if (!next.done) this.#add(next.value);
+    if (next.done || !next.value.more) [this.#pass, this.#passes.ended] = [undefined, this.#passes.begun];
+  }
+
+  #add({ notes, cursor, number }: Page): void {
+    this.spoilt ||= this.#bytes > 0 && cursor.session !== this.#cursor.session;
+    this.#bytes += notes.reduce((sum, { note }) => sum + note.sealed.length, 0);
+    if (!this.rest) this.front.push(...notes);
+    if (this.#bytes > mostBytes) this.rest ??= cursor;
+    this.ofBalance.push(...notes.filter(({ note }) => this.source.bearsOnBalance(note)));
+    this.#cursor = cursor;
+    this.number ??= number;
+  }
 }
 
 export class Inbox {
-  /** The front of the mailbox, as one page. */
-  #known: Page | undefined;
+  #scan: Scan | undefined;
 
   constructor(private readonly source: InboxSource) {}
 
   /** Yields each waiting note once, a page at a time. It fetches only those that it has not seen, unless any was consumed since. */
-  async *pages(): AsyncGenerator<Waiting[]> {
-    const kept = this.#known;
-    const floor = kept && (await this.source.idleUntil(kept.number));
-    let known = (this.#known = kept && floor !== undefined ? { ...kept, number: floor } : undefined);
-    const seen = new Set(known?.notes.map(({ note }) => bytesToHex(note.id)));
-    let [cursor, bytes] = [known?.cursor ?? front, sizeOf(known?.notes ?? [])];
-    if (known) yield known.notes;
-    // A pass that was left in the middle ends before the notes that have come since.
-    for (let passes = known?.more ? 2 : 1; passes > 0; passes--) {
-      for await (const page of this.source.pagesFrom(floor ?? 0n, cursor, seen)) {
-        [cursor, bytes] = [page.cursor, bytes + sizeOf(page.notes)];
-        if (bytes > 0 && bytes <= mostBytes) this.#known = known = known ? joined(known, page) : page;
-        if (page.notes.length > 0) yield page.notes;
-      }
+  async *pages(): AsyncGenerator<Sealed[]> {
+    const scan = await this.#current();
+    let shown = 0;
+    for (const pages = scan.pages(); !scan.rest && !(await pages.next()).done;) {
+      const news = scan.front.slice(shown);
+      shown += news.length;
+      if (news.length > 0) yield news;
     }
+    if (scan.front.length > shown) yield scan.front.slice(shown); // another look has fetched them
+    if (!scan.rest) return;
+    const seen = new Set(scan.front.map(({ note }) => bytesToHex(note.id)));
+    for await (const { notes } of this.source.pagesFrom(scan.number ?? 0n, scan.rest, seen)) if (notes.length > 0) yield notes;
+  }
+
+  /** Returns all the waiting notes that bear on the balance. Transition `number` had consumed none, and all that are gone, unless the chain is now past it. */
+  async ofBalance(mayLookAgain = true): Promise<{ notes: Sealed[]; number: bigint }> {
+    const scan = await this.#current();
+    for (const pages = scan.pages(); !(await pages.next()).done;);
+    return scan.spoilt && mayLookAgain ? this.ofBalance(false) : { notes: [...scan.ofBalance], number: scan.number ?? 0n };
+  }
+
+  async #current(): Promise<Scan> {
+    const kept = this.#scan;
+    if (kept && !kept.isEmpty && !kept.spoilt) {
+      if (kept.number === undefined) return kept; // its first page is on its way
+      const number = await this.source.idleUntil(kept.number);
+      if (number !== undefined) return Object.assign(kept, { number });
+    }
+    return (this.#scan = this.#scan && this.#scan !== kept ? this.#scan : new Scan(this.source));
   }
 }
-
-const sizeOf = (notes: Waiting[]) => notes.reduce((sum, { note }) => sum + note.sealed.length, 0);
-
-const joined = (first: Page, next: Page): Page => ({
-  ...next,
-  number: first.number < next.number ? first.number : next.number,
-  notes: [...first.notes, ...next.notes],
-});

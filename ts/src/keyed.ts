@@ -7,7 +7,7 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { Chain } from "./chain.js";
-import { bool, bytes, decode, encode, fromText, struct, text, u64, type Of } from "./codec.js";
+import { bool, bytes, decode, encode, fromText, struct, text, trailing, u64, type Of } from "./codec.js";
 import { check } from "./errors.js";
 import { Address, Hash, NoteID, zeroHash, type Header } from "./format.js";
 import { Key } from "./keys.js";
@@ -23,7 +23,7 @@ export const reused = "the id was already used for a different payment";
 const randomHex = (size: number) => bytesToHex(randomBytes(size));
 const idAtNow = () => `nrid1.${Date.now().toString(16).padStart(12, "0")}`;
 
-/** Draws an idempotency key for `pay`, which then takes one write and not two. `send` turns it down. */
+/** Draws an idempotency key for `pay`. `send` turns it down. An id that `pay` draws itself saves a write. */
 export const newPayID = (): string => `nrpay1.${randomHex(16)}`;
 
 export const isPayID = (id: string): boolean => /^nrpay1\.[0-9a-f]{32}$/.test(id);
@@ -69,8 +69,16 @@ export function payoutOf(net: Network, id: string, order: Order): { key: Uint8Ar
 }
 
 /** What an id was first used for. `saved` marks a note that was saved before its id was recorded. */
-const IDRecord = struct({ paid: bool, terms: Hash, to: Address, note: NoteID, saved: bool });
-export type IDRecord = Of<typeof IDRecord>;
+const IDRecord = struct<IDRecord>({ paid: bool, terms: Hash, to: Address, note: NoteID, saved: bool, treasury: trailing(Hash) });
+export interface IDRecord {
+  paid: boolean;
+  terms: Uint8Array;
+  to: Uint8Array;
+  note: Uint8Array;
+  saved: boolean;
+  /** The id pays from the wallet's account there, and `note` begins with the order's ref. */
+  treasury?: Uint8Array | undefined;
+}
 
 /** A refusal is recorded with every bit of its terms flipped, so that no release takes it for the payment. */
 export const flipped = (terms: Uint8Array): Uint8Array => terms.map((byte) => ~byte);

@@ -117,12 +117,6 @@ export function credit(balances: Balances, asset: string, amount: bigint): boole
   return fits;
 }
 
-export function debit(balances: Balances, asset: string, amount: bigint): void {
-  const held = balances.get(asset) ?? 0n;
-  check(held >= amount, "overdraft", `the balance is too low: it is ${held} ${asset}, and the payment is ${amount}`);
-  if (amount > 0n) balances.set(asset, held - amount);
-}
-
 // Each salt gives a key of its own, so the nonce can be zero.
 const cipher = (net: Network, key: Key, salt: Uint8Array) => gcm(net.digest("change key", key.seed(), salt), new Uint8Array(12));
 

@@ -1,15 +1,29 @@
 // The record that a transition keeps of the money that it moved. It does no I/O. docs/encoding.md has its bytes.
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { decode, encode, fixed, list, mapped, struct, text, u16, u32, u64, u8, type Codec } from "./codec.js";
+import { bytes, decode, encode, fixed, list, mapped, struct, text, u16, u32, u64, u8, type Codec, type Of } from "./codec.js";
 import { check } from "./errors.js";
 import { Address } from "./format.js";
 import { formatAddress, parseAddress } from "./keys.js";
 
-const kinds = ["paid", "received", "refunded", "passed_on", "sent_back", "uncredited", "suspended"] as const;
+const kinds = [
+  "paid",
+  "received",
+  "refunded",
+  "passed_on",
+  "sent_back",
+  "uncredited",
+  "suspended",
+  "refused",
+  "taken_back",
+  "swept",
+] as const;
 
-/** One payment that a transition made, or one note with an amount that it consumed. */
+/** One payment that a transition made, one note with an amount that it consumed, or one change to an account that an advice told of. */
 export interface Entry {
-  /** "paid" takes from the balance, and "received" and "refunded" add to it. A later release may write kinds that are "unknown" here. */
+  /**
+   * "paid" and "taken_back" take from the balance, and "received" and "refunded" add to it. "swept" is a desk's earlier debt,
+   * which has moved to the account. A later release may write kinds that are "unknown" here.
+   */
   kind: (typeof kinds)[number] | "unknown";
   /** Who paid, or was paid. It is empty if nobody vouches for the payer. */
   party: string;
@@ -23,6 +37,21 @@ export interface Entry {
   via?: string;
   /** To whom a desk passed it on. */
   payee?: string;
+  /** The payer's name for the payment, in hexadecimal. A refund has that of the payment. */
+  ref?: string;
+  /** The money moved in the wallet's account in this treasury. Only such an entry has the fields below. */
+  treasury?: string;
+  /** The number of that change to the account. A repeated order is told of it again. */
+  entry?: bigint;
+  /** When the teller said so, in Unix milliseconds. */
+  time?: number;
+  /** Why it was refused, or came back. `reasonText` puts it in words. */
+  reason?: number;
+  memo?: Uint8Array;
+  /** The payer has not signed the memo, so only the teller vouches for it. */
+  memoUnproved?: boolean;
+  /** The memo was longer than a chain keeps. */
+  memoCut?: boolean;
 }
 
 /** A transition's entries, and when it was signed, in Unix milliseconds by its writer's clock. */
@@ -31,14 +60,36 @@ export interface Movements {
   entries: Entry[];
 }
 
-/** The most that a note adds to a record. */
-export const maxEntryBytes = 122;
+/** How much of a memo a record keeps. */
+export const maxKeptMemo = 4096;
+
+/** Returns the most that an entry adds to a record, besides an id. */
+export const entryBytes = ({ ref, memo }: Entry): number => 122 + (ref ? 48 : 0) + Math.min(memo?.length ?? 0, maxKeptMemo);
+
+/** Leaves out the fields that are empty, false or zero. */
+export const present = <T extends object>(fields: T) =>
+  Object.fromEntries(Object.entries(fields).filter(([, value]) => value)) as { [K in keyof T]?: Exclude<T[K], undefined> };
 
 const maxEntries = 8192 + 1024;
 const drawnID = /^nrpay1\.([0-9a-f]{32})$/;
 
 /** The bits that say which optional fields a row has. They follow in this order. */
-const has = { direct: 1, via: 2, payee: 4, place: 8, id: 16, drawnID: 32, lastID: 64, unknown: 128 };
+const has = {
+  direct: 1,
+  via: 2,
+  payee: 4,
+  place: 8,
+  id: 16,
+  drawnID: 32,
+  lastID: 64,
+  ref: 128,
+  advice: 256,
+  reason: 512,
+  memo: 1024,
+  unproved: 2048,
+  cut: 4096,
+  unknown: 8192,
+};
 
 /** Every amount below 2^39 takes five bytes, since operators see a record's length. */
 const Amount = mapped(
@@ -47,9 +98,12 @@ const Amount = mapped(
   (amount) => ({ low: Uint8Array.from([0n, 8n, 16n, 24n], (shift) => Number((amount >> shift) & 0xffn)), high: Number(amount >> 32n) }),
 );
 
-const Start = struct({ kind: u8, fields: u8, party: u16, asset: u16, amount: Amount });
+const Start = struct({ kind: u8, fields: u16, party: u16, asset: u16, amount: Amount });
 const Place = struct({ number: u64, index: u16 });
 const ID = text(256);
+const Ref = mapped(fixed(16), bytesToHex, hexToBytes);
+const Advised = struct({ treasury: u16, entry: u64, time: u64 });
+const Memo = bytes(maxKeptMemo);
 const DrawnID = mapped(
   fixed(16),
   (bytes) => `nrpay1.${bytesToHex(bytes)}`,
@@ -66,6 +120,10 @@ interface Row {
   via: number;
   payee: number;
   id: string;
+  ref: string | undefined;
+  advised: Of<typeof Advised> | undefined;
+  reason: number | undefined;
+  memo: Uint8Array | undefined;
 }
 
 const Row: Codec<Row> = {
@@ -75,6 +133,10 @@ const Row: Codec<Row> = {
     if (row.fields & has.payee) u16.write(out, row.payee);
     if (row.fields & has.id) ID.write(out, row.id);
     if (row.fields & has.drawnID) DrawnID.write(out, row.id);
+    if (row.ref) Ref.write(out, row.ref);
+    if (row.advised) Advised.write(out, row.advised);
+    if (row.reason) u8.write(out, row.reason);
+    if (row.memo) Memo.write(out, row.memo);
   },
   read(input) {
     const start = Start.read(input);
@@ -83,7 +145,8 @@ const Row: Codec<Row> = {
     const [via = 0, payee = 0] = [optional(has.via, u16), optional(has.payee, u16)];
     optional(has.place, Place); // only a desk's total needs it
     const [id = "", drawn] = [optional(has.id, ID), optional(has.drawnID, DrawnID)];
-    return { ...start, via, payee, id: drawn ?? id };
+    const [ref, advised] = [optional(has.ref, Ref), optional(has.advice, Advised)];
+    return { ...start, via, payee, id: drawn ?? id, ref, advised, reason: optional(has.reason, u8), memo: optional(has.memo, Memo) };
   },
 };
 
@@ -99,11 +162,18 @@ export function encodeMovements({ time, entries }: Movements): Uint8Array {
   const [addresses, assets] = [new Map<string, number>(), new Map<string, number>()];
   const numberIn = (table: Map<string, number>, name: string) => table.get(name) ?? table.set(name, table.size).size - 1;
   const partyOf = (address = "") => (address ? 2 * numberIn(addresses, address) + 2 : 0);
-  const rows = entries.map(({ kind, party, asset, amount, id = "", direct, via, payee }, i) => {
-    const idField = id === entries[i - 1]?.id ? has.lastID : drawnID.test(id) ? has.drawnID : has.id;
-    const fields = (direct ? has.direct : 0) | (via ? has.via : 0) | (payee ? has.payee : 0) | (id ? idField : 0);
+  const rows = entries.map((entry, i): Row => {
+    const { kind, party, asset, amount, id = "", direct, via, payee, treasury, reason, memo: whole = new Uint8Array() } = entry;
     const parties = { party: partyOf(party), via: partyOf(via), payee: partyOf(payee) };
-    return { kind: kinds.findIndex((known) => known === kind) + 1, fields, ...parties, asset: numberIn(assets, asset), amount, id };
+    const place = { entry: entry.entry ?? 0n, time: BigInt(entry.time ?? 0) };
+    const advice = treasury ? { treasury: partyOf(formatAddress(hexToBytes(treasury))), ...place } : undefined;
+    const ref = /[^0]/.test(entry.ref ?? "") ? entry.ref : undefined;
+    const memo = whole.length > 0 ? whole.subarray(0, maxKeptMemo) : undefined;
+    const idField = id === entries[i - 1]?.id ? "lastID" : drawnID.test(id) ? "drawnID" : "id";
+    const marks = { unproved: entry.memoUnproved, cut: entry.memoCut ?? whole.length > maxKeptMemo };
+    const named = Object.keys(present({ direct, via, payee, [idField]: id, ref, advice, reason, memo, ...marks })) as (keyof typeof has)[];
+    const start = { kind: kinds.findIndex((known) => known === kind) + 1, fields: named.reduce((bits, name) => bits | has[name], 0) };
+    return { ...start, ...parties, asset: numberIn(assets, asset), amount, id, ref, advised: advice, reason, memo };
   });
   const tables = { addresses: [...addresses.keys()].map(parseAddress), assets: [...assets.keys()] };
   return encode(Packed, { time: BigInt(Math.max(time, 0)), ...tables, rows });
@@ -123,9 +193,12 @@ export function decodeMovements(record: Uint8Array, desks: Uint8Array[] = []): M
     const asset = assets[row.asset];
     check(asset !== undefined, "malformed", dangling);
     id = row.fields & has.lastID ? id : row.id;
-    const optional = Object.entries({ id, direct: (row.fields & has.direct) > 0, via: partyOf(row.via), payee: partyOf(row.payee) });
-    const present = Object.fromEntries(optional.filter(([, value]) => value));
-    return { kind: kinds[row.kind - 1] ?? "unknown", party: partyOf(row.party), asset, amount: row.amount, ...present };
+    const { fields, ref, advised, reason, memo } = row;
+    const marks = { direct: (fields & has.direct) > 0, memoUnproved: (fields & has.unproved) > 0, memoCut: (fields & has.cut) > 0 };
+    const treasury = advised?.treasury ? bytesToHex(parseAddress(partyOf(advised.treasury))) : "";
+    const advice = { treasury, entry: advised?.entry, time: Number(advised?.time ?? 0), reason, memo };
+    const optional = present({ id, via: partyOf(row.via), payee: partyOf(row.payee), ref, ...advice, ...marks });
+    return { kind: kinds[row.kind - 1] ?? "unknown", party: partyOf(row.party), asset, amount: row.amount, ...optional };
   });
   return { time: Number(time), entries };
 }

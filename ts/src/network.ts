@@ -1,8 +1,9 @@
+import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { decode, encode, fromText, list, struct, text, toText, u32 } from "./codec.js";
 import { check, rejectAs } from "./errors.js";
-import { Address, zeroHash } from "./format.js";
+import { Address, zeroHash, type Note, type Stamp } from "./format.js";
 import { parseAddress } from "./keys.js";
 import { Handovers, Seats, type Handover } from "./seats.js";
 import { parseToken, type Token } from "./token.js";
@@ -16,6 +17,8 @@ export interface Description {
   operators: { name: string; key: string; web?: string[] | null }[];
   /** The ids of the accounts whose desks wallets credit. The network's id does not cover them. */
   trusted_accounts?: string[];
+  /** The tellers of each trusted account that has some, in their order. The network's id does not cover them either. */
+  tellers?: Record<string, string[]>;
   /** The handovers so far, encoded, in hexadecimal. They lead from the founders' keys to the present ones. */
   handovers?: string;
 }
@@ -40,6 +43,17 @@ function exposes(url: string): boolean {
   return ["ws:", "http:"].includes(parsed.protocol) && !onLoopback(parsed);
 }
 
+function homeOf(wallet: Uint8Array, tellers: Uint8Array[]): Uint8Array | undefined {
+  const place = new DataView(wallet.buffer, wallet.byteOffset).getBigUint64(8, true);
+  return tellers[Number(place % BigInt(tellers.length || 1))];
+}
+
+/** Reports whether a stamp is that of a wallet's teller, given the tellers of the treasuries that it trusts. */
+export function isHome(trusted: Map<string, Uint8Array[]>, wallet: Uint8Array, stamp: Stamp | undefined): boolean {
+  const home = stamp && homeOf(wallet, trusted.get(bytesToHex(stamp.account)) ?? []);
+  return home !== undefined && equalBytes(home, stamp?.partition ?? zeroHash);
+}
+
 /** A fixed number of seats, whose keys every proof is checked against. It learns of handovers from any node. */
 export class Network {
   readonly id: Uint8Array;
@@ -49,12 +63,17 @@ export class Network {
   readonly seats: Seats;
   readonly majority: number;
   readonly trustedAccounts: string[];
+  /** Has each trusted account, in their order. */
+  readonly tellers: Map<string, Uint8Array[]>;
 
   /** Checks that the description has the id that it states. */
-  constructor({ id, name, shards, operators, trusted_accounts: trusted = [], handovers = "00" }: Description) {
+  constructor({ id, name, shards, operators, trusted_accounts: trusted = [], tellers = {}, handovers = "00" }: Description) {
     const wellFormed = Array.isArray(trusted) && trusted.every((account) => /^[0-9a-f]{64}$/i.test(account));
     check(wellFormed, "malformed", "trusted accounts are a list of ids, each of 64 hexadecimal digits");
     this.trustedAccounts = trusted.map((account) => account.toLowerCase());
+    const listed = new Map(Object.entries(tellers).map(([account, addresses]) => [account.toLowerCase(), addresses]));
+    check([...listed.values()].every(Array.isArray), "malformed", "tellers are a list of addresses for each account");
+    this.tellers = new Map(this.trustedAccounts.map((account) => [account, (listed.get(account) ?? []).map(parseAddress)]));
     this.name = name;
     this.operators = operators.map((o) => ({ name: o.name, key: parseAddress(o.key), web: (o.web ?? []).filter((url) => !exposes(url)) }));
     this.majority = Math.floor(operators.length / 2) + 1;
@@ -79,9 +98,9 @@ export class Network {
 
   /**
    * Reads a node's /network.json. Only this machine, and the page's own origin, which supplies its code, are taken at their word.
-   * Any other node could name its own operators and its own treasury, so give the id and the trusted accounts from the network file.
+   * Any other node could name its own operators and its own treasury, so give the id, the trusted accounts and their tellers from the network file.
    */
-  static async fetch(url: string | URL, id?: string, trustedAccounts?: string[]): Promise<Network> {
+  static async fetch(url: string | URL, id?: string, trustedAccounts?: string[], tellers?: Description["tellers"]): Promise<Network> {
     const page = globalThis.location as Location | undefined;
     const source = new URL(url, page?.href);
     const believed = onLoopback(source) || source.origin === page?.origin;
@@ -89,8 +108,29 @@ export class Network {
     const response = await fetch(url, { signal: AbortSignal.timeout(10_000) });
     check(response.ok, "bad_reply", `${String(url)} answered with status ${response.status}`);
     const description = (await response.json()) as Description;
-    const offered = believed ? description.trusted_accounts : undefined;
-    return new Network({ ...description, id: id ?? description.id, trusted_accounts: trustedAccounts ?? offered ?? [] });
+    const offered: Partial<Description> = believed ? description : {};
+    const trust = { trusted_accounts: trustedAccounts ?? offered.trusted_accounts ?? [], tellers: tellers ?? offered.tellers ?? {} };
+    const network = new Network({ ...description, id: id ?? description.id, ...trust });
+    // Without them the wallet would show no money, and discard what its teller says.
+    const lacksTellers = !believed && !tellers && network.trustedAccounts.some((account) => description.tellers?.[account]);
+    check(!lacksTellers, "wrong_network", `give the tellers too, from the network file: ${source.host} could otherwise name any`);
+    return network;
+  }
+
+  /** Returns the teller that keeps a wallet's account in a treasury, if that is trusted and has tellers. */
+  homeOf(wallet: Uint8Array, treasury: Uint8Array): Uint8Array | undefined {
+    return homeOf(wallet, this.tellers.get(bytesToHex(treasury)) ?? []);
+  }
+
+  /** Reports whether a trusted treasury's teller made a note. Operators vouch for its stamp. */
+  isFromTeller(note: Note): note is Note & { stamp: Stamp } {
+    const { stamp } = note;
+    return stamp !== undefined && (this.tellers.get(bytesToHex(stamp.account)) ?? []).some((teller) => equalBytes(teller, stamp.partition));
+  }
+
+  /** Reports whether that is its recipient's own teller. No other's advice means anything. */
+  isFromHome(note: Note): note is Note & { stamp: Stamp } {
+    return isHome(this.tellers, note.to, note.stamp);
   }
 
   digest(purpose: string, ...fields: Uint8Array[]): Uint8Array {

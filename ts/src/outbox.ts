@@ -5,13 +5,15 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { deskSends, search, type Sender } from "./direct.js";
 import { check, Rejected } from "./errors.js";
-import type { Note, Receipt, Transition } from "./format.js";
-import { boundID, drawnAt, fitsID, isPayID, isVoid, newPayID, reused, voidID, type Order } from "./keyed.js";
+import { zeroHash, type Note, type Receipt, type Transition } from "./format.js";
+import { boundID, drawnAt, fitsID, isPayID, isVoid, reused, termsOf, voidID, type Order } from "./keyed.js";
 import { formatAddress, parseAddress } from "./keys.js";
+import type { Orders } from "./orders.js";
 import { failed, refusedBefore, unproved, type Verdict } from "./outcome.js";
 import type { Part, Payer, Result } from "./payer.js";
 import type { Pool } from "./pool.js";
 import { checkPayment, type Payment } from "./seal.js";
+import { idOf, namesSource, newRef, refIn } from "./slips/source.js";
 import { checkID, flawOf } from "./spelling.js";
 import type { Store } from "./store.js";
 import { Turns } from "./turns.js";
@@ -26,15 +28,19 @@ export interface Sent extends Required<Payment>, Verdict {
   id: string;
   /** When it was first tried, in Unix milliseconds. */
   time: number;
-  /** A direct note debits nothing. Any other is an output of this wallet's chain. */
+  /** A direct note debits nothing. Any other is paid from an account, or from the key's own balance. */
   direct: boolean;
-  /** Absent if no note was made. It may change until the payment is saved. */
+  /** Absent if no note was made. It may change until the payment is saved. That of a payment from an account is its ref, and zeros. */
   noteID?: string;
+  /** The treasury in which the account is that it is paid from. */
+  treasury?: string;
+  /** The wallet's name for a payment, which its payee and its return have too, in hexadecimal. */
+  ref?: string;
   /** Of a saved direct note. */
   receipt?: Receipt;
   /** Of a payment from the balance that was made through this store. They may change until it is saved. */
   parts?: Part[];
-  /** Of the transition that has those parts. */
+  /** Of the transition that paid it from the key's own balance. */
   number?: bigint;
   /** As given to `pay`. */
   seen?: bigint;
@@ -66,6 +72,8 @@ const samePayment = (a: Sent, b: Sent) =>
 const orderOf = (sent: Omit<Sent, "id">): Order => ({ ...sent, to: parseAddress(sent.to) });
 const shown = ({ sent, concealed }: Letter): Sent =>
   concealed ? { ...sent, id: sent.outcome === "refused" ? voidID(sent.id) : "" } : sent;
+/** Where a letter is stored. That of a drawn payment stays in its place when its source is chosen. */
+const placeOf = (id: string) => (namesSource(id) ? `\0${refIn(id)}` : id);
 const hasEnded = ({ sent, final }: Letter) => sent.outcome === "saved" || final === true;
 /** The store is a cache: operators that resume from old disks can lose an outcome. Only the refusal of a direct note or of a concealed id needs none. */
 const restsOnOperators = ({ sent, concealed }: Letter) => sent.outcome === "saved" || (!sent.direct && !concealed);
@@ -77,6 +85,7 @@ export class Outbox {
     private readonly pool: Pool,
     private readonly sender: Sender,
     private readonly payer: Payer,
+    private readonly orders: Orders,
     private readonly store: Store,
     private readonly withhold: (sent: Sent) => boolean,
   ) {
@@ -92,9 +101,15 @@ export class Outbox {
     const memo = new Uint8Array(payment.memo ?? []);
     const terms = { time: Date.now(), direct, to, asset: payment.asset, amount: payment.amount, memo, ...unproved };
     const own = given === undefined;
-    const id = own ? (direct ? boundID(network, key, orderOf(terms)) : newPayID()) : given;
+    // A payment's drawn id changes if its source turns out to be an account. Until then nobody is given it.
+    const drawPayID = () => idOf(network, key, { treasury: zeroHash, ref: newRef() }, termsOf(network, orderOf(terms)));
+    const id = own ? (direct ? boundID(network, key, orderOf(terms)) : drawPayID()) : given;
     checkID(id);
-    check(direct ? !isPayID(id) : drawnAt(id) === undefined, "id_reused", "an id from newID is for send, and one from newPayID for pay");
+    check(
+      direct ? !isPayID(id) && !namesSource(id) : drawnAt(id) === undefined,
+      "id_reused",
+      "an id from newID is for send, and one from newPayID for pay",
+    );
     check(fitsID(network, key, id, orderOf(terms)), "id_reused", reused);
     const sent: Sent = { id, ...terms, ...(seen === undefined ? {} : { seen }) };
     if (isVoid(id)) return { ...sent, ...refusedBefore };
@@ -103,7 +118,7 @@ export class Outbox {
       const doubt = await this.#checkSpelling(sent);
       if (doubt) return { ...sent, ...doubt };
       const letter = { sent, concealed: own };
-      if (!(own && direct)) await this.store.put(id, letter); // that one is stored with its note, before it asks anything
+      if (!(own && direct)) await this.store.put(placeOf(id), letter); // that one is stored with its note, before it asks anything
       return this.#attempt(letter, own ? "own" : "first");
     });
   }
@@ -148,16 +163,16 @@ export class Outbox {
   /** Runs a task on an id's letter, unless another tab holds on to that. A stored letter must be of the `wanted` payment. */
   #alone(id: string, wanted: Sent | undefined, task: (letter: Letter | undefined) => Promise<Sent>): Promise<Sent> {
     const read = async () => {
-      const letter = (await this.store.get(id)) as Letter | undefined;
-      check(!letter || !wanted || samePayment(letter.sent, wanted), "id_reused", reused);
-      return letter;
+      const letter = (await this.store.get(placeOf(id))) as Letter | undefined;
+      check(!letter || !wanted || (letter.sent.id === id && samePayment(letter.sent, wanted)), "id_reused", reused);
+      return letter?.sent.id === id ? letter : undefined;
     };
     const look = async () => {
       const letter = (await read()) ?? (wanted && { sent: wanted });
       check(letter, "unknown_id", "nothing was sent under this id");
       return hasEnded(letter) && !restsOnOperators(letter) ? shown(letter) : { ...shown(letter), ...taken };
     };
-    return this.#turns.take(id, async () => task(await read()), look);
+    return this.#turns.take(placeOf(id), async () => task(await read()), look);
   }
 
   /**
@@ -193,14 +208,18 @@ export class Outbox {
     // The first release's chains list no payments, so a chain that lacks such a one proves no loss.
     const unlisted = !sent.direct && sent.outcome === "saved" && !sent.parts && !recorded;
     try {
-      if ((!sent.direct && (await this.payer.isOnRecord(sent))) || ((sent.direct || unlisted) && (await held()))) return sent;
+      if (
+        (!sent.direct && (await (sent.treasury ? this.orders : this.payer).isOnRecord(sent))) ||
+        ((sent.direct || unlisted) && (await held()))
+      )
+        return sent;
       if (sent.direct) reopened.note = await this.sender.remake(sent.id, orderOf(sent), noteID);
     } catch (error) {
       return { ...sent, ...failed(error, true) };
     }
     if (sent.direct ? !reopened.note : unlisted) return { ...sent, ...untraced };
     delete reopened.sent.receipt;
-    await this.store.put(sent.id, reopened);
+    await this.store.put(placeOf(sent.id), reopened);
     return this.#attempt(reopened, "repeat");
   }
 
@@ -209,13 +228,13 @@ export class Outbox {
     const own = kind === "own";
     const verdict = await (letter.sent.direct ? this.#send(letter, own) : this.#pay(letter, own, kind === "repeat"));
     const { sent } = letter;
-    const { obstacle } = verdict;
+    const obstacle = verdict.obstacle === "other_payment" ? "id_reused" : verdict.obstacle;
     if (obstacle === "id_reused" || obstacle === "desk_key" || (obstacle === "paid_since" && kind !== "repeat")) {
-      await this.store.delete(sent.id); // so that the id is free, or its first payment can still be repeated here
+      await this.store.delete(placeOf(sent.id)); // so that the id is free, or its first payment can still be repeated here
       throw new Rejected(obstacle, verdict.reason ?? reused);
     }
     if (verdict.outcome !== "in_doubt") return this.#end(sent, verdict, own && verdict.outcome === "refused");
-    if (letter.barred) await this.store.put(sent.id, letter);
+    if (letter.barred) await this.store.put(placeOf(sent.id), letter);
     return { ...sent, ...verdict };
   }
 
@@ -223,20 +242,20 @@ export class Outbox {
   async #end(before: Sent, { recorded = false, ...verdict }: Result, concealed: boolean): Promise<Sent> {
     const sent = { ...before, ...verdict };
     if (!sent.direct && (sent.outcome === "refused" || sent.noteID !== before.noteID)) {
-      // The transition that was signed here did not commit.
+      // What this store made ready is not what was paid.
       delete sent.parts;
       delete sent.number;
       if (sent.outcome === "refused") delete sent.noteID;
     }
     const letter: Letter = { sent, concealed, recorded, final: true };
-    await this.store.put(sent.id, letter);
+    await this.store.put(placeOf(sent.id), letter);
     return shown(letter);
   }
 
   #send({ sent, note, barred = false }: Letter, own: boolean): Promise<Verdict> {
     const keep = async (leaving: Note) => {
       sent.noteID = bytesToHex(leaving.id);
-      if (leaving !== note) await this.store.put(sent.id, { sent, note: leaving } satisfies Letter);
+      if (leaving !== note) await this.store.put(placeOf(sent.id), { sent, note: leaving } satisfies Letter);
     };
     return this.sender.send({
       id: sent.id,
@@ -251,12 +270,14 @@ export class Outbox {
   }
 
   #pay({ sent, transition, barred = false }: Letter, own: boolean, repeat: boolean): Promise<Result> {
-    const keep = (transition: Transition, parts: Part[]) => {
-      Object.assign(sent, { parts, number: transition.header.number, noteID: parts[0]?.noteID });
-      return this.store.put(sent.id, { sent, transition } satisfies Letter);
+    const keep = (how: Partial<Sent>, transition?: Transition) => {
+      delete sent.number;
+      delete sent.treasury;
+      Object.assign(sent, how);
+      return this.store.put(placeOf(sent.id), { sent, ...(transition && { transition }) } satisfies Letter);
     };
     const withheld = () => this.withhold(sent);
-    return this.payer.pay({
+    return this.orders.pay({
       id: sent.id,
       order: orderOf(sent),
       own,
@@ -264,6 +285,8 @@ export class Outbox {
       barred,
       header: transition?.header,
       seen: sent.seen,
+      madeHere: async () => new Set((await this.list()).map(({ ref }) => ref)),
+      source: sent.treasury && sent.ref ? { treasury: hexToBytes(sent.treasury), ref: hexToBytes(sent.ref) } : undefined,
       keep,
       withheld,
     });

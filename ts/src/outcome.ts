@@ -1,4 +1,4 @@
-import { Unanswered } from "./request.js";
+import { TellerSilent, Unanswered } from "./request.js";
 import { Rejected, type FailureClass } from "./errors.js";
 import { Reason } from "./wire.js";
 
@@ -8,7 +8,7 @@ import { Reason } from "./wire.js";
  */
 export type Outcome = "saved" | "refused" | "in_doubt";
 
-/** What kept a write from being saved: the operators' answer, another device's write, or a rule that it breaks. */
+/** What kept a write from being saved: the operators' or the teller's answer, another device's write, or a rule that it breaks. */
 export type Obstacle =
   | "busy"
   | "denied"
@@ -17,12 +17,17 @@ export type Obstacle =
   | "disks_full"
   | "refused_before"
   | "no_answer"
+  | "teller_silent"
+  | "expired"
+  | "claimed"
+  | "too_soon"
   | "rival"
   | "interrupted"
   | FailureClass;
 
 export function obstacleOf(error: Unanswered | Rejected): Obstacle {
   if (error instanceof Rejected) return error.failure;
+  if (error instanceof TellerSilent) return "teller_silent";
   if (error.busy) return "busy";
   switch (error.problem?.reason) {
     case Reason.denied:

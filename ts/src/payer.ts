@@ -1,20 +1,19 @@
-// Pays an id from the balance once. The chain records its payment or its refusal, and only the first of those stands.
+// Pays an id from the key's own balance once. The chain records its payment or its refusal, and only the first of those stands.
 import { equalBytes } from "@noble/curves/utils.js";
-import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
-import { askAccount } from "./choose.js";
-import { departureFinder } from "./departures.js";
 import { check, Rejected } from "./errors.js";
-import type { Header, Transition } from "./format.js";
+import { zeroHash, type Header, type Transition } from "./format.js";
 import { flipped, isPayID, isRefusal, isUseOf, payoutOf, RecordChain, recordKey, reused, termsOf, type Order } from "./keyed.js";
 import { formatAddress, parseAddress } from "./keys.js";
 import { isPaid, openChange, type Head, type Payout } from "./ledger.js";
 import type { Sent } from "./outbox.js";
 import { failed, refusedBefore, saved, unsent, type Obstacle, type Verdict } from "./outcome.js";
 import type { Pool } from "./pool.js";
+import { namesSource, refOf, type Source } from "./slips/source.js";
 import { unconfirmed, type Signed, type Writer } from "./writer.js";
 
-/** One note of a payment. It goes to the recipient, or to a desk that passes it on. */
+/** One note of a payment. It goes to the recipient, or to a teller or desk that passes it on. */
 export interface Part {
   via: string;
   amount: bigint;
@@ -34,8 +33,14 @@ export interface Paying {
   /** Of the last transition that an earlier try stored. */
   header: Header | undefined;
   seen: bigint | undefined;
-  /** Stores each transition, before it is sent. */
-  keep: (transition: Transition, parts: Part[]) => Promise<void>;
+  /** Another store has paid from an account since then. */
+  replaced?: boolean;
+  /** Returns the refs of this store's payments. */
+  madeHere: () => Promise<Set<string | undefined>>;
+  /** The account that an earlier try ordered it from. */
+  source: Source | undefined;
+  /** Stores how it is paid, and each transition, before that is sent. */
+  keep: (how: Partial<Sent>, transition?: Transition) => Promise<void>;
   withheld: () => boolean;
 }
 
@@ -44,6 +49,8 @@ export type Result = Verdict & { noteID?: string; recorded?: boolean };
 
 /** These are the payment's own faults. After any other the operators would not take its refusal either. */
 const grounds: (Obstacle | undefined)[] = ["overdraft", "bad_payment", "malformed", "recipient_full", "recipient_left"];
+
+export const paidSince = "this key has made another payment meanwhile";
 
 export class Payer {
   constructor(
@@ -72,18 +79,22 @@ export class Payer {
         if (presumed && error instanceof Rejected) return unconfirmed;
         return this.#giveUp(paying, head, held ? failed(error, true) : unsent(error));
       }
-      const parts = signed.transition.outputs.map((note, i) => ({
-        via: formatAddress(note.to),
-        amount: signed.amounts[i] ?? 0n,
-        noteID: bytesToHex(note.id),
-      }));
-      await paying.keep(signed.transition, parts);
+      const { network, key } = this.pool.login;
+      const { header, outputs } = signed.transition;
+      const parts = outputs.map((note) => ({ via: formatAddress(note.to), amount: paying.order.amount, noteID: bytesToHex(note.id) }));
+      const ref = bytesToHex(refOf(network, key, payoutOf(network, paying.id, paying.order).key));
+      await paying.keep({ parts, ref, number: header.number, noteID: parts[0]?.noteID ?? "" }, signed.transition);
       const verdict = await this.writer.submit(signed, undefined, paying.withheld);
       held ||= verdict.outcome === "in_doubt";
       if (verdict.outcome !== "refused" || verdict.obstacle === "rival") return verdict;
       return presumed && !paying.own && grounds.includes(verdict.obstacle) ? unconfirmed : this.#giveUp(paying, head, verdict);
     });
     return result.obstacle === "rival" && (held || !paying.own) ? { ...result, outcome: "in_doubt" } : result;
+  }
+
+  /** Returns the id's outcome if the chain has it. With no head it claims the chain, which decides every transition that is in doubt. */
+  lookUp(paying: Paying, head: Head | undefined): Promise<Result | undefined> {
+    return head ? this.#inChain(paying, head) : this.writer.inTurn(async () => this.#inChain(paying, await this.chain.claim()));
   }
 
   /** Reports whether the chain has a payment, or a refusal, that a store remembers. Operators that resume from old disks can lose one. */
@@ -123,9 +134,9 @@ export class Payer {
 
   /** Records that a named id is for this payment, and for no direct note. It returns an outcome that the record has. */
   async #reserve({ id, order }: Paying): Promise<Result | undefined> {
-    if (isPayID(id)) return undefined;
+    if (isPayID(id) || namesSource(id)) return undefined;
     const { network, key } = this.pool.login;
-    const wanted = { paid: true, terms: termsOf(network, order), to: order.to, note: randomBytes(32), saved: false };
+    const wanted = { paid: true, terms: termsOf(network, order), to: order.to, note: zeroHash, saved: false };
     // A device whose chain has not begun refuses an id here, and then claims. So each round reads this after its own claim.
     const { record } = await new RecordChain(this.pool, recordKey(network, key, id)).begin(wanted);
     check(isUseOf(record, wanted), "id_reused", reused);
@@ -133,12 +144,10 @@ export class Payer {
     return record.saved ? { ...saved, noteID: bytesToHex(record.note) } : undefined;
   }
 
-  async #sign({ id, order, seen }: Paying, head: Head): Promise<Signed> {
+  async #sign({ id, order, seen, replaced }: Paying, head: Head): Promise<Signed> {
+    check(!replaced, "paid_since", paidSince);
     if (seen !== undefined) await this.#checkNonePaid(seen, head);
     const draft = await this.writer.draft(head);
-    await draft.meetDebtors(order.asset, (desk) => askAccount(this.pool, desk));
-    await draft.meetPayee(order, (payee) => askAccount(this.pool, payee));
-    await draft.followHeirs(order, departureFinder(this.pool));
     draft.pay(order, payoutOf(this.pool.login.network, id, order), id);
     return draft.sign();
   }
@@ -147,7 +156,7 @@ export class Payer {
   async #checkNonePaid(after: bigint, head: Head): Promise<void> {
     const { network, key } = this.pool.login;
     for await (const step of this.chain.steps(after + 1n, head.number)) {
-      check(!openChange(network, key, step).payouts.some(isPaid), "paid_since", "this key has made another payment meanwhile");
+      check(!openChange(network, key, step).payouts.some(isPaid), "paid_since", paidSince);
     }
   }
 

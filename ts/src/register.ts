@@ -1,70 +1,35 @@
 // A chain's register: all that its writer must remember besides balances. docs/encoding.md lists the records.
 import { equalBytes, numberToBytesBE } from "@noble/curves/utils.js";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
-import { bool, bytes, decode, encode, fixed, fromText, list, struct, text, trailing, u64, type Codec, type Of } from "./codec.js";
-import { Address, Hash, NoteID } from "./format.js";
-import type { Key } from "./keys.js";
+import { bool, decode, fixed, fromText, list, struct, text, trailing, u64, type Codec, type Of } from "./codec.js";
+import { Address, NoteID } from "./format.js";
 import type { Edit, StateChange } from "./ledger.js";
-import type { Network } from "./network.js";
-import { Route, type Origin } from "./route.js";
-import { maxMemo } from "./seal.js";
 
 export const maxSenders = 1024;
-export const maxDesks = 1024;
-export const tagBytes = 8;
 
 /** Whom a chain credits, besides the desks of the trusted accounts. */
 export const Policy = struct({ anyone: bool, senders: list(Address, maxSenders), label: trailing(text(32)) });
 export type Policy = Of<typeof Policy>;
 
-/** Which desks owe this wallet how much of one asset. */
-export const Backing = list(struct({ desk: Address, amount: u64 }), maxDesks);
-export type Backing = Of<typeof Backing>;
-
-/** The treasuries whose money one payee has turned down, the latest last. */
-export const maxRefusals = 16;
-export const Refusals = list(Hash, maxRefusals);
-
-/** An output before it is sealed. A return waits in the register in this form while its payer's mailbox is full. */
-export const Outgoing = struct({ to: Address, asset: text(32), amount: u64, memo: bytes(maxMemo), route: Route });
-export type Outgoing = Of<typeof Outgoing>;
-
 /** A payout, with the transition that made it. */
 const PastPayout = struct({ key: fixed(16), terms: fixed(16), note: NoteID, number: u64 });
 export const PastPayouts = list(PastPayout, 4096);
 
-const name = (table: string, ...fields: Uint8Array[]) => bytesToHex(concatBytes(fromText(table), ...fields));
-const heldPrefix = name("h");
+/** Returns a record's key, in hexadecimal. */
+export const recordName = (table: string, ...fields: Uint8Array[]): string => bytesToHex(concatBytes(fromText(table), ...fields));
 const place = (number: bigint, index: number) => [numberToBytesBE(number, 8), numberToBytesBE(index, 2)];
 
-/** The records' keys, in hexadecimal. */
 export const records = {
-  policy: name("p"),
-  schedule: name("c"),
+  policy: recordName("p"),
+  schedule: recordName("c"),
   /** The earlier payouts in a snapshot, which are not kept as a record. */
-  payouts: name("i"),
-  tags: (number: bigint) => name("t", numberToBytesBE(number, 8)),
-  returned: (number: bigint, index: number) => name("r", ...place(number, index)),
+  payouts: recordName("i"),
+  /** An earlier release's payment has come back. */
+  returned: (number: bigint, index: number) => recordName("r", ...place(number, index)),
+  cameBack: (ref: Uint8Array) => recordName("r", ...place(0n, 0), ref),
   /** Anyone can say that it did not credit a direct note, so the key names who did. */
-  declined: (recipient: Uint8Array, note: Uint8Array) => name("r", ...place(0n, 0), recipient.subarray(0, 16), note),
-  /** A note that has no place in the chain of whoever gets its return is told apart by its id. */
-  held: (to: Uint8Array, { partition, number, index, note }: Origin) =>
-    name("h", to, ...place(number, index), ...(number === 0n || !equalBytes(partition, to) ? [note] : [])),
-  account: (desk: Uint8Array) => name("a", desk),
-  refusals: (payee: Uint8Array) => name("n", payee),
-  backing: (asset: string) => name("b", fromText(asset)),
-  overlap: (asset: string) => name("d", fromText(asset)),
-  excess: (asset: string) => name("e", fromText(asset)),
+  declined: (recipient: Uint8Array, note: Uint8Array) => recordName("r", ...place(0n, 0), recipient.subarray(0, 16), note),
 };
-
-const Tagged = struct({ to: Address, asset: text(32), amount: u64, route: Route });
-
-/** Returns what lets a payer recognise its own payment when that comes back. That of a return or a message is zero, and matches nothing. */
-export function tagOf(net: Network, key: Key, id: Uint8Array, output: Of<typeof Tagged>): Uint8Array {
-  if (output.route.returns || output.amount === 0n) return new Uint8Array(tagBytes);
-  const digest = net.digest("output tag", key.seed(), id, encode(Tagged, output));
-  return digest.slice(0, tagBytes).map((byte, i) => (i === 0 ? byte | 1 : byte));
-}
 
 /** The records and the payouts of a chain, up to a transition. It is plain data, so that a store can keep it. */
 export interface Register {
@@ -129,9 +94,10 @@ export class Edits {
     this.#values.set(key, value);
   }
 
-  /** Lists the keys of the returns that earlier transitions held back. */
-  held(): string[] {
-    return [...this.register.records.keys()].filter((key) => key.startsWith(heldPrefix));
+  /** Lists the keys that earlier transitions have left in a table. */
+  keys(table: string): string[] {
+    const prefix = recordName(table);
+    return [...this.register.records.keys()].filter((key) => key.startsWith(prefix));
   }
 
   list(): Edit[] {

@@ -1,13 +1,14 @@
 // Operators cannot see who sends a direct note, and a desk's thief can still sign as its address. So the recipient asks whether
 // the key that signed still acts for the sender. Payments need no question, since only the present key can commit one.
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { Rejected } from "./errors.js";
 import { formatAddress } from "./keys.js";
-import type { Waiting } from "./mailbox.js";
+import type { Waiting } from "./opening.js";
 import type { Policy } from "./register.js";
 import { Unanswered } from "./request.js";
+import { reasons } from "./slips/reasons.js";
+import { why } from "./slips/slip.js";
 
-export const reasonReplacedKey = "the sender has replaced its key, so a direct note in its name may be a thief's";
+const mayBeAThiefs = "the sender has replaced its key, so a direct note in its name may be a thief's";
 
 const questionsAtOnce = 32;
 
@@ -43,8 +44,8 @@ export function markReplacedKeys(
     return answer;
   };
   const mark = async (waiting: Waiting): Promise<Waiting> => {
-    const { note, content } = waiting;
-    if (note.stamp || content instanceof Error) return waiting;
+    const { stamp, plain: content } = waiting;
+    if (stamp || !content) return waiting;
     const sender = bytesToHex(content.from);
     if (content.amount > 0n && policy?.anyone && !listed.has(sender)) return waiting; // it would take the same from the thief's own address
     const waits = unanswered.get(sender);
@@ -57,8 +58,8 @@ export function markReplacedKeys(
       return { ...waiting, waits: error };
     }
     // A thief's words must not go with the desk's name. An amount keeps its sender, who is told. A message keeps its memo.
-    if (content.amount > 0n) return { ...waiting, keyReplaced: true, content: { ...content, memo: new Uint8Array() } };
-    return { ...waiting, content: new Rejected("forged", `${reasonReplacedKey}: ${formatAddress(content.from)}`), memo: content.memo };
+    if (content.amount > 0n) return { ...waiting, refusal: why(reasons.replacedKey), memo: new Uint8Array() };
+    return { ...waiting, plain: undefined, unreadable: `${mayBeAThiefs}: ${formatAddress(content.from)}` };
   };
   return Promise.all(page.map(mark));
 }

@@ -4,7 +4,7 @@ import { check, messageOf } from "./errors.js";
 import { afterFailure, classOf, whileUnanswered } from "./flow.js";
 import type { Note } from "./format.js";
 import type { Link, Pool } from "./pool.js";
-import { Problem, Reason, type Reply, type ReplyOf, type Request } from "./wire.js";
+import { awaitMs, Problem, Reason, type Reply, type ReplyOf, type Request } from "./wire.js";
 
 /** How long past its deadline a request waits to hear its last attempts declined. */
 const graceMs = 1000;
@@ -46,6 +46,13 @@ export class Unanswered extends Error {
   /** The operators are up, and asked for more time than the request had. This is no outage. */
   get busy(): boolean {
     return this.problem?.busy ?? this.queued;
+  }
+}
+
+/** The operators have the request, and its teller has not answered. */
+export class TellerSilent extends Unanswered {
+  constructor() {
+    super("the teller has not answered in time", true);
   }
 }
 
@@ -135,9 +142,10 @@ class OpenRequest<T> {
     const silent = ageMs >= patienceMs / 2 && link.silent(ageMs);
     // A WebSocket shows nothing of a frame until it is whole, and a pong waits behind it. Copies would only share the slow line.
     const mayBeInTransit = silent && this.#sent.has(link) && isBulky(this.request);
+    const heldMs = this.request.type === "await" && !silent ? awaitMs : 0;
     return whileUnanswered({
       kind,
-      ageMs,
+      ageMs: ageMs - heldMs,
       earlier: this.#trying.size - 1,
       patienceMs,
       silent: silent && !mayBeInTransit,
@@ -171,7 +179,7 @@ class OpenRequest<T> {
       }
       this.resolve(this.accept(reply));
       this.#end();
-      this.pool.served(link, performance.now() - sent);
+      if (this.request.type !== "await") this.pool.served(link, performance.now() - sent);
     } catch (error) {
       if (!this.#over) this.#failed(link, error);
     } finally {

@@ -1,22 +1,30 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
+import { Accounts, type Holdings } from "./accounts.js";
 import { Chain } from "./chain.js";
-import { Collector, type Collected, type Received } from "./collector.js";
+import { clearAt, Collector, type Collected, type Received } from "./collector.js";
 import type { Socket } from "./connection.js";
 import { Sender } from "./direct.js";
+import { heldReturns } from "./draft.js";
 import { check } from "./errors.js";
 import { isTaken, partsOf, Tracer, type Fate } from "./fate.js";
-import { readHistory, type Movement } from "./history.js";
+import { History, type Movement, type Statement } from "./history.js";
+import { Inbox } from "./inbox.js";
+import type { Incoming } from "./incoming.js";
 import { formatAddress, Key } from "./keys.js";
-import type { Balances } from "./ledger.js";
-import type { Incoming } from "./mailbox.js";
+import { pagesFrom } from "./mailbox.js";
 import { Network } from "./network.js";
+import { Opener } from "./opening.js";
+import { Orders } from "./orders.js";
 import { Outbox, type Sent } from "./outbox.js";
+import { saved, type Verdict } from "./outcome.js";
 import { Payer } from "./payer.js";
 import { policyIn, policyOf } from "./policy.js";
 import { Pool, type OperatorState } from "./pool.js";
-import { Edits, Outgoing } from "./register.js";
+import { Recaller, type Recallable } from "./recall.js";
+import { Edits } from "./register.js";
 import type { Payment } from "./seal.js";
 import { within, type Store } from "./store.js";
+import { Tellers } from "./teller.js";
 import { holderOf } from "./token.js";
 import { Writer } from "./writer.js";
 
@@ -52,7 +60,10 @@ export class Wallet {
   readonly #chain: Chain;
   readonly #writer: Writer;
   readonly #collector: Collector;
+  readonly #accounts: Accounts;
+  readonly #history: History;
   readonly #tracer: Tracer;
+  readonly #recaller: Recaller;
   readonly #outbox: Outbox;
 
   constructor(options: WalletOptions) {
@@ -72,10 +83,20 @@ export class Wallet {
     const wishes = { policy: creditFrom === undefined ? undefined : policyOf(creditFrom), keyFile: policyIn(keyFile) };
     const writer = new Writer(this.#pool, this.#chain, own, wishes);
     this.#writer = writer;
-    this.#collector = new Collector(this.#pool, this.#chain, writer, own);
-    const [sender, payer] = [new Sender(this.#pool, this.#chain), new Payer(this.#pool, this.#chain, writer)];
-    this.#tracer = new Tracer(this.#pool, this.#chain, writer, this.#collector, own);
-    this.#outbox = new Outbox(this.#pool, sender, payer, within(own, "sent/"), withhold);
+    const [pool, chain, opener] = [this.#pool, this.#chain, new Opener(network, key)];
+    const inbox = new Inbox({
+      pagesFrom: (floor, cursor, seen) => pagesFrom(pool, floor, cursor, seen),
+      idleUntil: (after) => chain.idleUntil(after),
+      bearsOnBalance: ({ stamp }) => stamp !== undefined && network.tellers.has(bytesToHex(stamp.account)),
+    });
+    const [tellers, payer] = [new Tellers(pool, inbox, opener), new Payer(pool, chain, writer)];
+    this.#collector = new Collector(pool, chain, writer, own, inbox, opener);
+    this.#accounts = new Accounts(pool, chain, writer, tellers);
+    this.#history = new History(network, key, chain, this.#accounts);
+    this.#tracer = new Tracer(pool, chain, writer, this.#collector, own, tellers, this.#history);
+    this.#recaller = new Recaller(pool, tellers, this.#history);
+    const orders = new Orders(pool, chain, payer, tellers, this.#accounts, this.#collector, this.#history);
+    this.#outbox = new Outbox(pool, new Sender(pool, chain), payer, orders, within(own, "sent/"), withhold);
   }
 
   /**
@@ -89,10 +110,11 @@ export class Wallet {
   }
 
   /**
-   * Pays from the balance, in a transition of this key's chain. The same id pays once, from any device. It draws one as `send` does.
+   * Pays from the balance: by an order to the wallet's teller, or else in a transition of this key's chain. It is saved once the
+   * money has moved. The same id pays once, from any device. It draws one as `send` does.
    *
-   * `seen` is the last transition that the user knew of. With it, nothing is paid if a later one has made another payment:
-   * the first try throws a Rejected of class "paid_since", and a repeat is refused with that obstacle.
+   * `seen` is the last transition that the user knew of. With it, nothing is paid if a later one has made another payment, or if
+   * another store has paid from an account since: the first try throws a Rejected of class "paid_since", and a repeat is refused with that obstacle.
    */
   pay(id: string | undefined, payment: Payment, seen?: bigint): Promise<Sent> {
     return this.#outbox.post(id, payment, false, seen);
@@ -115,15 +137,25 @@ export class Wallet {
     return this.#outbox.list();
   }
 
-  /** Asks where a payment is: waiting at a desk or at its recipient, arrived, consumed or returned. */
+  /** Asks where a payment is: waiting, unclaimed, arrived, consumed or returned. */
   fate(sent: Sent): Promise<Fate> {
     return this.#tracer.fateOf(sent);
   }
 
-  /** Asks whether a payment's notes are consumed, by its recipient or by the desks that pass it on. `fate` tells these apart. */
-  async consumed(sent: Pick<Sent, "to" | "noteID" | "parts">): Promise<boolean> {
-    const fates = await Promise.all(partsOf(sent).map(async (part) => isTaken(this.#pool, part)));
+  /** Asks whether a payment's notes are consumed, by its recipient or by the teller that passes it on. `fate` tells these apart. */
+  async consumed(sent: Pick<Sent, "to" | "noteID" | "parts" | "treasury">): Promise<boolean> {
+    const parts = partsOf(sent);
+    if (sent.treasury) return parts.length > 0 && (await this.statement()).entries.some(({ noteID }) => noteID === sent.noteID);
+    const fates = await Promise.all(parts.map(async (part) => isTaken(this.#pool, part)));
     return fates.length > 0 && fates.every(Boolean);
+  }
+
+  /**
+   * Takes back a payment that its payee has not claimed within the treasury's period. Give its id, or the payment.
+   * It is saved once the money is back. A refusal closes nothing, so the call may be repeated later.
+   */
+  recall(payment: string | Recallable): Promise<Verdict> {
+    return this.#recaller.recall(payment);
   }
 
   /** Yields the waiting notes, oldest first, as `collect` would book them. It consumes nothing. */
@@ -131,21 +163,21 @@ export class Wallet {
     return this.#collector.preview();
   }
 
-  /** Consumes the waiting notes. It credits those that it trusts, and returns the other payments. */
+  /** Consumes the waiting notes. It credits those that it trusts, and sends the other payments back. It also returns what `clear` has consumed. */
   collect(): Promise<Collected> {
     return this.#collector.collect();
+  }
+
+  /** Moves the tellers' advices into the chain, if 16 or more wait, so that the mailbox stays short. `pay` does that by itself. */
+  async clear(): Promise<Verdict> {
+    return (await this.#collector.hasToClear(clearAt)) ? this.#collector.clear(clearAt) : saved;
   }
 
   /** Lists the ids of the collected notes whose money has yet to go back. A later `collect` sends it, even if no note waits. */
   async heldReturns(): Promise<string[]> {
     const head = await this.#chain.head();
     if (head.bound) return []; // a desk's own program sends them
-    const register = await this.#writer.registerAt(head);
-    const edits = new Edits(register);
-    return edits.held().flatMap((key) => {
-      const origin = edits.read(key, Outgoing)?.route.returns;
-      return origin ? [bytesToHex(origin.note)] : [];
-    });
+    return heldReturns(new Edits(await this.#writer.registerAt(head)));
   }
 
   /** Lists the notes that were collected through this store. `collect` settles those in doubt. */
@@ -153,18 +185,21 @@ export class Wallet {
     return this.#collector.received();
   }
 
-  /** Reads the balances after the last transition, whichever client wrote it. */
-  async balance(): Promise<{ number: bigint; balances: Balances }> {
-    const { number, balances } = await this.#chain.head();
-    return { number, balances };
+  /** Reads what the wallet has, whichever client last used it. It opens an account that has been paid into, so that nobody can recall that. */
+  balance(): Promise<Holdings> {
+    return this.#accounts.holdings();
+  }
+
+  /** Lists the key's whole history, oldest first, on any device. What moved in an account has its party and its memo. */
+  statement(): Promise<Statement> {
+    return this.#history.statement();
   }
 
   /** Reads what the transitions after one number did to the balances, up to another that `balance` has returned. */
   async history(after: bigint, upTo: bigint): Promise<Movement[]> {
     const isNumber = (number: bigint) => typeof number === "bigint" && number >= 0n && number < 2n ** 63n;
     check(isNumber(after) && isNumber(upTo), "malformed", "a transition's number is a bigint");
-    const { network, key } = this.#pool.login;
-    return readHistory(network, key, this.#chain, after, upTo);
+    return this.#history.between(after, upTo);
   }
 
   /** Asks one operator how it is. */

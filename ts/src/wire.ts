@@ -1,5 +1,5 @@
 // The client protocol's messages, as docs/encoding.md lists them.
-import { bool, list, option, struct, text, u16, u32, u64, u8, union, type Codec, type Of } from "./codec.js";
+import { bool, fixed, list, option, struct, text, u16, u32, u64, u8, union, type Codec, type Of } from "./codec.js";
 import * as f from "./format.js";
 import type { Key } from "./keys.js";
 import { Handovers } from "./seats.js";
@@ -9,6 +9,9 @@ export const Hello = struct({ version: u8, network: f.Hash, token: option(Token)
 
 /** The version of the clients' protocol that this library speaks. */
 export const version = 3;
+
+/** How long an operator may hold an `await`. */
+export const awaitMs = 1000;
 
 const Cursor = struct({ session: u64, next: u64, end: u64 });
 
@@ -26,6 +29,7 @@ const Request = union({
   follow: struct({ redirects: bool }),
   askStanding: struct({ mailbox: f.Address, fresh: bool }),
   search: struct({ address: f.Address, note: f.NoteID, number: u64 }),
+  await: struct({ mailbox: f.Address, ticket: fixed(4) }),
 });
 /** One that needs a key is made with the wallet's own, unless it names a `signer`. */
 export type Request = Of<typeof Request> & { signer?: Key };

@@ -8,6 +8,7 @@ import { decode } from "./codec.js";
 import { Draft, type Terms } from "./draft.js";
 import { check } from "./errors.js";
 import type { Header } from "./format.js";
+import { standingsAt } from "./heirs.js";
 import { readSide } from "./keyed.js";
 import { openChange, type Head, type StateChange, type Step } from "./ledger.js";
 import { failed, saved, type Verdict } from "./outcome.js";
@@ -78,7 +79,7 @@ export class Writer {
     const register = await this.registerAt(head);
     // A key file's lines add to the early policy, which counts for nothing once they are recorded.
     const early = this.wishes.keyFile && !register.records.has(records.policy) ? await this.earlyPolicy() : undefined;
-    return new Draft({ network, key, ...this.wishes, early, ...limits }, head, register);
+    return Draft.begin({ network, key, standing: standingsAt(this.pool), ...this.wishes, early, ...limits }, head, register);
   }
 
   /** Reads the senders that the commands were given before the chain began. */
@@ -92,25 +93,32 @@ export class Writer {
    * A reader may later take it further, but then the head's next number is taken, and nothing that is drafted on it can commit.
    */
   registerAt(head: Head, atHand: Step[] = []): Promise<Register> {
-    return this.#reading.exclusive("register", async () => {
-      if (!this.#register) {
-        this.#register = usable((await this.store.get("register")) as Register | undefined);
-        this.#stored = this.#register.number;
-      }
-      if (head.snapshot > this.#register.number + 1n) this.#register = startFor(head);
-      const leads = await this.#catchUp(this.#register, head, atHand);
-      if (!leads) {
-        [this.#register, this.#stored] = [startFor(head), 0n];
-        const rebuilt = await this.#catchUp(this.#register, head, atHand);
-        check(rebuilt, "broken_chain", "the chain changed while it was read");
-      }
-      const register = this.#register;
-      if (register.number - this.#stored >= storeEvery) {
-        this.#stored = register.number;
-        await this.store.put("register", register);
-      }
-      return register;
-    });
+    return this.#reading.exclusive("register", () => this.#bringTo(head, atHand));
+  }
+
+  /** Returns a copy of the records at a head, for a reader whom no commit would stop. */
+  recordsAt(head: Head): Promise<Register["records"]> {
+    return this.#reading.exclusive("register", async () => new Map((await this.#bringTo(head, [])).records));
+  }
+
+  async #bringTo(head: Head, atHand: Step[]): Promise<Register> {
+    if (!this.#register) {
+      this.#register = usable((await this.store.get("register")) as Register | undefined);
+      this.#stored = this.#register.number;
+    }
+    if (head.snapshot > this.#register.number + 1n) this.#register = startFor(head);
+    const leads = await this.#catchUp(this.#register, head, atHand);
+    if (!leads) {
+      [this.#register, this.#stored] = [startFor(head), 0n];
+      const rebuilt = await this.#catchUp(this.#register, head, atHand);
+      check(rebuilt, "broken_chain", "the chain changed while it was read");
+    }
+    const register = this.#register;
+    if (register.number - this.#stored >= storeEvery) {
+      this.#stored = register.number;
+      await this.store.put("register", register);
+    }
+    return register;
   }
 
   /** Takes in the changes that a register lacks, reading those that are not at hand. It reports whether they lead to the head. */

@@ -4,15 +4,17 @@ import { test } from "node:test";
 import type { Chain } from "../src/chain.js";
 import { Collector } from "../src/collector.js";
 import { Draft } from "../src/draft.js";
+import type { Inbox } from "../src/inbox.js";
 import { memoryStore } from "../src/index.js";
 import { emptyHead } from "../src/ledger.js";
+import { Opener } from "../src/opening.js";
 import { Pool } from "../src/pool.js";
 import { emptyRegister } from "../src/register.js";
 import { noRoute } from "../src/route.js";
 import { seal } from "../src/seal.js";
 import { Reason } from "../src/wire.js";
 import type { Writer } from "../src/writer.js";
-import { position } from "./ledger.js";
+import { left, position, treasury } from "./ledger.js";
 import { Operators, problem, token } from "./operators.js";
 import { alice, bob, home } from "./world.js";
 
@@ -32,9 +34,10 @@ async function collectUnanswered(pages: number) {
   const writer: Pick<Writer, "inRounds" | "presume" | "draft"> = {
     inRounds: (write) => write(true),
     presume: () => Promise.resolve(emptyHead()),
-    draft: (head) => Promise.resolve(new Draft({ network: home, key: alice, policy }, head, emptyRegister())),
+    draft: (head) => Draft.begin({ network: home, key: alice, policy, ...left(treasury) }, head, emptyRegister()),
   };
-  const collected = await new Collector(pool, {} as Chain, writer as Writer, memoryStore()).collect().finally(() => pool.close());
+  const collector = new Collector(pool, {} as Chain, writer as Writer, memoryStore(), {} as Inbox, new Opener(home, alice));
+  const collected = await collector.collect().finally(() => pool.close());
   return { ...collected, questions };
 }
 

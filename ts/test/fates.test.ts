@@ -48,7 +48,7 @@ test("only a direct note comes back by its recipient's word", () => {
   const notice = { from: "payee", declines: "note", amount: 1n, memo: new Uint8Array() } as Incoming;
   const cameBack = (direct: boolean) =>
     follow({ ...payment("order"), to: "payee", noteID: "note", amount: 500n, direct }, undefined, [notice]).cameBack;
-  assert.deepEqual([cameBack(true), cameBack(false)], [500n, 0n]);
+  assert.deepEqual([cameBack(true), cameBack(false)], ["all", undefined]);
   // @ts-expect-error The call of an earlier release does not say which it was.
   assert.throws(() => bringsBack(notice, { via: "payee", noteID: "note", amount: 500n }), /third argument/);
 });

@@ -2,8 +2,10 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import type { Note } from "../src/format.js";
 import { Inbox, type InboxSource } from "../src/inbox.js";
-import type { Cursor, Page, Waiting } from "../src/mailbox.js";
+import type { Cursor, Page } from "../src/mailbox.js";
+import type { Waiting } from "../src/opening.js";
 import { desk, noteFrom } from "./ledger.js";
 
 /** One node's mailbox, which gives a note a page, and its chain. */
@@ -24,6 +26,8 @@ class Mailbox implements InboxSource {
     this.#lastConsumer = ++this.head;
   }
 
+  bearsOnBalance = ({ sealed }: Note) => sealed.length === 1;
+
   idleUntil(after: bigint): Promise<bigint | undefined> {
     return Promise.resolve(after >= this.#lastConsumer ? this.head : undefined);
   }
@@ -42,7 +46,7 @@ class Mailbox implements InboxSource {
   async look(most = Infinity): Promise<bigint[]> {
     const amounts = [];
     for await (const page of this.inbox.pages()) {
-      amounts.push(...page.map(({ content }) => (content instanceof Error ? 0n : content.amount)));
+      amounts.push(...page.map((note) => (note as Waiting).plain?.amount ?? 0n));
       if (amounts.length >= most) break;
     }
     return amounts;
@@ -73,5 +77,26 @@ test("notes past what is remembered are still listed", async () => {
   const box = new Mailbox();
   for (const amount of [1n, 2n, 3n]) box.arrive(amount, amount === 3n ? 1 : 3 * 2 ** 20);
   await box.look();
-  assert.deepEqual([await box.look(), box.fetched], [[1n, 2n, 3n], 5]);
+  assert.deepEqual([await box.look(), box.fetched], [[1n, 2n, 3n], 4]);
+});
+
+test("the balance finds an advice behind any large notes, and fetches none of them twice", async () => {
+  const box = new Mailbox();
+  for (const bytes of [3 * 2 ** 20, 3 * 2 ** 20, 1]) box.arrive(1n, bytes);
+  await box.inbox.ofBalance();
+  box.arrive(1n, 1);
+  assert.deepEqual([(await box.inbox.ofBalance()).notes.length, box.fetched], [2, 4]);
+});
+
+test("looks at the same time share their fetches, and each sees all that came before it", async () => {
+  const box = new Mailbox();
+  box.arrive(1n);
+  box.arrive(2n, 1);
+  const [first, balance] = [box.look(), box.inbox.ofBalance()];
+  while (box.fetched === 0) await Promise.resolve();
+  box.arrive(3n);
+  assert.deepEqual(
+    [await box.look(), (await first).slice(0, 2), (await balance).notes.length, box.fetched],
+    [[1n, 2n, 3n], [1n, 2n], 1, 3],
+  );
 });

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { anyone, desk, Ledger, noteFrom } from "./ledger.js";
+import { anyone, desk, Ledger, plainFrom } from "./ledger.js";
 
 for (const [lowDisks, limit] of [
   [false, 2 ** 20],
@@ -10,10 +10,10 @@ for (const [lowDisks, limit] of [
     const ledger = new Ledger();
     for (let made = 0; made < (lowDisks ? 512 : 16384);) {
       await ledger.write(
-        (draft) => {
+        async (draft) => {
           for (; draft.hasRoom && made < 16384; made++) {
             const [from, asset] = [crypto.getRandomValues(new Uint8Array(32)), String(made).padStart(32, "0")];
-            draft.consume(noteFrom(desk, 2n ** 64n - 1n, undefined, { from, asset }));
+            await draft.consume(plainFrom(desk, 2n ** 64n - 1n, undefined, { from, asset }));
           }
         },
         { policy: anyone, lowDisks },

@@ -191,6 +191,7 @@ test("settling passes over a payment whose own call has dropped it meanwhile", a
 
 test("one id makes one note, for one payment", async (t) => {
   const { wallet, operators } = open(t);
+  operators.fate = () => ({ type: "found", consumed: false, held: true });
   await Promise.all([wallet.send(id, payment), wallet.send(id, { ...payment, to: payment.to.toUpperCase() })]);
   assert.equal(new Set(operators.attempts.map((a) => a.noteID)).size, 1);
   await assert.rejects(wallet.send(id, { ...payment, amount: 6n }), { failure: "id_reused" });
@@ -370,6 +371,16 @@ test("another machine names neither the operators nor the treasury", async (t) =
   assert.deepEqual((await Network.fetch(url, description.id)).trustedAccounts, []);
   assert.deepEqual((await Network.fetch(url, description.id, [ours])).trustedAccounts, [ours]);
   assert.deepEqual((await Network.fetch("http://127.0.0.1:1/network.json")).trustedAccounts, [theirs]);
+});
+
+test("another machine names no teller, and a wallet does not go without them unawares", async (t) => {
+  const ours = "22".repeat(32);
+  const [theirs, known] = [{ [ours]: [formatAddress(bob.address)] }, { [ours]: [formatAddress(alice.address)] }];
+  t.mock.method(globalThis, "fetch", () => Promise.resolve(Response.json({ ...description, trusted_accounts: [ours], tellers: theirs })));
+  const url = "https://relay.example/network.json";
+  await assert.rejects(Network.fetch(url, description.id, [ours]), /give the tellers too/);
+  assert.deepEqual((await Network.fetch(url, description.id, [ours], known)).tellers.get(ours), [alice.address]);
+  assert.deepEqual((await Network.fetch("http://127.0.0.1:1/network.json")).tellers.get(ours), [bob.address]);
 });
 
 const grant = { type: "grant", windows: { notes: 8, read: 8 }, queuedMs: { notes: 0, read: 0, chain: 0 }, diskMs: 0, peersMs: 0 } as const;

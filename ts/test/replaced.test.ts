@@ -2,7 +2,6 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { mustWait } from "../src/departures.js";
 import { Unanswered } from "../src/index.js";
 import { markReplacedKeys } from "../src/replaced.js";
 import { desk, Ledger, noteFrom, otherDesk } from "./ledger.js";
@@ -15,13 +14,15 @@ test("a listed desk's direct amounts are not credited once its key is replaced, 
   const ledger = new Ledger();
   const [forged] = await ledger.consume(marked, { policy });
   assert.equal(ledger.dollars, 320n);
-  assert.match(forged?.discarded ?? "", /replaced its key/);
+  assert.match(forged?.discarded ?? "", /replaced the key/);
 });
 
 test("a direct note waits while nobody can say whether its sender's key is replaced", async () => {
   const outage = () => Promise.reject(new Unanswered("no operator answered", false));
   const marked = await markReplacedKeys([noteFrom(desk, 1n), noteFrom(desk, 0n)], policy, outage);
-  assert.deepEqual(marked.map(mustWait), [true, true]);
+  const ledger = new Ledger();
+  await ledger.consume(marked, { policy });
+  assert.equal(ledger.consumed, 0);
 });
 
 test("the inbox shows no deposit as credited while it waits for that answer", async () => {
@@ -37,9 +38,9 @@ test("a message has no sender unless the desk's present key has signed it", asyn
   const present = new Uint8Array(32).fill(7);
   const by = (signer: Uint8Array) => {
     const waiting = noteFrom(desk, 0n);
-    assert.ok(!(waiting.content instanceof Error));
-    const route = { ...waiting.content.route, countersignature: { signer, signature: new Uint8Array(64) } };
-    return { ...waiting, content: { ...waiting.content, route } };
+    assert.ok(waiting.plain);
+    const route = { ...waiting.plain.route, countersignature: { signer, signature: new Uint8Array(64) } };
+    return { ...waiting, plain: { ...waiting.plain, route } };
   };
   const inUse = Uint8Array.from(present, (byte, i) => (i < 16 ? 0 : byte));
   const page = [noteFrom(desk, 0n), by(new Uint8Array(32).fill(8)), by(present)];

@@ -4,15 +4,17 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { bytes, decode, encode, fromText, struct, text, u64, type Codec } from "../src/codec.js";
+import { convert } from "../src/earlier/shares.js";
 import { Address, Hash, Note, Stamp, zeroHash } from "../src/format.js";
 import { formatAddress, parseAddress } from "../src/keys.js";
 import { Balances } from "../src/ledger.js";
+import { Edits, emptyRegister } from "../src/register.js";
 import { Route } from "../src/route.js";
 import { checkNoteID } from "../src/seal.js";
-import { Draft, Output, type Arrival } from "../src/slips/book.js";
+import { Books, Output, type Arrival } from "../src/slips/book.js";
 import { enclose, openOwnEnclosure, openOwnSlip, sealSlip, slipOpener } from "../src/slips/sealing.js";
 import { Payment, Slip, termsOf, Why } from "../src/slips/slip.js";
-import { idOf, newSource, sourceOf } from "../src/slips/source.js";
+import { idOf, newRef, sourceOf } from "../src/slips/source.js";
 import { alice, bob, home } from "./world.js";
 
 type Fields = Record<string, string>;
@@ -61,7 +63,7 @@ for (const [kind, run] of Object.entries(kinds)) {
 }
 
 test("a new id begins with its time, and names its source", () => {
-  const [source, terms] = [newSource(zeroHash, 0x0123456789ab), fromText("t".repeat(32))];
+  const [source, terms] = [{ treasury: zeroHash, ref: newRef(0x0123456789ab) }, fromText("t".repeat(32))];
   const id = idOf(home, alice, source, terms);
   assert(id.startsWith("nrpay2.0123456789ab"));
   assert.deepEqual(sourceOf(home, alice, id, terms, []), source);
@@ -79,6 +81,7 @@ interface Booking {
   register: Fields;
   note?: { id: string; from: string; stamp?: string; paid?: string; slip?: string; plain?: string; tagged?: boolean; refusal?: string };
   pay?: string;
+  convert?: string;
   want: unknown;
 }
 
@@ -95,21 +98,23 @@ const arrivalOf = (note: NonNullable<Booking["note"]>): Arrival => ({
   refusal: optional(Why, note.refusal),
 });
 
-for (const b of vectors<Booking>("booking")) {
-  test(`booking: ${b.name}`, () => {
+for (const b of [...vectors<Booking>("booking"), ...vectors<Booking>("conversion")]) {
+  test(`booking: ${b.name}`, async () => {
     const lines = Object.entries(b.heirs ?? {});
     const facts = {
       self: parseAddress(b.self),
-      anyone: b.anyone ?? false,
-      listed: (b.listed ?? []).map(parseAddress),
+      policy: () => ({ anyone: b.anyone ?? false, senders: (b.listed ?? []).map(parseAddress) }),
       trusted: new Map(Object.entries(b.trusted).map(([id, tellers]) => [id, (tellers ?? []).map(parseAddress)])),
       heirs: new Map(lines.map(([desk, { heirs, open }]) => [bytesToHex(parseAddress(desk)), { heirs: heirs.map(parseAddress), open }])),
       holds: () => b.hold ?? false,
     };
-    const draft = new Draft(facts, (key) => hexToBytes(b.register[key] ?? ""), read(Balances, b.balances));
+    const records = new Map(Object.entries(b.register).map(([key, value]) => [key, hexToBytes(value)]));
+    const changes = new Edits({ ...emptyRegister(), records });
+    const draft = new Books(facts, changes, read(Balances, b.balances));
     const pay = optional(struct({ payment: Payment, memo: bytes(1000), enclosure: bytes(0) }), b.pay);
-    const { outcome, reason } = b.note ? draft.book(arrivalOf(b.note)) : draft.pay(pay!.payment, pay!.memo);
-    const edits = Object.fromEntries([...draft.edits].map(([key, value]) => [key, bytesToHex(value)]));
+    if (b.convert) await convert(changes, draft.balances, (desk) => Promise.resolve(facts.heirs.get(bytesToHex(desk))!));
+    const { outcome = "read", reason = 0 } = (b.note ? draft.book(arrivalOf(b.note)) : pay && draft.pay(pay.payment, pay.memo)) ?? {};
+    const edits = Object.fromEntries(changes.list().map(({ key, value }) => [bytesToHex(key), bytesToHex(value)]));
     const outputs = draft.outputs.map((output) => hex(Output, output));
     assert.deepEqual({ outcome, reason, balances: hex(Balances, draft.balances), edits, outputs }, b.want);
   });

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
 import { decode, encode, list, struct, text, toText, u64, type Codec } from "../src/codec.js";
+import { tagOf } from "../src/earlier/tags.js";
 import { check } from "../src/errors.js";
 import * as f from "../src/format.js";
 import { formatAddress, Key, verifySignature } from "../src/keys.js";
@@ -11,7 +12,7 @@ import { drawnAt, openRecord, Order, recordKey } from "../src/keyed.js";
 import { openChange, replay, signTransition } from "../src/ledger.js";
 import { decodeMovements, encodeMovements } from "../src/movements.js";
 import { hashOf, verifyReceipt, verifyStretch } from "../src/proof.js";
-import { applyChange, emptyRegister, tagOf } from "../src/register.js";
+import { applyChange, emptyRegister } from "../src/register.js";
 import { isPlain, noRoute, Route } from "../src/route.js";
 import { checkNoteID, checkPayment, opener, seal } from "../src/seal.js";
 import { checkID, flawOf } from "../src/spelling.js";
@@ -82,6 +83,10 @@ const kinds: Record<string, (input: string) => Fields | void | Promise<Fields>> 
       String(i),
       [kind, party, asset, amount, id, direct, via, payee].join("|"),
     ]);
+    for (const [i, { ref, treasury, entry, time, reason = 0, memo, memoUnproved = false, memoCut = false }] of record.entries.entries()) {
+      if (ref) rows.push([`${i} ref`, ref]);
+      if (treasury) rows.push([`${i} advice`, [treasury, entry, time, reason, memo && toText(memo), memoUnproved, memoCut].join("|")]);
+    }
     const same = bytesToHex(encodeMovements(record)) === input ? { same: "true" } : {};
     return { time: String(record.time), ...same, ...(Object.fromEntries(rows) as Fields) };
   },

@@ -1,23 +1,32 @@
 // A lone key's half of the rules in docs/tellers.md. The booking vectors hold it to internal/money.
 import { equalBytes } from "@noble/curves/utils.js";
-import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
-import { bool, decode, encode, fromText, struct, u64, type Of } from "../codec.js";
-import { Address, zeroHash, type Stamp } from "../format.js";
-import { usable } from "../keys.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { bool, encode, fromText, struct, u64, type Of } from "../codec.js";
+import { carriedIn, meaningOf } from "../earlier/notes.js";
+import { debitAtMost, strikeDues } from "../earlier/shares.js";
+import { Address, isOfAccount, zeroHash, type Stamp } from "../format.js";
+import type { Line } from "../heirs.js";
+import { usable, type Key } from "../keys.js";
 import { Balances, credit, maxOpenAssets } from "../ledger.js";
+import { isHome, type Network } from "../network.js";
+import { recordName, type Edits, type Policy } from "../register.js";
 import type { Content } from "../seal.js";
-import { homeOf, maxWords, reasons, Slip, Sum, type Advice, type Payment, type SlipOf, type Why } from "./slip.js";
+import { reasons } from "./reasons.js";
+import { maxWords, Slip, Sum, why, type Advice, type Payment, type SlipOf, type Why } from "./slip.js";
 
 export interface Facts {
   self: Uint8Array;
-  anyone: boolean;
-  listed: Uint8Array[];
+  policy(): Omit<Policy, "label"> | undefined;
   /** The trusted treasuries' tellers, by the treasury's id in hexadecimal. */
   trusted: Map<string, Uint8Array[]>;
-  /** The heirs that follow from a desk, by its address in hexadecimal, and whether they end in an open desk. */
-  heirs: Map<string, { heirs: Uint8Array[]; open: boolean }>;
+  /** By the desk's address in hexadecimal. */
+  heirs: Map<string, Line>;
   /** Reports whether an answer must wait in the register, for room or for its turn. */
   holds(to: Uint8Array): boolean;
+}
+
+export function factsOf({ tellers }: Network, { address }: Key): Facts {
+  return { self: address, policy: () => undefined, trusted: tellers, heirs: new Map(), holds: () => false };
 }
 
 /** A note of the mailbox, opened. */
@@ -48,12 +57,9 @@ const View = struct({ number: u64, open: bool, stale: bool, balances: Balances }
 export type View = Of<typeof View>;
 
 const none = new Uint8Array();
-const why = (reason: number): Why => ({ reason, words: none });
 const read = (reason = 0): Verdict => ({ outcome: "read", reason });
-const keyOf = (table: string, ...parts: Uint8Array[]) => bytesToHex(concatBytes(fromText(table), ...parts));
 const half = (address: Uint8Array) => address.subarray(0, 16);
 const includes = (all: Uint8Array[], one: Uint8Array) => all.some((each) => equalBytes(each, one));
-const isDesks = (stamp: Stamp) => !equalBytes(stamp.account, zeroHash);
 
 /** Returns the view after an advice, in whatever order those come, or nothing if that tells nothing new. */
 function hear(view: View, { number, open, entry, balances, moved }: Advice): View | undefined {
@@ -66,24 +72,33 @@ function hear(view: View, { number, open, entry, balances, moved }: Advice): Vie
 }
 
 /** The money of one transition. Its caller ends it before it outgrows one. */
-export class Draft {
+export class Books {
   readonly balances: Balances;
-  /** By key in hexadecimal. An empty value deletes the record. */
-  readonly edits = new Map<string, Uint8Array>();
   readonly outputs: Output[] = [];
 
   constructor(
     private readonly facts: Facts,
-    private readonly recorded: (key: string) => Uint8Array | undefined,
+    private readonly edits: Edits,
     balances: Balances,
   ) {
     this.balances = new Map(balances);
   }
 
-  /** A draft that is never committed shows an account's balance without a transition. */
+  /** Books that are never committed show an account's balance without a transition. */
   view(treasury: Uint8Array): View {
-    const record = this.#get(keyOf("W", treasury));
-    return record ? decode(View, record) : { number: 0n, open: false, stale: false, balances: new Map() };
+    return this.edits.read(recordName("W", treasury), View) ?? { number: 0n, open: false, stale: false, balances: new Map() };
+  }
+
+  /**
+   * Returns the treasury that a new payment should come from, or zero for the key's own balance. The payee's is zero unless it is a desk.
+   * A view may be behind, so where none is enough the teller decides, and not the wallet.
+   */
+  choose(payees: Uint8Array, asset: string, amount: bigint): Uint8Array {
+    const [richest] = [...this.facts.trusted]
+      .filter(([treasury, tellers]) => tellers.length > 0 && (bytesToHex(payees) === treasury || equalBytes(payees, zeroHash)))
+      .map(([treasury]) => ({ treasury: hexToBytes(treasury), held: this.view(hexToBytes(treasury)).balances.get(asset) ?? 0n }))
+      .sort((a, b) => Number(b.held - a.held));
+    return !richest || (richest.held < amount && (this.balances.get(asset) ?? 0n) >= amount) ? zeroHash : richest.treasury;
   }
 
   /** Pays from the key's own balance. */
@@ -107,7 +122,7 @@ export class Draft {
     if (!stamp) return read(reasons.misrouted); // only a teller takes orders
     switch (slip.type) {
       case "transfer":
-        return this.#transfer(note, stamp, slip.payment);
+        return this.#transfer(note, stamp, slip.payment, slip.memo);
       case "return":
         return this.#returned(note, slip);
       case "advice":
@@ -119,14 +134,8 @@ export class Draft {
     }
   }
 
-  #get(key: string): Uint8Array | undefined {
-    const record = this.edits.get(key) ?? this.recorded(key);
-    return record?.length ? record : undefined;
-  }
-
   #sum(key: string): bigint {
-    const record = this.#get(key);
-    return record ? decode(Sum, record) : 0n;
+    return this.edits.read(key, Sum) ?? 0n;
   }
 
   #add(key: string, amount: bigint): void {
@@ -134,23 +143,28 @@ export class Draft {
     this.edits.set(key, sum === 0n ? none : encode(Sum, sum));
   }
 
-  #paidOutKey = ({ payee, asset }: Payment) => keyOf("u", half(this.facts.self), Uint8Array.of(0), half(payee), fromText(asset));
+  #paidOutKey = ({ payee, asset }: Payment) => recordName("u", half(this.facts.self), Uint8Array.of(0), half(payee), fromText(asset));
 
   #changePaidOut(payment: Payment, amount: bigint): void {
     this.#add(this.#paidOutKey(payment), amount);
   }
 
   #giveBack(cause: Arrival, to: Uint8Array, slip: SlipOf<"return" | "declined">): Verdict {
-    if (this.facts.holds(to)) this.edits.set(keyOf("H", to, cause.id), encode(Output, { to, slip }));
+    if (this.facts.holds(to)) this.edits.set(recordName("H", to, cause.id), encode(Output, { to, slip }));
     else this.outputs.push({ to, slip });
     return { outcome: "sent back", reason: slip.why.reason };
   }
 
+  /** Reports whether a note is from a member of a trusted treasury, or from a listed sender. */
+  believes({ from, stamp }: Arrival): boolean {
+    return (stamp && this.facts.trusted.has(bytesToHex(stamp.account))) || includes(this.facts.policy()?.senders ?? [], from);
+  }
+
   /** Credits the key's own balance, or returns why not. */
-  #accept({ from, stamp, refusal }: Arrival, asset: string, amount: bigint): Why | undefined {
-    const named = (stamp && this.facts.trusted.has(bytesToHex(stamp.account))) || includes(this.facts.listed, from);
+  #accept(note: Arrival, asset: string, amount: bigint): Why | undefined {
+    const [named, { refusal }] = [this.believes(note), note];
     if (refusal) return { ...refusal, words: refusal.words.subarray(0, maxWords) };
-    if (!named && !this.facts.anyone) return why(reasons.untrusted);
+    if (!named && !this.facts.policy()?.anyone) return why(reasons.untrusted);
     const crowded = !named && this.balances.size >= maxOpenAssets && !this.balances.has(asset);
     return !crowded && credit(this.balances, asset, amount) ? undefined : why(reasons.manyAssets);
   }
@@ -165,11 +179,12 @@ export class Draft {
     return this.#giveBack(note, note.from, { type: "declined", note: note.id, asset, amount, why });
   }
 
-  #transfer(note: Arrival, stamp: Stamp, payment: Payment): Verdict {
+  #transfer(note: Arrival, stamp: Stamp, payment: Payment, memo: Uint8Array): Verdict {
     const [bySigner, toSelf] = [equalBytes(payment.payer, note.from), equalBytes(payment.payee, this.facts.self)];
-    if (payment.amount === 0n) return read(bySigner && toSelf ? 0 : reasons.unreadable); // nobody passes a message on
+    // Nobody passes a message on.
+    if (payment.amount === 0n) return bySigner && toSelf ? this.#message(stamp, payment.asset, memo) : read(reasons.unreadable);
     let refusal: Why | undefined = why(reasons.misrouted);
-    if (!bySigner && !isDesks(stamp)) refusal = why(reasons.untrusted);
+    if (!bySigner && !isOfAccount(stamp)) refusal = why(reasons.untrusted);
     else if (toSelf) refusal = this.#accept(note, payment.asset, payment.amount);
     if (!refusal) return { outcome: "credited", reason: 0 };
     return this.#giveBack(note, note.from, { type: "return", treasury: stamp.account, by: note.from, payment, why: refusal });
@@ -195,13 +210,13 @@ export class Draft {
   }
 
   #suspend({ payer, asset, amount }: Payment, reason: number): Verdict {
-    this.#add(keyOf("X", half(payer), fromText(asset)), amount);
+    this.#add(recordName("X", half(payer), fromText(asset)), amount);
     return { outcome: "suspended", reason };
   }
 
   #bounced(note: Arrival, paid: Stamp): Verdict {
     const { slip } = note;
-    if (isDesks(paid) || !equalBytes(paid.partition, this.facts.self)) return read(reasons.neverPaid); // anyone can name this key as an heir
+    if (isOfAccount(paid) || !equalBytes(paid.partition, this.facts.self)) return read(reasons.neverPaid); // anyone can name this key as an heir
     if (!slip) return read(reasons.unreadable);
     if (slip.type === "return") return this.#sendToHeir(note, slip);
     if (slip.type === "estate") return read(reasons.untrusted);
@@ -217,34 +232,35 @@ export class Draft {
   }
 
   #advised(stamp: Stamp, advice: Advice): Verdict {
-    const home = homeOf(this.facts.self, this.facts.trusted.get(bytesToHex(stamp.account)) ?? []);
-    if (!home || !equalBytes(home, stamp.partition)) return read(reasons.untrusted);
+    if (!isHome(this.facts.trusted, this.facts.self, stamp)) return read(reasons.untrusted);
     const view = hear(this.view(stamp.account), advice);
-    if (view) this.edits.set(keyOf("W", stamp.account), encode(View, view));
+    if (view) this.edits.set(recordName("W", stamp.account), encode(View, view));
+    strikeDues(this.edits, advice);
     return read();
   }
 
-  /** Books an output from before there were tellers. A desk's payment made a debt, which is the money, unless it was a payout. */
+  /** A wallet has no share for money that a desk carries over, so only that desk's message takes it out of its own balance. */
+  #message(stamp: Stamp, asset: string, memo: Uint8Array): Verdict {
+    if (this.facts.trusted.has(bytesToHex(stamp.account))) debitAtMost(this.balances, asset, carriedIn(memo) ?? 0n);
+    return read();
+  }
+
+  /** Books an output from before there were tellers. */
   #earlier(note: Arrival, stamp: Stamp, plain: Content): Verdict {
-    const { asset, amount, route } = plain;
-    const { returns, passTo } = route;
-    const [self, owed] = [this.facts.self, isDesks(stamp) && !route.payout];
-    const paymentOf = (by: Uint8Array, payee: Uint8Array, id: Uint8Array): Payment => {
-      return { payer: route.for?.partition ?? by, payee, ref: (route.for?.note ?? id).slice(0, 16), asset, amount };
-    };
-    if (amount === 0n || returns?.number === 0n) return read();
-    if (passTo) return returns || note.paid ? read(reasons.atHome) : this.#decline(note, plain, why(reasons.notOwed));
-    if (note.paid && isDesks(note.paid)) return read(reasons.neverPaid);
-    if (note.paid && returns) {
-      if (!equalBytes(returns.partition, note.from)) return read(reasons.noHeir);
-      if (owed) return read(reasons.atHome);
-      const payment = paymentOf(note.from, self, returns.note);
-      return this.#sendToHeir(note, { type: "return", treasury: stamp.account, by: note.from, payment, why: why(reasons.turnedDown) });
+    const meaning = meaningOf(this.facts.self, note, stamp, plain);
+    switch (meaning.is) {
+      case "nothing":
+        return read(meaning.reason);
+      case "message":
+        return this.#message(stamp, plain.asset, plain.memo);
+      case "request to pass on":
+        return this.#decline(note, plain, why(reasons.notOwed));
+      case "transfer":
+        return this.#transfer(note, stamp, meaning.payment, plain.memo);
+      case "return":
+        return this.#undo(meaning.payment, meaning.reason);
+      case "bounced return":
+        return this.#sendToHeir(note, meaning.slip);
     }
-    if (note.paid || returns) {
-      const reason = note.paid ? reasons.payeeLeft : reasons.turnedDown;
-      return note.tagged ? this.#undo(paymentOf(self, note.from, note.id), reason) : read(reasons.neverPaid);
-    }
-    return owed ? read(reasons.atHome) : this.#transfer(note, stamp, paymentOf(note.from, self, note.id));
   }
 }

@@ -44,7 +44,7 @@ const infoOf = (net: Network, { to, stamp }: Pick<Note, "to" | "stamp">) =>
 
 function sendBundle(net: Network, from: Key, note: Pick<Note, "to" | "stamp">, salt: Uint8Array) {
   const info = infoOf(net, note);
-  return senderTo(note.to, info, note.stamp && net.digest("bundle secret", from.seed(), salt, info));
+  return senderTo(note.to, info, note.stamp && net.digest("bundle secret", net.digest("output key", from.seed()), salt, info));
 }
 
 function signedDigest(net: Network, head: Uint8Array, envelope: Uint8Array, from: Uint8Array, slip: Slip, path: Path) {
@@ -102,7 +102,7 @@ export async function slipOpener(net: Network, key: Key) {
 
 /** Opens an output of this key's own, which has bounced. */
 export async function openOwnSlip(net: Network, key: Key, note: Note): Promise<Slip> {
-  check(note.stamp && isSlip(note), "unreadable", unreadable);
+  check(note.stamp && isSlip(note) && usable(note.to), "unreadable", unreadable);
   return (await decrypt(net, note, await sendBundle(net, key, note, note.sealed.slice(encBytes, headBytes)))).slip;
 }
 

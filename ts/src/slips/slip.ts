@@ -1,4 +1,5 @@
-// The typed notes of docs/slips.md. The bundle does not import this folder yet.
+// The typed notes of docs/slips.md.
+import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bool, bytes, encode, fixed, list, mapped, maxU64, struct, text, u64, u8, union, type Codec, type Of } from "../codec.js";
 import { check } from "../errors.js";
@@ -6,22 +7,6 @@ import { Address, Hash, NoteID } from "../format.js";
 import { usable } from "../keys.js";
 import { Balances } from "../ledger.js";
 import { maxMemo, validAsset } from "../seal.js";
-
-/** The reasons that a wallet gives or acts on. */
-export const reasons = {
-  none: 0,
-  lowBalance: 1,
-  payeeLeft: 4,
-  untrusted: 11,
-  turnedDown: 12,
-  manyAssets: 15,
-  misrouted: 16,
-  unreadable: 17,
-  neverPaid: 18,
-  notOwed: 19,
-  atHome: 20,
-  noHeir: 26,
-} as const;
 
 export const events = { stated: 0, paid: 1, refused: 2, credited: 3, returned: 4, takenBack: 5, notRecalled: 6, swept: 7 } as const;
 
@@ -56,6 +41,7 @@ export type Payment = Of<typeof Payment>;
 export const maxWords = 200;
 export const Why = struct({ reason: u8, words: bytes(maxWords) });
 export type Why = Of<typeof Why>;
+export const why = (reason: number): Why => ({ reason, words: new Uint8Array() });
 const Reasoned = where(Why, (why) => why.reason > 0);
 
 const orderTerms = { payee: Address, asset: Asset, amount: u64, enclosure: Enclosure };
@@ -111,9 +97,14 @@ export const Slip = union({
     records: list(struct({ key: bytes(128), value: bytes(1 << 20) }), 400),
     version: u64,
   }),
+  question: struct({ ...recall, asked: Ref }),
 });
 export type Slip = Of<typeof Slip>;
 export type SlipOf<T extends Slip["type"]> = Extract<Slip, { type: T }>;
+
+/** Reports whether a slip is the verdict on an order. The ref alone does not tell, since another device may have used it for another payment. */
+export const answers = (slip: Slip, order: Order): boolean =>
+  slip.type === "advice" && slip.terms !== undefined && equalBytes(slip.ref, order.ref) && equalBytes(slip.terms, termsOf(order));
 
 /** The addresses that a slip's recipient may have to seal a note to. */
 function named(slip: Slip): Uint8Array[] {
@@ -127,6 +118,7 @@ function named(slip: Slip): Uint8Array[] {
     case "advice":
       return slip.event === events.credited && !slip.open && slip.moved ? [slip.moved.party] : [];
     case "recall":
+    case "question":
       return [slip.payer, slip.payee];
     case "denial":
       return [slip.payer];
@@ -137,10 +129,4 @@ function named(slip: Slip): Uint8Array[] {
 
 /** Reports whether an output, or else a direct note, may hold a slip. Only an output carries value. */
 export const fits = (slip: Slip, output: boolean): boolean =>
-  (slip.type === "recall" || output !== ["order", "inquiry"].includes(slip.type)) && named(slip).every(usable);
-
-/** Returns the teller that keeps a wallet's account, or nothing if there are no tellers. */
-export function homeOf(wallet: Uint8Array, tellers: Uint8Array[]): Uint8Array | undefined {
-  const place = new DataView(wallet.buffer, wallet.byteOffset).getBigUint64(8, true);
-  return tellers[Number(place % BigInt(tellers.length || 1))];
-}
+  (slip.type === "recall" || output !== ["order", "inquiry", "question"].includes(slip.type)) && named(slip).every(usable);

@@ -1,4 +1,5 @@
 // A drawn id names the one source that its payment may come from.
+import { ecb } from "@noble/ciphers/aes.js";
 import { numberToBytesBE } from "@noble/curves/utils.js";
 import { bytesToHex, concatBytes, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import { check } from "../errors.js";
@@ -12,10 +13,21 @@ export interface Source {
   ref: Uint8Array;
 }
 
-export const newSource = (treasury: Uint8Array, now = Date.now()): Source => ({
-  treasury,
-  ref: concatBytes(numberToBytesBE(now, 6), randomBytes(10)),
-});
+export const newRef = (now = Date.now()): Uint8Array => concatBytes(numberToBytesBE(now, 6), randomBytes(10));
+
+/** Returns what stands for a payment in place of a note's id, where several notes carry it. Both are in hexadecimal. */
+export const noteIDOf = (ref: string): string => ref.padEnd(64, "0");
+
+const refCipher = (net: Network, owner: Key) => ecb(net.digest("ref key", owner.seed()), { disablePadding: true });
+
+/** The ref of a payment from the key's own balance is its payout's key, encrypted. So it leads from a return to the note that was paid. */
+export const refOf = (net: Network, owner: Key, payoutKey: Uint8Array): Uint8Array => refCipher(net, owner).encrypt(payoutKey);
+export const payoutKeyOf = (net: Network, owner: Key, ref: Uint8Array): Uint8Array => refCipher(net, owner).decrypt(ref);
+
+export const otherTreasury = "the id pays from a treasury that this wallet does not trust";
+
+/** Returns the ref in an id that names its source, in hexadecimal. */
+export const refIn = (id: string): string => id.slice(7, 39);
 
 export const namesSource = (id: string): boolean => /^nrpay2\.[0-9a-f]{64}$/.test(id);
 
@@ -27,9 +39,9 @@ export function idOf(net: Network, owner: Key, { treasury, ref }: Source, terms:
 /** Reads a drawn id, given the payment's terms and the treasuries that may be its source. If it throws, nothing may be sent. */
 export function sourceOf(net: Network, owner: Key, id: string, terms: Uint8Array, treasuries: Uint8Array[]): Source {
   check(namesSource(id), "malformed", "the id names no source");
-  const [ref, start] = [hexToBytes(id.slice(7, 39)), id.slice(39, 55)];
+  const [ref, start] = [hexToBytes(refIn(id)), id.slice(39, 55)];
   const named = [zeroHash, ...treasuries].filter((treasury) => bytesToHex(treasury).startsWith(start));
-  check(named.length > 0, "other_treasury", "the id pays from a treasury that this wallet does not trust");
+  check(named.length > 0, "other_treasury", otherTreasury);
   const treasury = named.find((treasury) => idOf(net, owner, { treasury, ref }, terms) === id);
   check(treasury, "other_payment", "the id was drawn for a different payment, or by another key");
   return { treasury, ref };

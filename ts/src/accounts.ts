@@ -1,0 +1,134 @@
+// What a wallet has: its own balance, and its account in each trusted treasury. To read those takes no transition.
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import type { Chain } from "./chain.js";
+import { convert, duesIn, followDues } from "./earlier/shares.js";
+import { isOfAccount, zeroHash } from "./format.js";
+import { lineOf, standingsAt } from "./heirs.js";
+import type { Order } from "./keyed.js";
+import { formatAddress } from "./keys.js";
+import type { Balances, Head } from "./ledger.js";
+import type { Waiting } from "./opening.js";
+import type { Pool } from "./pool.js";
+import { Edits, emptyRegister } from "./register.js";
+import { Unanswered } from "./request.js";
+import { Books, factsOf } from "./slips/book.js";
+import { events, type Slip } from "./slips/slip.js";
+import { newRef } from "./slips/source.js";
+import type { Tellers } from "./teller.js";
+import type { Writer } from "./writer.js";
+
+/** How long a balance waits for the answer to an inquiry. */
+const inquiryMs = 1500;
+/** Nothing is asked again this soon. An inquiry waits for a teller that is down, and a later sweep is advised unasked. */
+const askAgainMs = 60_000;
+
+export interface Holdings {
+  /** Of the chain's last transition. Payments from an account make none. */
+  number: bigint;
+  /** All that the wallet has, in its own balance and in its accounts. One payment comes from only one of those. */
+  balances: Balances;
+  /** Until an account is `open`, payers can recall what they paid into it. `changes` counts up with each. */
+  accounts: { treasury: string; balances: Balances; open: boolean; changes: bigint }[];
+  /** What desks owed the wallet before there were tellers, and have not yet moved to its account. It cannot be spent until then. */
+  onItsWay: { desk: string; asset: string; amount: bigint }[];
+}
+
+/** The chain's head, and the waiting notes that bear on the balance. */
+export interface Look {
+  head: Head;
+  waiting: Waiting[];
+}
+
+export class Accounts {
+  readonly #inquiries = new Map<string, { at: number; answer: Promise<Waiting | undefined> }>();
+
+  constructor(
+    private readonly pool: Pool,
+    private readonly chain: Chain,
+    private readonly writer: Writer,
+    private readonly tellers: Tellers,
+  ) {}
+
+  /** An advice moves from the mailbox into the chain, so it reads them in that order. */
+  async look(): Promise<Look> {
+    const { notes, number } = await this.tellers.waiting();
+    const last = await this.chain.head();
+    const head = last.number < number ? await this.chain.head(number) : last;
+    // An advice says the same however often it is heard. Any other note must not count if the chain may have it too.
+    return { head, waiting: head.number === number ? notes : notes.filter(({ slip }) => slip?.type === "advice") };
+  }
+
+  /** Also opens an account that has had money, and asks after one whose view lacks something. */
+  async holdings(): Promise<Holdings> {
+    const look = await this.look();
+    const { number, bound } = look.head;
+    if (bound || this.pool.login.key.forDesk) return { number, balances: look.head.balances, accounts: [], onItsWay: [] };
+    const { books, edits } = await this.#booksAt(look);
+    await Promise.all(this.pool.login.network.trustedAccounts.map((treasury) => this.#inquire(hexToBytes(treasury), books, edits, look)));
+
+    const views = this.pool.login.network.trustedAccounts.map((treasury) => ({ treasury, ...books.view(hexToBytes(treasury)) }));
+    const accounts = views
+      .filter((view) => view.number > 0n)
+      .map(({ treasury, balances, open, number }) => ({ treasury, balances, open, changes: number }));
+    const balances = new Map(books.balances);
+    for (const [asset, amount] of accounts.flatMap((account) => [...account.balances]))
+      balances.set(asset, (balances.get(asset) ?? 0n) + amount);
+    return { number, balances, accounts, onItsWay: duesIn(edits).map((due) => ({ ...due, desk: formatAddress(due.desk) })) };
+  }
+
+  /** Returns the treasury that a new payment should come from, or zero for the key's own balance. */
+  async choose({ to, asset, amount }: Order, head: Head): Promise<Uint8Array> {
+    const [first, second] = [...this.pool.login.network.tellers].filter(([, tellers]) => tellers.length > 0);
+    if (!first || amount === 0n) return zeroHash;
+    if (!second && (head.balances.get(asset) ?? 0n) < amount) return hexToBytes(first[0]);
+    const [{ books }, payee] = await Promise.all([this.look().then((look) => this.#booksAt(look)), standingsAt(this.pool)(to)]);
+    return books.choose(payee.account, asset, amount);
+  }
+
+  /** Returns the number of the last advice that the chain has taken in. */
+  async cleared(treasury: Uint8Array, head: Head): Promise<bigint> {
+    const { network, key } = this.pool.login;
+    return new Books(factsOf(network, key), new Edits(await this.writer.registerAt(head)), new Map()).view(treasury).number;
+  }
+
+  /** Returns books that have taken in the waiting advices, and are never committed. */
+  async #booksAt({ head, waiting }: Look): Promise<{ books: Books; edits: Edits }> {
+    const { network, key } = this.pool.login;
+    const edits = new Edits({ ...emptyRegister(), records: await this.writer.recordsAt(head) });
+    const books = new Books(factsOf(network, key), edits, head.balances);
+    const findLine = (desk: Uint8Array) => lineOf(standingsAt(this.pool), desk);
+    await convert(edits, books.balances, findLine);
+    const isMessage = ({ slip, plain }: Waiting) => (slip?.type === "transfer" ? slip.payment : plain)?.amount === 0n;
+    const advices = waiting.filter(({ slip }) => slip?.type === "advice");
+    for (const note of [...waiting.filter(isMessage), ...advices]) books.book(note);
+    if (duesIn(edits).length === 0) return { books, edits };
+    await followDues(edits, findLine);
+    for (const advice of advices) books.book(advice); // an heir may have swept them
+    return { books, edits };
+  }
+
+  /** A key with no sign of money asks nothing, since tellers pace strangers. With no answer, the view stays as it is. */
+  async #inquire(treasury: Uint8Array, books: Books, edits: Edits, { head, waiting }: Look): Promise<void> {
+    const [name, teller] = [bytesToHex(treasury), this.pool.login.network.homeOf(this.pool.login.key.address, treasury)];
+    const [view, desks] = [books.view(treasury), duesIn(edits).map(({ desk }) => desk)];
+    const isEarlierPayment = ({ stamp, plain }: Waiting) => plain && stamp && isOfAccount(stamp) && bytesToHex(stamp.account) === name;
+    const mayHaveMoney = view.number > 0n || head.number > 0n || waiting.some(isEarlierPayment);
+    if (!teller || !(view.stale || desks.length > 0 || (!view.open && mayHaveMoney))) return;
+
+    const question = `${name} ${view.open && !view.stale ? "dues" : view.number}`;
+    let inquiry = this.#inquiries.get(question);
+    if (!inquiry || performance.now() - inquiry.at > askAgainMs) {
+      const ref = newRef();
+      const isAnswer = (slip: Slip) => slip.type === "advice" && slip.event === events.stated;
+      const asking = this.tellers.ask({ teller, slip: { type: "inquiry", ref, desks }, ref, isAnswer, patienceMs: inquiryMs });
+      const answer = asking.catch((error: unknown) => {
+        if (!(error instanceof Unanswered)) throw error;
+        if (!error.doubt) this.#inquiries.delete(question);
+        return undefined;
+      });
+      this.#inquiries.set(question, (inquiry = { at: performance.now(), answer }));
+    }
+    const answer = await inquiry.answer;
+    if (answer) books.book(answer);
+  }
+}

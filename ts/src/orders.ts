@@ -1,0 +1,149 @@
+// Binds a payment's id to one source, and pays from an account by an order to the wallet's teller.
+//
+// Each source pays an id once, and knows nothing of the others. Only the teller's verdict ends an order that may have left.
+import { equalBytes } from "@noble/curves/utils.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import type { Accounts } from "./accounts.js";
+import { deskKey, type Chain } from "./chain.js";
+import { clearAt, type Collector } from "./collector.js";
+import { check } from "./errors.js";
+import { zeroHash } from "./format.js";
+import type { History } from "./history.js";
+import { isPayID, isRefusal, isUseOf, RecordChain, recordKey, reused, termsOf } from "./keyed.js";
+import { formatAddress } from "./keys.js";
+import type { Head } from "./ledger.js";
+import { failed, saved, type Obstacle, type Verdict } from "./outcome.js";
+import { paidSince, type Payer, type Paying, type Result } from "./payer.js";
+import type { Pool } from "./pool.js";
+import { reasons, reasonText } from "./slips/reasons.js";
+import { enclose } from "./slips/sealing.js";
+import { answers, events, type Slip } from "./slips/slip.js";
+import { idOf, namesSource, newRef, noteIDOf, otherTreasury, sourceOf, type Source } from "./slips/source.js";
+import type { Tellers } from "./teller.js";
+
+/** A teller refuses an order that is older, so that nobody is charged long after leaving the till. */
+const lifeMs = 5 * 60_000;
+
+const obstacles: Record<number, Obstacle> = {
+  [reasons.lowBalance]: "overdraft",
+  [reasons.expired]: "expired",
+  [reasons.otherTerms]: "id_reused",
+  [reasons.payeeLeft]: "recipient_left",
+  [reasons.payeeFull]: "recipient_full",
+  [reasons.longMemo]: "disks_full",
+};
+
+export const refusalFor = (reason: number): Verdict => ({
+  outcome: "refused",
+  reason: reasonText(reason),
+  obstacle: obstacles[reason] ?? "bad_payment",
+});
+
+export class Orders {
+  constructor(
+    private readonly pool: Pool,
+    private readonly chain: Chain,
+    private readonly payer: Payer,
+    private readonly tellers: Tellers,
+    private readonly accounts: Accounts,
+    private readonly collector: Collector,
+    private readonly history: History,
+  ) {}
+
+  async pay(paying: Paying): Promise<Result> {
+    let head, source, replaced;
+    try {
+      // An earlier release signed for such an id with no record, and only a claim decides that transition.
+      head = await this.chain.head();
+      check(!head.bound && !(head.number === 0n && this.pool.login.key.forDesk), "desk_key", deskKey);
+      if (!namesSource(paying.id)) {
+        const known = await this.payer.lookUp(paying, paying.header || (isPayID(paying.id) && head.number > 0n) ? undefined : head);
+        if (known) return known;
+      }
+      source = await this.#bind(paying, head);
+      replaced = await this.#isReplaced(paying, source);
+      if (replaced && !paying.repeat) return await this.#tellOfOthers(paying);
+    } catch (error) {
+      return { ...failed(error, true), outcome: paying.own ? "refused" : "in_doubt" };
+    }
+    if (equalBytes(source.treasury, zeroHash)) return this.payer.pay({ ...paying, replaced });
+    const verdict = await this.#order(paying, source, head, paying.barred || replaced);
+    return replaced && verdict.obstacle === "expired" ? { ...verdict, reason: paidSince, obstacle: "paid_since" } : verdict;
+  }
+
+  /** Reports whether the chain or the mailbox has the verdict that a store remembers. Operators that resume from old disks can lose one. */
+  async isOnRecord({ treasury, ref, outcome }: Pick<Result, "outcome"> & { treasury?: string; ref?: string }): Promise<boolean> {
+    const { entries } = await this.history.statement();
+    return entries.some(
+      (entry) => entry.treasury === treasury && entry.ref === ref && entry.kind === (outcome === "saved" ? "paid" : "refused"),
+    );
+  }
+
+  /** Returns the id's source. Of an id that names none, the first record on its side chain decides. */
+  async #bind({ id, order, own, source }: Paying, head: Head): Promise<Source> {
+    const { network, key } = this.pool.login;
+    const terms = termsOf(network, order);
+    if (namesSource(id)) {
+      const named = sourceOf(network, key, id, terms, network.trustedAccounts.map(hexToBytes));
+      return own ? { ...named, treasury: await this.accounts.choose(order, head) } : named;
+    }
+    const { treasury, ref } = source ?? { treasury: await this.accounts.choose(order, head), ref: newRef() };
+    const bound = equalBytes(treasury, zeroHash) ? { note: zeroHash } : { note: hexToBytes(noteIDOf(bytesToHex(ref))), treasury };
+    const wanted = { paid: true, terms, to: order.to, saved: false, ...bound };
+    const { record } = await new RecordChain(this.pool, recordKey(network, key, id)).begin(wanted);
+    check(isUseOf(record, wanted), "id_reused", reused);
+    const isOpen = !record.saved && !isRefusal(record, wanted);
+    return { treasury: (isOpen && record.treasury) || zeroHash, ref: record.note.slice(0, 16) };
+  }
+
+  /** Reports whether another store has paid from an account since the caller last looked, unless this payment has its verdict. */
+  async #isReplaced({ seen, madeHere }: Paying, { ref }: Source): Promise<boolean> {
+    if (seen === undefined) return false;
+    const verdicts = (await this.history.statement()).entries.filter(
+      ({ treasury, kind }) => treasury && ["paid", "refused"].includes(kind),
+    );
+    if (verdicts.some((verdict) => verdict.ref === bytesToHex(ref))) return false;
+    const here = await madeHere();
+    return verdicts.some(({ kind, number, ref = "" }) => kind === "paid" && (number === undefined || number > seen) && !here.has(ref));
+  }
+
+  /** Puts the other payments into the chain. Until then no transition's number could say that the caller has seen them. */
+  async #tellOfOthers({ own }: Paying): Promise<Verdict> {
+    const cleared = await this.collector.clear();
+    if (cleared.outcome === "saved") return { outcome: "refused", reason: paidSince, obstacle: "paid_since" };
+    return { ...cleared, outcome: own ? "refused" : "in_doubt" };
+  }
+
+  /** An order that is `spent` has a deadline long past. It can only fetch the first verdict, or have the id refused for good. */
+  async #order({ id, order, own, keep, withheld }: Paying, source: Source, head: Head, spent: boolean): Promise<Verdict> {
+    const { network, key } = this.pool.login;
+    const { treasury, ref } = source;
+    const teller = network.homeOf(key.address, treasury);
+    if (!teller) return { outcome: "in_doubt", reason: otherTreasury, obstacle: "other_treasury" };
+    const terms = { payee: order.to, ref, asset: order.asset, amount: order.amount };
+    const enclosure = await enclose(network, key, { ...terms, payer: key.address }, order.memo);
+    const slip = { type: "order", ...terms, deadline: spent ? 0n : BigInt(Date.now() + lifeMs), enclosure } as const;
+
+    const noteID = noteIDOf(bytesToHex(ref));
+    const parts = [{ via: formatAddress(teller), amount: order.amount, noteID }];
+    const named = own ? idOf(network, key, source, termsOf(network, order)) : id;
+    await keep({ id: named, treasury: bytesToHex(treasury), ref: bytesToHex(ref), noteID, parts });
+    let advice: Slip | undefined;
+    try {
+      ({ slip: advice } = await this.tellers.ask({ teller, slip, ref, isAnswer: (advice) => answers(advice, slip), withheld }));
+    } catch (error) {
+      return failed(error, !own);
+    }
+    check(advice?.type === "advice", "bad_reply", "a verdict is an advice");
+    await this.#clearIfDue(advice.number, treasury, head);
+    return advice.event === events.paid ? saved : refusalFor(advice.moved?.why.reason ?? reasons.none);
+  }
+
+  /** Clears behind the caller's back. A program that closes its wallet right after each payment would never get to it, so at last it waits. */
+  async #clearIfDue(advised: bigint, treasury: Uint8Array, head: Head): Promise<void> {
+    // The verdict stands, whatever becomes of this. The next payment tries again.
+    const waiting = advised - (await this.accounts.cleared(treasury, head).catch(() => advised));
+    const clearing = waiting >= clearAt && this.collector.clear(clearAt).catch(() => {});
+    if (waiting >= 4 * clearAt) await clearing;
+  }
+}

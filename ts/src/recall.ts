@@ -1,0 +1,97 @@
+// Takes back a payment that its payee has not claimed.
+import { equalBytes } from "@noble/curves/utils.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { post } from "./direct.js";
+import { check } from "./errors.js";
+import type { History } from "./history.js";
+import { RecordChain, recordKey } from "./keyed.js";
+import { formatAddress, parseAddress } from "./keys.js";
+import type { Sent } from "./outbox.js";
+import { failed, saved, unsent, type Obstacle, type Verdict } from "./outcome.js";
+import type { Pool } from "./pool.js";
+import { TellerSilent, Unanswered } from "./request.js";
+import { reasons, reasonText } from "./slips/reasons.js";
+import { sealSlip } from "./slips/sealing.js";
+import { events } from "./slips/slip.js";
+import { namesSource, otherTreasury, refIn } from "./slips/source.js";
+import { checkID } from "./spelling.js";
+import type { Tellers } from "./teller.js";
+
+/** A payment from an account, as `pay` or `statement` gives it. */
+export type Recallable = Pick<Sent, "to" | "treasury" | "ref">;
+
+/** These say that the credit is undone, and its money is back or on its way. */
+export const undone: number[] = [reasons.recalled, reasons.payeeIsDesk];
+const obstacles: Record<number, Obstacle> = { [reasons.claimed]: "claimed", [reasons.tooSoon]: "too_soon", [reasons.payeeFull]: "busy" };
+const notFromAccount = "only a payment from an account at a teller can be recalled, and this id has made none";
+
+export class Recaller {
+  constructor(
+    private readonly pool: Pool,
+    private readonly tellers: Tellers,
+    private readonly history: History,
+  ) {}
+
+  async recall(payment: string | Recallable): Promise<Verdict> {
+    const { network, key } = this.pool.login;
+    let hasLeft = false;
+    try {
+      const { to, treasury, ref } = typeof payment === "object" && payment !== null ? payment : await this.#find(payment);
+      check(/^[0-9a-f]{64}$/.test(treasury ?? "") && /^[0-9a-f]{32}$/.test(ref ?? ""), "unknown_id", notFromAccount);
+      const teller = network.homeOf(key.address, hexToBytes(treasury ?? ""));
+      check(teller, "other_treasury", otherTreasury);
+      const slip = { type: "recall", payer: key.address, payee: parseAddress(to), ref: hexToBytes(ref ?? "") } as const;
+      const isBack = async () =>
+        (await this.history.statement()).entries.some(
+          (entry) => entry.kind === "refunded" && entry.treasury === treasury && entry.ref === ref,
+        );
+      if (await isBack()) return saved;
+
+      const earlier = await this.#denials(slip.ref);
+      await post(this.pool, await sealSlip(network, key, teller, slip)).catch((error: unknown) => {
+        hasLeft = error instanceof Unanswered && error.doubt;
+        throw error;
+      });
+      hasLeft = true;
+      const deadline = performance.now() + this.pool.timeoutMs;
+      for (let pauseMs = 25; performance.now() < deadline; pauseMs = Math.min(2 * pauseMs, 1000)) {
+        await new Promise((resume) => setTimeout(resume, pauseMs));
+        if (await isBack()) return saved;
+        const [, reason] = [...(await this.#denials(slip.ref))].find(([note]) => !earlier.has(note)) ?? [];
+        if (reason === undefined) continue;
+        return undone.includes(reason)
+          ? saved
+          : { outcome: "refused", reason: reasonText(reason), obstacle: obstacles[reason] ?? "claimed" };
+      }
+      throw new TellerSilent();
+    } catch (error) {
+      if (!(error instanceof Unanswered)) throw error;
+      return hasLeft ? failed(error, true) : unsent(error);
+    }
+  }
+
+  /** A drawn id has the payment's ref, and any other has a record. */
+  async #find(id: string): Promise<Recallable> {
+    const { network, key } = this.pool.login;
+    checkID(id);
+    if (namesSource(id)) {
+      const paid = (await this.history.statement()).entries.find(({ kind, ref }) => kind === "paid" && ref === refIn(id));
+      check(paid, "unknown_id", notFromAccount);
+      return { ...paid, to: paid.party };
+    }
+    const record = (await new RecordChain(this.pool, recordKey(network, key, id)).read())?.record;
+    check(record?.treasury, "unknown_id", notFromAccount);
+    return { to: formatAddress(record.to), treasury: bytesToHex(record.treasury), ref: bytesToHex(record.note.subarray(0, 16)) };
+  }
+
+  /** Returns the reasons of the waiting advices that deny this recall, by their notes' ids. */
+  async #denials(ref: Uint8Array): Promise<Map<string, number>> {
+    const { notes } = await this.tellers.waiting();
+    return new Map(
+      notes.flatMap(({ note, slip }) => {
+        const denies = slip?.type === "advice" && slip.event === events.notRecalled && equalBytes(slip.ref, ref);
+        return denies && slip.moved && this.pool.login.network.isFromHome(note) ? [[bytesToHex(note.id), slip.moved.why.reason]] : [];
+      }),
+    );
+  }
+}

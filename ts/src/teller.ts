@@ -1,0 +1,85 @@
+// Sends a slip to a teller, and waits for its answer.
+import { equalBytes } from "@noble/curves/utils.js";
+import { isConsumed, post } from "./direct.js";
+import type { Note } from "./format.js";
+import type { Inbox } from "./inbox.js";
+import { checkPage, type Sealed } from "./mailbox.js";
+import type { Opener, Waiting } from "./opening.js";
+import type { Pool } from "./pool.js";
+import { ask, TellerSilent, Unanswered } from "./request.js";
+import { sealSlip } from "./slips/sealing.js";
+import type { Slip } from "./slips/slip.js";
+
+export interface Errand {
+  teller: Uint8Array;
+  slip: Slip;
+  /** The ref that the answer will have. */
+  ref: Uint8Array;
+  isAnswer: (slip: Slip) => boolean;
+  patienceMs?: number;
+  withheld?: () => boolean;
+}
+
+/** An answer can come this long before a fetch shows it. */
+const earlyMs = 5000;
+
+export class Tellers {
+  #early: { answer: Waiting; at: number }[] = [];
+
+  constructor(
+    private readonly pool: Pool,
+    private readonly inbox: Inbox,
+    private readonly opener: Opener,
+  ) {}
+
+  /** Returns the teller's answer, or throws an Unanswered, which says whether the slip may have reached it. */
+  async ask({ teller, slip, ref, isAnswer, patienceMs = this.pool.timeoutMs, withheld }: Errand): Promise<Waiting> {
+    const { network, key } = this.pool.login;
+    const deadline = performance.now() + patienceMs;
+    const ticket = network.digest("ticket", key.address, ref).slice(0, 4);
+    const mayAnswer = (note: Note) =>
+      network.isFromTeller(note) && equalBytes(note.stamp.partition, teller) && equalBytes(note.sealed.subarray(32, 36), ticket);
+    const among = async (notes: Sealed[]) =>
+      (await this.opener.open(notes.filter(({ note }) => mayAnswer(note)))).find(({ slip }) => slip && isAnswer(slip));
+    const wait = async () => {
+      const { runs } = await ask(this.pool, { type: "await", mailbox: key.address, ticket }, "page", (page) =>
+        checkPage(this.pool, page, 0n),
+      );
+      const answer = await among(runs.flatMap(({ position, notes }) => notes.map((note) => ({ position, note }))));
+      if (answer) this.#early = [...this.#stillEarly(), { answer, at: performance.now() }];
+      return answer;
+    };
+
+    let note = await sealSlip(network, key, teller, slip);
+    const [sent, awaited] = await Promise.allSettled([post(this.pool, note, withheld), wait()]); // in one frame
+    if (awaited.status === "fulfilled" && awaited.value) return awaited.value;
+    if (sent.status === "rejected") throw sent.reason;
+    try {
+      for (let waits = 1; performance.now() < deadline; waits++) {
+        // That operator may have missed the answer. Or another device has cleared it, and only a fresh try brings another.
+        const missed = await among((await this.inbox.ofBalance()).notes);
+        if (missed) return missed;
+        if (waits % 2 === 0 && (await isConsumed(this.pool, teller, note.id))) {
+          note = await sealSlip(network, key, teller, slip);
+          await post(this.pool, note, withheld);
+        }
+        const answer = await wait();
+        if (answer) return answer;
+      }
+    } catch (error) {
+      throw error instanceof Unanswered ? new Unanswered(error.message, true, error.problem) : error;
+    }
+    throw new TellerSilent();
+  }
+
+  /** Opens the waiting notes that bear on the balance, and adds the answers that no fetch has shown yet. */
+  async waiting(): Promise<{ notes: Waiting[]; number: bigint }> {
+    const { notes, number } = await this.inbox.ofBalance();
+    this.#early = this.#stillEarly().filter(({ answer }) => !notes.some(({ note }) => equalBytes(note.id, answer.id)));
+    return { notes: [...this.#early.map(({ answer }) => answer), ...(await this.opener.open(notes))], number };
+  }
+
+  #stillEarly() {
+    return this.#early.filter(({ at }) => performance.now() - at < earlyMs);
+  }
+}
