@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -30,6 +31,7 @@ func rootCommand() *cobra.Command {
 			Number    uint64         `json:"number"`
 			Hash      client.Hash    `json:"hash"`
 			SubRoot   client.Hash    `json:"sub_root"`
+			Teller    bool           `json:"teller,omitempty"`
 		}
 		report := struct {
 			Height uint64      `json:"height"`
@@ -38,8 +40,12 @@ func rootCommand() *cobra.Command {
 		}{Height: root.Height(), Root: root.Tree(s.Network()).Root()}
 		text := fmt.Sprintf("Root %v at height %d, verified\n\nDESK\tPARTITION\tNUMBER\tSUB-ROOT\n", report.Root, report.Height)
 		for i, l := range root.Leaves {
-			report.Leaves = append(report.Leaves, leaf(l))
-			text += fmt.Sprintf("%d\t%.18s…\t%d\t%.16s…\n", i, l.Partition, l.Number, l.SubRoot)
+			report.Leaves = append(report.Leaves, leaf{l.Partition, l.Number, l.Hash, l.SubRoot, account.IsTeller(l.Partition)})
+			name := strconv.Itoa(i)
+			if teller := slices.Index(account.Tellers.Addresses, l.Partition); teller >= 0 {
+				name = fmt.Sprint("teller ", teller)
+			}
+			text += fmt.Sprintf("%s\t%.18s…\t%d\t%.16s…\n", name, l.Partition, l.Number, l.SubRoot)
 		}
 		return emit(cmd, report, text)
 	})

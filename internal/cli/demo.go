@@ -15,8 +15,8 @@ func demoCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "demo",
 		Short: "Show the whole job on a throwaway network, then check it",
-		Long: `Start five operators, trade with 60 desks, kill an operator, bring back an offline
-desk, and audit the treasury. It takes under a minute and cleans up, on Ctrl-C too.`,
+		Long: `Start five operators, trade with 60 desks, shop while the payroll desk is stopped, kill an
+operator, and audit the treasury. It takes under a minute and cleans up, on Ctrl-C too.`,
 		Example: "  noterelay demo --keep",
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			narration := cmd.OutOrStdout()

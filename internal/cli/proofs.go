@@ -173,11 +173,11 @@ func proveCommand() *cobra.Command {
 func discloseCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "disclose --account FILE --key FILE --out FILE",
-		Short: "Disclose this desk's balances at a root, for an auditor",
-		Long: `Disclose this desk's balances at a published root, the sum that it then owed to wallets,
-and the number and sum of the payments that were on their way to it from other desks.
+		Short: "Disclose a desk's or a teller's balances at a root, for an auditor",
+		Long: `Disclose a desk's balances at a published root, or the sum of a teller's accounts,
+and the number and sum of the payments that were on their way to it from other members.
 Whoever holds the file can read and verify them, and learns no more of its notes, its other
-states, or other desks' money. 'verify --total' adds up the disclosures of all desks.`,
+states, or other desks' money. 'verify --total' adds up the disclosures of all desks and tellers.`,
 		Example: "  noterelay disclose --account net/treasury.toml --key net/desks/0.key --out desk.balance",
 	}
 	return asProver(cmd, func(s *session, account *client.Account, root *client.Root, inclusion *evidence.Inclusion) (codec.Value, error) {

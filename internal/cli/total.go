@@ -14,8 +14,8 @@ import (
 	"noterelay.example/noterelay/internal/cli/evidence"
 )
 
-const leftOutOfTotal = "payments that are on their way between desks or not delivered yet, returns that a desk has yet to send or that come from outside the treasury, " +
-	"deposits that are not credited yet, and wallets' money that no desk has recorded as owed"
+const leftOutOfTotal = "payments that are on their way between members or not delivered yet, returns that a member has yet to send or that come from outside the treasury, " +
+	"and deposits that are not credited yet"
 
 var expectedFigure = regexp.MustCompile(`^([!-~]+)=([0-9]{1,50})$`)
 
@@ -69,15 +69,19 @@ func emitTotal(cmd *cobra.Command, set *evidence.Set, expected map[string]string
 		}
 		return "\t" + cell
 	}
-	text := fmt.Sprintf("\nThe total of all %d desks, at height %d:\n  ASSET\tHELD BY DESKS\tOWED TO WALLETS\tTOTAL%s\n", total.Desks, total.Height, onItsWay("ON ITS WAY"))
+	members := fmt.Sprint(total.Desks, " desks")
+	if total.Tellers > 0 {
+		members += fmt.Sprint(" and ", total.Tellers, " tellers")
+	}
+	text := fmt.Sprintf("\nThe total of all %s, at height %d:\n  ASSET\tHELD BY DESKS\tOWED TO WALLETS\tTOTAL%s\n", members, total.Height, onItsWay("ON ITS WAY"))
 	for _, asset := range slices.Sorted(maps.Keys(total.Assets)) {
 		sum := total.Assets[asset]
 		text += fmt.Sprintf("  %s\t%s\t%s\t%s%s\n", printable(asset), sum.Held, sum.Owed, sum.Total, onItsWay(sum.OnItsWay))
 	}
 	if total.Final {
-		text += "No desk reports a payment on its way to it. Each figure is its desk's own word.\n"
+		text += "No member reports a payment on its way to it. Each figure is its member's own word.\n"
 	} else {
-		text += fmt.Sprintf("This total is NOT FINAL. Payments on their way between desks: %d.\n", total.OnTheirWay)
+		text += fmt.Sprintf("This total is NOT FINAL. Payments on their way between members: %d.\n", total.OnTheirWay)
 	}
 	for _, asset := range slices.Sorted(maps.Keys(total.Assets)) {
 		if amount := total.Assets[asset].InSuspense; amount != "" {
@@ -85,7 +89,7 @@ func emitTotal(cmd *cobra.Command, set *evidence.Set, expected map[string]string
 		}
 	}
 	for _, desk := range total.Uncounted {
-		text += fmt.Sprintf("More may be on their way to desk %v, which has not counted them.\n", desk)
+		text += fmt.Sprintf("More may be on their way to %v, which has not counted them.\n", desk)
 	}
 	text += "The total leaves out " + leftOutOfTotal + ".\n"
 	for _, desk := range total.Left {

@@ -23,8 +23,8 @@ Anyone can found an account, and a balance can move between two roots. So disclo
 of different desks must be against one root. Without --account or --root, a disclosure
 must be of an account that the network file trusts, if it names any.
 
---total adds up what the desks hold and what they owe to wallets. It needs --account,
---root, and a disclosure of every desk. While payments between desks are on their way,
+--total adds up what the desks hold and what the tellers owe to wallets. It needs --account,
+--root, and a disclosure of each. While payments between them are on their way,
 the total is not final. With --expect, it exits with 1 unless the total is final and is
 that figure, and 0 for every other asset.`,
 		Example: "  noterelay verify --network net/network.toml --account net/treasury.toml --root monday.root desk.balance",
@@ -66,7 +66,7 @@ that figure, and 0 for every other asset.`,
 			return emitTotal(cmd, &set, expected)
 		}
 		if !*total && set.Disclosures() > 0 {
-			progress(cmd, "These balances are not the treasury's total: desks may be missing, and wallets are owed more. --total checks and counts both.")
+			progress(cmd, "These balances are not the treasury's total: desks or tellers may be missing. --total checks that, and adds them up.")
 		}
 		return err
 	}
@@ -119,6 +119,9 @@ func emitFinding(cmd *cobra.Command, path, verb string, f *evidence.Finding) err
 		if len(*f.Balances) == 0 {
 			text += "  balance\tnothing\n"
 		}
+	}
+	if f.Unsettled != nil && f.Teller {
+		text += "  held for\twallets, since this is a teller\n"
 	}
 	if f.Owed != nil {
 		for _, debt := range *f.Owed {

@@ -10,20 +10,39 @@ import (
 	"noterelay.example/noterelay/client"
 )
 
-// A book records what the clients saw of each note.
+// A book records what the clients saw of each deposit and payment.
 type book struct {
 	mu         sync.Mutex
 	unanswered int
-	outcomes   []client.Result
-	consumed   map[client.NoteID]int // how many times
-	passedOn   int                   // wallets' payments, by the desk that owed the money
+	outcomes   []outcome
+	consumed   map[name]int // how many times
+	purchases  int
 	sentBack   int
+	cameBack   int
 	recent     window
 	failure    error
 }
 
+// A name is what both ends call a payment. One that passes a teller is two notes, which share a Ref.
+type name struct {
+	ref  client.Ref
+	note client.NoteID
+}
+
+func nameOf(ref client.Ref, note client.NoteID) name {
+	if ref == (client.Ref{}) {
+		return name{note: note}
+	}
+	return name{ref: ref}
+}
+
+type outcome struct {
+	client.Outcome
+	of name
+}
+
 func newBook() *book {
-	return &book{consumed: map[client.NoteID]int{}, recent: window{from: time.Now()}}
+	return &book{consumed: map[name]int{}, recent: window{from: time.Now()}}
 }
 
 func (b *book) offer(notes int) {
@@ -36,7 +55,7 @@ func (b *book) answered(result client.Result, due time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.unanswered--
-	b.outcomes = append(b.outcomes, client.Result{Outcome: result.Outcome, NoteID: result.NoteID})
+	b.outcomes = append(b.outcomes, outcome{result.Outcome, nameOf(result.Ref, result.NoteID)})
 	if result.Outcome == client.Saved {
 		b.recent.acks = append(b.recent.acks, time.Since(due))
 	}
@@ -46,23 +65,18 @@ func (b *book) committed(event *client.Event) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, note := range event.Received {
-		b.consumed[note.ID]++
-		if note.PassedOn() {
-			b.passedOn++
-		} else if note.Returned {
+		switch {
+		case note.Kind == client.KindReturn:
+			b.cameBack++
+			continue
+		case note.Kind == client.KindAdvice && note.Discarded != "": // it tells of no credit
+			continue
+		case note.Returned:
 			b.sentBack++
+		case note.Kind == client.KindTransfer && note.For != nil:
+			b.purchases++
 		}
-	}
-	// No caller waits for these notes, and each must be consumed once all the same.
-	for _, out := range event.Relayed {
-		b.outcomes = append(b.outcomes, client.Result{Outcome: client.Saved, NoteID: out.NoteID})
-	}
-	for _, paid := range event.Paid {
-		for _, part := range paid.Parts {
-			if part.NoteID != paid.NoteID {
-				b.outcomes = append(b.outcomes, client.Result{Outcome: client.Saved, NoteID: part.NoteID})
-			}
-		}
+		b.consumed[nameOf(note.Ref, note.ID)]++
 	}
 }
 
@@ -84,18 +98,19 @@ func (b *book) forget() error {
 // totals is the book added up.
 type totals struct {
 	Summary
-	unanswered         int
-	waiting            int // saved, and not yet consumed
-	passedOn, sentBack int
-	failure            error // a client that stopped, or a broken promise
+	unanswered          int
+	waiting             int // saved, and not yet consumed
+	purchases, sentBack int
+	failure             error // a client that stopped, or a broken promise
 }
 
 func (b *book) totals() totals {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	t := totals{Summary: Summary{Consumed: len(b.consumed)}, unanswered: b.unanswered, passedOn: b.passedOn, sentBack: b.sentBack, failure: b.failure}
+	t := totals{Summary: Summary{Consumed: len(b.consumed)}, unanswered: b.unanswered, purchases: b.purchases, sentBack: b.sentBack, failure: b.failure}
+	t.waiting = max(0, b.sentBack-b.cameBack)
 	for _, result := range b.outcomes {
-		times, allowed := b.consumed[result.NoteID], 1
+		times, allowed := b.consumed[result.of], 1
 		switch result.Outcome {
 		case client.Saved:
 			t.Saved++
@@ -107,7 +122,7 @@ func (b *book) totals() totals {
 			t.InDoubt++
 		}
 		if times > allowed {
-			t.failure = fmt.Errorf("note %v was %v, and consumed %d times", result.NoteID, result.Outcome, times)
+			t.failure = fmt.Errorf("payment %v was %v, and consumed %d times", result.of, result.Outcome, times)
 		}
 	}
 	return t

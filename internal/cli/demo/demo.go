@@ -11,13 +11,14 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/devnet"
+	"noterelay.example/noterelay/internal/files"
 )
 
 const (
-	victim      = 0 // the operator that is killed
-	offlineDesk = 0 // the busiest, so that it comes back to a backlog
-	actSeconds  = 4
-	patience    = 30 * time.Second // for any one step, on a slow machine
+	victim     = 0 // the operator that is killed
+	payroll    = 0 // the desk that stops; it is the busiest shop too, so that it comes back to a backlog
+	actSeconds = 4
+	patience   = 30 * time.Second // for any one step, on a slow machine
 )
 
 // A Summary is what a demo that passed its checks did.
@@ -41,7 +42,7 @@ func Run(ctx context.Context, out io.Writer, keep bool) (summary Summary, err er
 	shape := devnet.DefaultShape()
 	shape.Disposable = true
 	s := &show{out: out}
-	s.say("Starting %d operators, each a process with its own disk, and a treasury of %d desks.", shape.Operators, shape.Desks)
+	s.say("Starting %d operators, each a process with its own disk, and a treasury of %d desks and %d tellers.", shape.Operators, shape.Desks, shape.Tellers)
 	s.local, err = devnet.Create(ctx, dir, shape, devnet.Options{})
 	if err != nil {
 		return summary, err
@@ -60,6 +61,13 @@ func Run(ctx context.Context, out io.Writer, keep bool) (summary Summary, err er
 	s.auditor, err = client.LoadKey(s.local.AuditorKeyFile())
 	if err != nil {
 		return summary, err
+	}
+	tellers, err := files.ReadTellerKeys(s.local.TellerHost().Dir)
+	if err != nil {
+		return summary, err
+	}
+	for _, teller := range tellers {
+		s.tellers = append(s.tellers, teller.Key)
 	}
 	link, err := s.link(ctx)
 	if err != nil {
@@ -82,6 +90,7 @@ type show struct {
 	out     io.Writer
 	local   *devnet.Net
 	auditor client.Key
+	tellers []client.Key
 	began   time.Time
 }
 
@@ -90,9 +99,12 @@ func (s *show) say(text string, args ...any) { _, _ = fmt.Fprintf(s.out, text+"\
 // trade plays three acts under steady traffic.
 func (s *show) trade(ctx context.Context) error {
 	for desk := range s.desks {
-		if desk != offlineDesk {
+		if desk != payroll {
 			s.goOnline(desk)
 		}
+	}
+	if err := s.showPurchase(ctx); err != nil {
+		return err
 	}
 	s.book.takeRecent() // the opening is no part of the figures
 	defer s.startTraffic()()
@@ -101,12 +113,12 @@ func (s *show) trade(ctx context.Context) error {
 		title string
 		start func() error
 	}{
-		{fmt.Sprintf("Desks pay wallets, which spend that at any desk. One wallet has made its money up. Desk %d is offline, so its notes wait.", offlineDesk),
+		{fmt.Sprintf("Desks pay wallets, which spend that at any desk. One wallet has made its money up. Notes for desk %d wait.", payroll),
 			func() error { return nil }},
 		{fmt.Sprintf("Killing operator %d with SIGKILL. There is no election to wait for.", victim),
 			func() error { return s.local.Kill(ctx, s.local.Operators(victim)...) }},
-		{fmt.Sprintf("Desk %d comes back and consumes its backlog.", offlineDesk),
-			func() error { s.goOnline(offlineDesk); return nil }},
+		{fmt.Sprintf("Desk %d comes back and consumes its backlog.", payroll),
+			s.restartPayroll},
 	} {
 		s.say("\n%s", act.title)
 		if err := act.start(); err != nil {
@@ -116,6 +128,26 @@ func (s *show) trade(ctx context.Context) error {
 			return err
 		}
 	}
+	return nil
+}
+
+// showPurchase stops the payroll desk, and has a wallet spend what that has paid it.
+func (s *show) showPurchase(ctx context.Context) error {
+	const shop, price = payroll + 1, 1250
+	_, err := s.settle(ctx)
+	if err := errors.Join(err, s.desks[payroll].Close()); err != nil {
+		return err
+	}
+	s.say("\nDesk %d has paid %d wallets %d cents each, and is now stopped. The tellers keep that money.", payroll, wallets, wages)
+	s.book.offer(1)
+	began := time.Now()
+	result, err := s.wallets[0].Pay(ctx, "", client.Payment{To: s.keys[shop].Address(), Asset: asset, Amount: price, Memo: []byte("a lamp")})
+	if err != nil {
+		return fmt.Errorf("buy while the paying desk is stopped: %w", err)
+	}
+	s.book.answered(result, began)
+	s.say("A wallet buys from desk %d all the same. After %d ms its teller has paid %d cents, and says that %v are left.",
+		shop, time.Since(began).Milliseconds(), price, result.Advice.Balances.Of(asset))
 	return nil
 }
 

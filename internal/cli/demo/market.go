@@ -52,8 +52,9 @@ type wallet struct {
 }
 
 func openMarket(ctx context.Context, local *devnet.Net) (*market, error) {
-	m := &market{bank: client.GenerateKey(), book: newBook(), online: map[int]context.CancelFunc{}}
-	var failures [3]error
+	m := &market{book: newBook(), online: map[int]context.CancelFunc{}}
+	var failures [4]error
+	m.bank, failures[3] = client.LoadKey(local.BankKeyFile())
 	m.account, failures[0] = client.LoadAccount(local.AccountFile())
 	m.watcher, failures[1] = local.Client(client.Options{Timeout: patience})
 	m.traders, failures[2] = local.Client(client.Options{Timeout: patience})
@@ -68,7 +69,7 @@ func openMarket(ctx context.Context, local *devnet.Net) (*market, error) {
 	return m, nil
 }
 
-// open has the bank fund the desks, and the desks pay the wallets their first wages.
+// open has the bank fund the desks, and the payroll desk pay the wallets their wages.
 func (m *market) open(local *devnet.Net) error {
 	m.keys, m.desks = make([]client.Key, local.Shape.Desks), make([]*client.Writer, local.Shape.Desks)
 	var desks errgroup.Group
@@ -76,7 +77,7 @@ func (m *market) open(local *devnet.Net) error {
 		desks.Go(func() (err error) {
 			m.keys[desk], err = client.LoadKey(local.DeskKeyFile(desk))
 			if err == nil {
-				m.desks[desk], err = m.openFunded(m.keys[desk], m.bank)
+				m.desks[desk], err = m.openFunded(m.keys[desk], m.bank, new(client.Policy))
 			}
 			return err
 		})
@@ -92,10 +93,10 @@ func (m *market) open(local *devnet.Net) error {
 		}
 		m.wallets = append(m.wallets, wallet{writer, key.Address()})
 		m.follow(m.ctx, writer)
-		m.pay(m.desks[m.someDesk()], key.Address(), wages, "wages", time.Now())
+		m.pay(m.desks[payroll], key.Address(), wages, "wages", time.Now())
 	}
 	key := client.GenerateKey()
-	writer, err := m.openFunded(key, key)
+	writer, err := m.openFunded(key, key, &client.Policy{Senders: []client.Address{key.Address()}})
 	m.forger = wallet{writer, key.Address()}
 	if err == nil {
 		m.follow(m.ctx, writer)
@@ -103,8 +104,8 @@ func (m *market) open(local *devnet.Net) error {
 	return err
 }
 
-// openFunded opens a writer that credits one sender, and has that sender make a deposit.
-func (m *market) openFunded(key, sender client.Key) (*client.Writer, error) {
+// openFunded has a sender make a deposit, and opens a writer that takes it.
+func (m *market) openFunded(key, sender client.Key, credit *client.Policy) (*client.Writer, error) {
 	note, err := client.Seal(m.traders.Network(), sender, client.Payment{To: key.Address(), Asset: asset, Amount: deposit})
 	if err != nil {
 		return nil, err
@@ -116,7 +117,6 @@ func (m *market) openFunded(key, sender client.Key) (*client.Writer, error) {
 	if sent.Err != nil {
 		return nil, sent.Err
 	}
-	credit := &client.Policy{Senders: []client.Address{sender.Address()}}
 	writer, err := m.traders.OpenWriter(m.ctx, key, client.WriterOptions{Credit: credit, OnCommit: m.book.committed})
 	if err != nil {
 		return nil, err
@@ -138,6 +138,15 @@ func (m *market) close() {
 		}
 	}
 	m.following.Wait()
+}
+
+// restartPayroll starts that desk again, with only its key.
+func (m *market) restartPayroll() (err error) {
+	m.desks[payroll], err = m.traders.OpenWriter(m.ctx, m.keys[payroll], client.WriterOptions{OnCommit: m.book.committed})
+	if err == nil {
+		m.goOnline(payroll)
+	}
+	return err
 }
 
 func (m *market) goOnline(desk int) {
@@ -181,15 +190,14 @@ func (m *market) someDesk() int { return rand.N(1 + rand.N(len(m.desks))) }
 // payOnce makes one tick's payments.
 func (m *market) payOnce(tick int, due time.Time) {
 	shopper, shop, amount := m.wallets[rand.N(wallets)], m.keys[m.someDesk()].Address(), 1+rand.Uint64N(maxOrder)
-	payer := m.desks[m.someDesk()]
-	switch {
-	case tick%forgeEvery == 0:
-		m.pay(m.forger.Writer, shop, amount, "a forged order", due)
-	case shopper.State().Balances.Of(asset).Cmp64(5*maxOrder) >= 0: // the margin covers payments that are not committed yet
-		m.pay(shopper.Writer, shop, amount, "an order", due)
+	payer := m.desks[max(m.someDesk(), payroll+1)]
+	if tick%forgeEvery == 0 {
+		m.pay(m.forger.Writer, shop, amount, "a forged purchase", due)
+	} else {
+		m.pay(shopper.Writer, shop, amount, "a purchase", due)
 	}
 	if tick%2 == 0 {
-		m.pay(payer, shopper.address, 2*amount, "wages", due)
+		m.pay(payer, shopper.address, 2*amount, "a refund", due)
 	} else {
 		m.pay(payer, shop, amount, "a settlement", due)
 	}

@@ -24,6 +24,8 @@ type Unsettled struct {
 	Amounts  ledger.Balances `json:"on_its_way"`
 	Unknown  bool            `json:"may_be_more,omitempty"`
 	Suspense ledger.Balances `json:"in_suspense"` // that a record vouches for
+	// Teller says that all the balances are wallets'.
+	Teller bool `json:"teller,omitempty"`
 }
 
 // Code implements codec.Value.
@@ -32,6 +34,12 @@ func (u *Unsettled) Code(c *codec.Coder) {
 	u.Amounts.Code(c)
 	c.Bool(&u.Unknown)
 	u.Suspense.Code(c)
+	if c.More() || u.Teller {
+		c.Bool(&u.Teller)
+		if !u.Teller {
+			c.Fail(errors.New("a desk leaves that field out"))
+		}
+	}
 }
 
 // SignDebts returns a desk's word for what it owed at its leaf.

@@ -14,12 +14,13 @@ import (
 
 // A Total is a treasury's money at one root.
 type Total struct {
-	Height uint64           `json:"height"`
-	Desks  int              `json:"desks"`
-	Assets map[string]Sums  `json:"assets"`
-	Left   []format.Address `json:"left,omitempty"` // desks that are not counted, since they had left
+	Height  uint64           `json:"height"`
+	Desks   int              `json:"desks"`
+	Tellers int              `json:"tellers"`
+	Assets  map[string]Sums  `json:"assets"`
+	Left    []format.Address `json:"left,omitempty"` // desks that are not counted, since they had left
 
-	OnTheirWay uint64           `json:"payments_on_their_way"` // between desks
+	OnTheirWay uint64           `json:"payments_on_their_way"` // between members
 	Uncounted  []format.Address `json:"uncounted,omitempty"`   // desks to which more may be on their way
 	Final      bool             `json:"final"`                 // there are none of either, and nothing is in suspense
 }
@@ -27,7 +28,7 @@ type Total struct {
 // Sums are the figures of one asset, in decimal digits. Together, desks can hold more than any one balance.
 type Sums struct {
 	Held  string `json:"held"`
-	Owed  string `json:"owed"`
+	Owed  string `json:"owed"` // to wallets: by tellers, and by desks that have yet to sweep
 	Total string `json:"total"`
 	// OnItsWay is not in the Total, since the recipients have yet to judge it.
 	OnItsWay string `json:"on_its_way"`
@@ -35,7 +36,7 @@ type Sums struct {
 	InSuspense string `json:"in_suspense,omitempty"`
 }
 
-// Total adds up the disclosures. It fails unless every desk of the set's Root is among them, has left, or had not joined.
+// Total adds up the disclosures. It fails unless every member of the set's Root is among them, has left, or had not joined.
 func (s *Set) Total() (*Total, error) {
 	if len(s.disclosed) == 0 {
 		return nil, errors.New("there is no total, since none of the files is a disclosure")
@@ -49,10 +50,15 @@ func (s *Set) Total() (*Total, error) {
 		case i >= 0 && s.disclosed[i].Owed == nil:
 			faults = append(faults, fmt.Errorf("desk %v does not say what it owes to wallets: have it run 'noterelay disclose' again", leaf.Partition))
 		case i >= 0:
-			total.Desks++
-			held.add(*s.disclosed[i].Balances)
-			owed.add(*s.disclosed[i].Owed)
 			u := cmp.Or(s.disclosed[i].Unsettled, &Unsettled{Unknown: true})
+			if u.Teller {
+				total.Tellers++
+				owed.add(*s.disclosed[i].Balances)
+			} else {
+				total.Desks++
+				held.add(*s.disclosed[i].Balances)
+			}
+			owed.add(*s.disclosed[i].Owed)
 			total.OnTheirWay += min(u.Payments, math.MaxUint32) // so that no desk's figure can wrap the sum round to 0
 			underway.add(u.Amounts)
 			suspense.add(u.Suspense)
@@ -65,12 +71,14 @@ func (s *Set) Total() (*Total, error) {
 			}
 		case s.hadLeft(leaf.Partition):
 			total.Left = append(total.Left, leaf.Partition)
+		case s.Account.IsTeller(leaf.Partition) || slices.Contains(s.Network.Tellers[s.Root.Account], leaf.Partition):
+			faults = append(faults, fmt.Errorf("teller %v is missing: have its host run 'noterelay disclose' with its key", leaf.Partition))
 		default:
 			faults = append(faults, fmt.Errorf("desk %v is missing. If it has left, save a new root, and have the others disclose at that", leaf.Partition))
 		}
 	}
 	if len(faults) > 0 {
-		return nil, fmt.Errorf("there is no total without every desk:\n%w", errors.Join(faults...))
+		return nil, fmt.Errorf("there is no total without every desk and teller:\n%w", errors.Join(faults...))
 	}
 	total.Final = total.OnTheirWay == 0 && len(total.Uncounted) == 0 && len(suspense) == 0
 	for _, assets := range []tally{held, owed, underway, suspense} {

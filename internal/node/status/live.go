@@ -64,34 +64,36 @@ func (n *Node) addRoot(r *http.Request, token *format.Token, view *web.View) err
 	if err != nil {
 		return err
 	}
-	left, err := n.leavers(ctx, pass, root.Account)
+	roster, err := n.roster(ctx, pass, chain.Account)
 	if err != nil {
 		return err
 	}
 	view.Root = &web.Root{Account: chain.Account.Name, Height: root.Height(), Hash: root.Tree(n.Network).Root()}
 	for _, leaf := range root.Leaves {
 		view.Root.Numbers = append(view.Root.Numbers, leaf.Number)
-		view.Root.Desks = append(view.Root.Desks, web.Desk{Address: leaf.Partition, Left: slices.Contains(left, leaf.Partition)})
+		view.Root.Desks = append(view.Root.Desks, web.Desk{
+			Address: leaf.Partition, Left: slices.Contains(roster.Left, leaf.Partition), Teller: slices.Contains(roster.Tellers.Addresses, leaf.Partition),
+		})
 	}
 	n.addDesks(view, root)
 	return nil
 }
 
-// leavers returns the desks that have left an account, by its last amendment. A desk's own chain may know only an older one.
-func (n *Node) leavers(ctx context.Context, pass *web.Pass, account format.Hash) ([]format.Address, error) {
-	read := &wire.ReadChain{Partition: format.Address(account), Changes: true}
+// roster returns that of an account's last amendment. A desk's own chain may know only an older one.
+func (n *Node) roster(ctx context.Context, pass *web.Pass, account *format.Account) (format.Roster, error) {
+	read := &wire.ReadChain{Partition: format.Address(account.ID(n.Network)), Changes: true}
 	last, err := serve.Call[*wire.History](ctx, n.Server, &pass.Reader, &pass.Custody, read)
 	if problem, declined := errors.AsType[*wire.Problem](err); declined && problem.Reason == wire.Denied { // it was never amended
-		return nil, nil
+		return account.Roster(), nil
 	}
 	if err != nil || len(last.Changes) == 0 {
-		return nil, err
+		return account.Roster(), err
 	}
 	amendment, err := format.DecodeAmendment(last.Changes[0])
 	if err != nil {
-		return nil, err
+		return format.Roster{}, err
 	}
-	return amendment.Roster.Left, nil
+	return amendment.Roster, nil
 }
 
 // addDesks lists every desk of the account that has notes waiting, however many deeper mailboxes there are.

@@ -105,6 +105,7 @@ type Root struct {
 type Desk struct {
 	Address format.Address `json:"address"`
 	Left    bool           `json:"left"`
+	Teller  bool           `json:"teller,omitempty"`
 }
 
 // Redact leaves what the holder of a token may learn of mailboxes outside their own account.

@@ -122,10 +122,11 @@ function uncounted(view) {
   return view.root_error && known.root ? "The account cannot be read." : "";
 }
 
-// deskOf describes the desk at a place in the account.
+// deskOf describes the desk or teller at a place in the account.
 function deskOf(root, place, names) {
-  const { address, left } = root.desks[place];
-  return { left, name: names.get(address) ?? `desk ${place}` };
+  const { address, left, teller } = root.desks[place];
+  const unnamed = teller ? `teller ${root.desks.slice(0, place).filter((other) => other.teller).length}` : `desk ${place}`;
+  return { left, teller, name: names.get(address) ?? unnamed };
 }
 
 function drawMailboxes(view, names) {
@@ -157,15 +158,17 @@ function drawRoot(view, before, names) {
   const gone = root.desks.filter((desk) => desk.left).length;
   const absent = root.desks.filter((desk, place) => !desk.left && root.numbers[place] === 0).length;
   const others = `${absent > 0 ? `, and ${absent} yet to join` : ""}${gone > 0 ? `, and ${gone} that left` : ""}`;
-  say($("#account"), `${root.account}: ${root.desks.length - gone - absent} desks under one root${others}`);
+  const tellers = root.desks.filter((desk, place) => desk.teller && root.numbers[place] > 0).length;
+  const members = `${root.desks.length - gone - absent - tellers} desks${tellers > 0 ? ` and ${tellers} tellers` : ""}`;
+  say($("#account"), `${root.account}: ${members} under one root${others}`);
   $("#partitions").classList.toggle("named", root.desks.some(({ address }) => names.has(address)));
   say($("#height"), count(root.height));
   say($("#hash"), root.hash);
   const longest = Math.max(1, ...root.numbers);
   $("#partitions").style.setProperty("--digits", count(longest).length);
   list($("#partitions"), "#partition", root.numbers, (tile, number, desk) => {
-    const { name, left } = deskOf(root, desk, names);
-    say($("small", tile), names.get(root.desks[desk].address) ?? String(desk));
+    const { name, left, teller } = deskOf(root, desk, names);
+    say($("small", tile), names.get(root.desks[desk].address) ?? (teller ? name.replace("teller ", "T") : String(desk)));
     say($("b", tile), left ? "left" : count(number));
     tile.title = `${name} ${left ? "left" : "is"} at transition ${count(number)}`;
     tile.classList.toggle("left", left);
