@@ -175,8 +175,10 @@ func (w *Writer) bind(bound *Account) {
 	if bound != nil {
 		w.following.Do(func() { go w.followAccount() })
 	}
-	if bound == nil && w.options.KeepUnhandled {
-		w.core.Stop(errKeepNeedsAccount)
+	if (bound == nil || w.isTeller()) && w.options.KeepUnhandled {
+		w.core.Stop(errKeepNeedsDesk)
+	} else if w.isTeller() {
+		w.keeper.turnOff() // a thief of its key may have turned it on, and nobody moves a teller's bookmark
 	}
 	if wanted != nil && tip.Number > 0 && tip.Account != wanted.ID(w.client.net) {
 		w.core.Stop(invalid(fmt.Errorf("the partition's chain began outside account %q, and cannot join it: use a new key", wanted.Name)))

@@ -48,7 +48,8 @@ func (w *Writer) forgetNowAndThen(ctx context.Context) error {
 	f, weight := &w.book.forgetting, w.book.unarchived.Load()
 	var due bool
 	w.inLoop(func() {
-		if due = weight >= f.lookedAt+leastTail/8; due {
+		due = weight >= f.lookedAt+leastTail/8
+		if due {
 			f.lookedAt = weight
 		}
 	})

@@ -70,6 +70,12 @@ func (k *keeper) isOn() bool {
 	return k.on
 }
 
+func (k *keeper) turnOff() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.on = false
+}
+
 // maxHeld bounds all that operators hold for a chain, junk included. It leaves them room for the transition that passes it.
 const maxHeld = format.MaxKeptBytes / 2
 
@@ -164,7 +170,7 @@ const keptKey = "u"
 // keepStatedKey is present once a committed transition is known to have asked for that.
 const keepStatedKey = "U"
 
-var errKeepNeedsAccount = invalid(errors.New("WriterOptions.KeepUnhandled needs a chain that is bound to an account"))
+var errKeepNeedsDesk = invalid(errors.New("running as a desk, or WriterOptions.KeepUnhandled, needs a chain that is bound to an account, and is not a teller's"))
 
 func (o *WriterOptions) checkKeep() error {
 	if o.MaxUnhandled > maxHeld {

@@ -181,6 +181,9 @@ func (w *Writer) fetch(ctx, pass context.Context, box *mailbox, follow bool, pag
 			return err
 		}
 		a := w.intake.sift(pass, page)
+		if w.isTeller() {
+			w.post(nil) // so that it beats if these notes take long to open
+		}
 		if err := w.meetSenders(ctx, a); err != nil {
 			w.inLoop(w.restartIntake) // which lets these notes through again
 			return err
@@ -197,7 +200,7 @@ func (w *Writer) fetch(ctx, pass context.Context, box *mailbox, follow bool, pag
 			return nil
 		}
 		if follow && !box.behind {
-			pause.For(ctx, pollEvery-time.Since(began))
+			pause.For(ctx, w.pollEvery()-time.Since(began))
 		}
 	}
 }

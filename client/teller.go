@@ -102,7 +102,8 @@ func (w *Writer) flushSoon(number uint64) {
 		time.AfterFunc(flushAfter, func() {
 			w.book.writing.Lock()
 			defer w.book.writing.Unlock()
-			if due.Store(false); w.Err() == nil {
+			due.Store(false)
+			if w.Err() == nil {
 				_ = w.book.writeLocked(nil) // a store that fails stops the writer
 			}
 		})

@@ -202,6 +202,7 @@ states, or other desks' money. 'verify --total' adds up the disclosures of all d
 			return nil, err
 		}
 		unsettled := &evidence.Unsettled{Payments: underway.Count, Amounts: underway.Amounts, Unknown: underway.Unknown, Suspense: suspense.Amounts}
+		unsettled.Teller = account.IsTeller(s.key.Address())
 		debts := evidence.SignDebts(s.Network(), s.key, inclusion, owed, latest, unsettled)
 		return &evidence.Balance{Inclusion: *inclusion, Salt: opening.Salt, Balances: opening.Balances, Debts: debts}, nil
 	})

@@ -73,7 +73,8 @@ func (w *Watch) Moved(head uint64) bool { return head > w.head }
 // Saw takes in a look, and reports whether to take over now.
 func (w *Watch) Saw(look Look) bool {
 	if wrote := w.wrote; wrote != nil && !look.Failed {
-		if w.wrote = nil; look.Head == *wrote {
+		w.wrote = nil
+		if look.Head == *wrote {
 			return true
 		}
 	}
