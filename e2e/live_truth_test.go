@@ -149,38 +149,3 @@ func TestLiveGivesNoLinkToAKeyThatMayNotReadTheRoot(t *testing.T) {
 	n.member(n.desk(0), "apply", "--change", "change", "signed0", "signed1", "signed2").exits(0)
 	n.client("live", "--account", old, "--key", auditor).exits(1, "could not show the root")
 }
-
-func TestTheWalletPageSpendsTheMoneyOfTwoTreasuries(t *testing.T) {
-	n := newNetwork(t)
-	second, shop := n.found("second", []string{"far"}), n.newWallet("shop.key")
-	far := filepath.Join(n.home, "far.key")
-	n.down()
-	n.run("network", "trust", "--network", n.networkFile(), "--account", second).exits(0)
-	n.up()
-	n.payWallet(0, 7_000)
-	bank := n.newWallet("bank.key")
-	n.transfer("send", bank, far, 5_000)
-	n.collects(far, 5_000, "--credit-from", n.address(bank))
-	n.arrives(n.wallet, n.transfer("pay", far, n.wallet, 5_000))
-
-	b := n.openWalletPage()
-	b.phone()
-	b.opens("restore", n.token(), n.wallet)
-	b.shows("#waiting", "2 notes waiting: +120.00 USD")
-	b.click("#collect")
-	b.shows("#balances", "120.00 USD")
-	b.pays("#pay", n.address(far), "10", "", "Saved") // which that desk takes only in its own treasury's money
-	n.collects(far, 1_000)
-	b.shows("#balances", "110.00 USD")
-	b.pays("#pay", n.address(shop), "110", "", "Saved")
-	eventually(t, "both desks have passed their parts on", func() bool {
-		for _, key := range []string{n.desk(0), far, shop} {
-			n.client("receive", "--key", key).exits(0)
-		}
-		got, _ := n.balance(shop)
-		return got == 11_000
-	})
-	n.holds(n.wallet, 0)
-	n.holds(n.desk(0), 0)
-	n.holds(far, 1_000)
-}

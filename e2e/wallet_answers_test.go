@@ -15,6 +15,7 @@ import (
 func TestTheWalletPageNeverShowsADeclinedNoteAsArrived(t *testing.T) {
 	n, b := fundedPage(t)
 	friend := n.newWallet("friend.key")
+	n.client("receive", "--key", n.wallet).exits(0)
 	decline := func() {
 		n.client("receive", "--key", friend).exits(0)
 		eventually(t, "the notice arrives", func() bool { return len(n.inbox(n.wallet)) == 1 })

@@ -57,11 +57,9 @@ func TestTheBrowserClientDoesNotRepeatALostRefusalOfWhatIsPaid(t *testing.T) {
 	n.payWallet(0, 1)
 	pay := func(id string) string { return script[string](n, b, "payEach", n.wallet, friend, false, []string{id}) }
 	n.losing(func() {
-		n.startTellers()
 		pay("all there is")
 		equal(t, "before the loss", pay("rent"), "refused 0")
 	})
-	n.startTellers()
 	script[struct{}](n, b, "fresh", n.wallet, friend, "pay", "rent", 1)
 	equal(t, "once another device has paid it", pay("rent"), "saved 0")
 }
@@ -71,10 +69,8 @@ func TestTheBrowserClientRepeatsALostOrderOnceAndALostRefusalNever(t *testing.T)
 	n.payWallet(0, 2)
 	pay := func(ids ...string) string { return script[string](n, b, "payEach", n.wallet, n.desk(1), false, ids) }
 	n.losing(func() {
-		n.startTellers()
 		equal(t, "before the loss", pay("lost", "forgotten", "rent"), "saved,refused 0")
 	})
-	n.startTellers()
 	equal(t, "the payment's fate", script[string](n, b, "fateOfStored", n.wallet, n.desk(1), "lost"), "unknown")
 	equal(t, "the refusal", pay("rent"), "refused 2")
 	equal(t, "the payment", pay("lost", "lost"), "saved 1")

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -50,13 +51,13 @@ func TestOneKeyIsUsedFromGoAndTypeScriptInTurn(t *testing.T) {
 }
 
 // amend has all three desks approve a change of the treasury, and desk 0 apply it.
-func (n *network) amend(change []string, applying ...string) {
+func (n *network) amend(change []string, flags ...string) {
 	n.Helper()
-	n.member(n.desk(0), "propose", append(change, "--out", "the.change")...).exits(0)
+	n.member(n.desk(0), "propose", append(change, "--threshold", "2", "--out", "the.change")...).exits(0)
 	for desk := range 3 {
-		n.member(n.desk(desk), "sign", "--change", "the.change", "--out", fmt.Sprint(desk)).exits(0)
+		n.member(n.desk(desk), "sign", append(flags, "--change", "the.change", "--out", fmt.Sprint(desk))...).exits(0)
 	}
-	n.member(n.desk(0), "apply", append(applying, "--change", "the.change", "0", "1", "2")...).exits(0)
+	n.member(n.desk(0), "apply", append(flags, "--change", "the.change", "0", "1", "2")...).exits(0)
 }
 
 func TestEachClientOpensTheBounceOfTheOthersPayment(t *testing.T) {
@@ -66,7 +67,7 @@ func TestEachClientOpensTheBounceOfTheOthersPayment(t *testing.T) {
 	n.mint(other, 70)
 	n.transfer("pay", n.wallet, leaver, 60)
 	equal(t, "the browser's", script[outcome](n, b, "fresh", other, leaver, "pay", "late", 60).Outcome, "saved")
-	n.amend([]string{"--remove", n.address(leaver), "--threshold", "2"}, "--abandon")
+	n.amend([]string{"--remove", n.address(leaver)}, "--abandon")
 	n.collects(other, 70)
 	eventually(t, "the browser has Go's payment back", func() bool {
 		script[outcome](n, b, "fresh", n.wallet, leaver, "collect", "", 0)
@@ -140,4 +141,43 @@ func TestTheBrowserClientRecallsNothingBeforeThePeriodEnds(t *testing.T) {
 	b.shows("#activity .state", "Not collected yet")
 	equal(t, "the button", b.text(".recall"), "")
 	equal(t, "the recall", script[string](n, b, "recall", n.wallet, nobody, id), "refused too_soon")
+}
+
+func TestTheWalletPageSpendsTheMoneyOfTwoTreasuries(t *testing.T) {
+	n := newNetwork(t)
+	second, shop := n.found("second", []string{"far"}), n.newWallet("shop.key")
+	far := filepath.Join(n.home, "far.key")
+	n.run("account", "card", "--role", "teller", "--name", "till", "--key", "tills", "--count", "1", "--out", "tills.card").exits(0)
+	for _, step := range [][]string{
+		{"propose", "--add", "tills.card", "--threshold", "1", "--out", "change"},
+		{"sign", "--change", "change", "--out", "approval"},
+		{"apply", "--change", "change", "approval"},
+	} {
+		n.sub("account", step[0], append(step[1:], "--account", second, "--key", far)...).exits(0)
+	}
+	n.run("network", "trust", "--network", n.networkFile(), "--token", filepath.Join(n.dir, "token"), "--account", second, "--key", far).exits(0)
+	n.down()
+	n.up()
+	n.start("teller", "run", "--network", n.networkFile(), "--token", filepath.Join(n.dir, "token"), "--account", second, "--key", "tills")
+	n.payWallet(0, 7_000)
+	bank := n.newWallet("bank.key")
+	n.transfer("send", bank, far, 5_000)
+	n.collects(far, 5_000, "--credit-from", n.address(bank))
+	n.credits(far, n.wallet, 5_000)
+
+	b := n.restoredAt(0, n.wallet)
+	b.shows("#activity .state", "Received\nReceived")
+	b.shows("#balances", "120.00 USD")
+	b.pays("#pay", n.address(far), "10", "", "Saved") // which that desk takes only in its own treasury's money
+	n.collects(far, 1_000)
+	b.shows("#balances", "110.00 USD")
+	b.enters("#pay", n.address(shop), "110", "")
+	b.shows("#payment .notice", "at most 70.00 USD")
+	b.pays("#pay", n.address(shop), "70", "", "Saved")
+	b.pays("#pay", n.address(shop), "40", "", "Saved")
+	n.awaitBalance(shop, 11_000)
+	b.shows("#balances", "Nothing left")
+	n.holds(n.wallet, 0)
+	n.holds(n.desk(0), 0)
+	n.holds(far, 1_000)
 }

@@ -86,15 +86,15 @@ func TestTheWalletPageCreditsNoStrangerAndShowsWhatComesBack(t *testing.T) {
 	n.collects(stranger, 500)
 
 	// The wallet's account lacks this much, so the stranger returns both payments. Each client credits the other's.
-	n.mint(n.wallet, 40_000)
-	b.shows("#balances", "500.00 USD")
+	n.mint(n.wallet, 50_000)
+	b.shows("#balances", "600.00 USD")
 	b.pays("#pay", n.address(stranger), "200", "From the page", "Saved")
 	n.transfer("pay", n.wallet, stranger, 30_000)
 	eventually(t, "both payments have arrived", func() bool { return len(n.inbox(stranger)) == 2 })
 	n.collects(stranger, 500)
 	b.shows("#waiting", "2 notes waiting: +500.00 USD")
 	b.click("#collect")
-	b.shows("#balances", "500.00 USD")
+	b.shows("#balances", "600.00 USD")
 	b.shows("#activity", "Came back")
 	b.screenshot("returns")
 
@@ -102,7 +102,7 @@ func TestTheWalletPageCreditsNoStrangerAndShowsWhatComesBack(t *testing.T) {
 	b.pays("#pay", n.address(stranger), "300", "", "Saved")
 	eventually(t, "the payment has arrived", func() bool { return len(n.inbox(stranger)) == 1 })
 	n.collects(stranger, 500)
-	n.collects(n.wallet, 50_000)
+	n.collects(n.wallet, 60_000)
 }
 
 // firstRelease uses the wallet as the first release's page did, with that release's client. It leaves a collected

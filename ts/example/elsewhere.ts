@@ -35,7 +35,6 @@ export function allReceived(entries: StatementEntry[], here: Received[]): Receiv
     taken_back: { takenBack: true },
     swept: { discarded: swept },
     sent_back: { discarded: byAnother, returned: true },
-    uncredited: { discarded: byAnother },
   };
   const listed = entries.flatMap(({ kind, party, reason = 0, memoCut, ...entry }): Received[] => {
     const { treasury, ref, number = 0n } = entry;

@@ -51,6 +51,7 @@ export class Reading<T> {
     if (number !== this.#reads) return;
     const [began, start] = [Date.now(), performance.now()];
     const [result] = await Promise.allSettled([this.read()]);
+    if (this.bulky && result.status === "rejected") this.error = result.reason; // or a write every few seconds could hide an outage
     if (number !== this.#reads) return;
     this.#running = undefined;
     if (this.bulky) this.#restUntil = 2 * performance.now() - start;

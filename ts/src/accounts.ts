@@ -80,9 +80,12 @@ export class Accounts {
   async choose({ to, asset, amount }: Order, head: Head): Promise<Uint8Array> {
     const [first, second] = [...this.pool.login.network.tellers].filter(([, tellers]) => tellers.length > 0);
     if (!first || amount === 0n) return zeroHash;
-    if (!second && (head.balances.get(asset) ?? 0n) < amount) return hexToBytes(first[0]);
-    const [{ books }, payee] = await Promise.all([this.look().then((look) => this.#booksAt(look)), standingsAt(this.pool)(to)]);
-    return books.choose(payee.account, asset, amount);
+    if (!second && !head.balances.get(asset)) return hexToBytes(first[0]);
+    const [{ books, edits }, payee] = await Promise.all([this.look().then((look) => this.#booksAt(look)), standingsAt(this.pool)(to)]);
+    const treasury = books.choose(payee.account, asset, amount);
+    // A bank's overdraft must not depend on a teller.
+    const hasOnlyItsOwn = books.balances.get(asset) && !books.view(treasury).balances.get(asset) && duesIn(edits).length === 0;
+    return hasOnlyItsOwn ? zeroHash : treasury;
   }
 
   /** Returns the number of the last advice that the chain has taken in. */

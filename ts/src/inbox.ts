@@ -2,7 +2,6 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Note } from "./format.js";
 import { front, type Cursor, type Page, type Sealed } from "./mailbox.js";
-import { memoryStore } from "./store.js";
 
 /** How many sealed bytes are remembered. Of later notes only those are kept that bear on the balance. */
 const mostBytes = 4 * 2 ** 20;
@@ -25,9 +24,9 @@ class Scan {
   /** Another node has taken over, or the node has started again. So some notes may be gone. */
   spoilt = false;
   readonly #seen = new Set<string>();
-  readonly #turns = memoryStore(); // for its lock
   readonly #passes = { begun: 0, ended: 0 };
   #pass: AsyncGenerator<Page> | undefined;
+  #fetching: Promise<void> | undefined;
   #cursor = front;
   #bytes = 0;
 
@@ -40,8 +39,10 @@ class Scan {
   /** Yields after each page, until a pass has ended that began after this call. */
   async *pages(): AsyncGenerator<void> {
     const wanted = this.#passes.begun + 1;
-    while (this.#passes.ended < wanted) {
-      await this.#turns.exclusive("", async () => this.#passes.ended < wanted && (await this.#fetch()));
+    for (let joins = true; this.#passes.ended < wanted; joins = false) {
+      // Another's fetch may have used up its time, so only the failure of one that began after this look counts.
+      if (joins && this.#fetching) await this.#fetching.catch(() => {});
+      else await (this.#fetching ??= this.#fetch().finally(() => (this.#fetching = undefined)));
       yield;
     }
   }
