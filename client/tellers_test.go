@@ -36,15 +36,20 @@ func TestATellerJoinsAndNeitherLeavesNorInherits(t *testing.T) {
 	}
 }
 
-// order sends a wallet's order to its home.
+func orderNote(net *client.Network, wallet, home client.Key, p client.Payment) (client.Note, client.Ref) {
+	now := time.Now()
+	order := &slip.Order{Ref: keyed.NewSource(client.Hash{}, now).Ref, Deadline: slip.At(now.Add(time.Hour)), Payee: p.To, Asset: p.Asset, Amount: p.Amount}
+	order.Enclosure = try.Value(seal.Enclose(net, wallet, order.Payment(wallet.Address()), p.Memo))
+	note := format.NewNote(home.Address(), now, nil)
+	return *try.Value(&note, seal.Direct(net, wallet, &note, order)), order.Ref
+}
+
+// order sends a wallet's order to its home, and does not wait for the verdict.
 func (tr *treasury) order(wallet client.Key, p client.Payment) client.Ref {
 	tr.t.Helper()
-	order := &slip.Order{Ref: keyed.NewSource(client.Hash{}, time.Now()).Ref, Deadline: slip.At(time.Now().Add(time.Hour)), Payee: p.To, Asset: p.Asset, Amount: p.Amount}
-	order.Enclosure = try.Value(seal.Enclose(tr.Network, wallet, order.Payment(wallet.Address()), p.Memo))
-	note := format.NewNote(tr.home(wallet).Address(), time.Now(), nil)
-	try.OK(tr.t, seal.Direct(tr.Network, wallet, &note, order))
+	note, ref := orderNote(tr.Network, wallet, tr.home(wallet), p)
 	expect(tr.t, tr.client.SendNotes(tr.t.Context(), note)[0], client.Saved)
-	return order.Ref
+	return ref
 }
 
 // advised consumes a wallet's one advice, which must tell of this event and leave so many USD.
@@ -87,7 +92,7 @@ func TestMoneyGoesFromADeskThroughAWalletToAShop(t *testing.T) {
 	}
 	tr.expectBalance(shop, deposit+30)
 	tr.expectBalance(tr.home(wallet), 70)
-	tr.expectBalance(wallet, 0)
+	tr.expectBalance(wallet, 70)
 
 	var history []string
 	for _, key := range []client.Key{wallet, payroll, shop, tr.home(wallet)} {
