@@ -57,6 +57,7 @@ func BenchmarkMembers(b *testing.B) {
 		orders[i], _ = orderNote(nodes.Network, wallets[i], teller, withMemo(usd(shop, 1), string(memo)))
 	}
 
+	step("sales", shop, until(0)) // it must have joined
 	send(try.Value(client.Seal(nodes.Network, soleBank, usd(payroll, uint64(2*b.N)))))
 	step("payouts", payroll, func(w *client.Writer) {
 		until(2 * b.N)(w)

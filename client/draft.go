@@ -161,7 +161,9 @@ func (d *draft) consumeOpaque(note *Incoming) money.Verdict {
 		return money.Verdict{Outcome: money.NoRoom}
 	}
 	if note.Discarded == "" && note.Amount > 0 {
-		if err := d.Balances.Credit(note.Asset, note.Amount); err != nil {
+		if len(d.Balances) >= ledger.MaxOpenAssets && !d.Balances.Lists(note.Asset) {
+			note.Discarded = slip.ManyAssets.String()
+		} else if err := d.Balances.Credit(note.Asset, note.Amount); err != nil {
 			note.Discarded = err.Error()
 		}
 		d.Change += len(note.Asset) + balanceBytes

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/money"
 )
 
@@ -26,6 +27,15 @@ func (c *Client) OwnBalances(ctx context.Context, key Key) (Balances, error) {
 func (w *Writer) SetRecord(ctx context.Context, key string, record codec.Value) error {
 	_, err := w.commitStep(ctx, func(d *draft) money.Verdict {
 		d.Set(key, codec.Encode(record))
+		return money.Verdict{}
+	})
+	return err
+}
+
+// SendSlip commits an output that no rule would make.
+func (w *Writer) SendSlip(ctx context.Context, to Address, s slip.Slip) error {
+	_, err := w.commitStep(ctx, func(d *draft) money.Verdict {
+		d.Outputs = append(d.Outputs, money.Output{To: to, Slip: s})
 		return money.Verdict{}
 	})
 	return err

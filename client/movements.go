@@ -7,13 +7,16 @@ import (
 	"maps"
 	"math/big"
 	"slices"
+	"strings"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/movement"
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
 )
 
 type (
@@ -167,7 +170,7 @@ type Posting struct {
 	Hash      Hash      // of the transition
 	Time      time.Time // as in an Event
 	Movements []Movement
-	// Adjusted is what the transition did to each balance besides those, as when it settled suspense.
+	// Adjusted is what the transition did to each balance besides those, as when it settled suspense, or a wallet learned of money that no advice had told of.
 	// The thief of a replaced key can leave a payment out of Movements, but it then shows here.
 	Adjusted map[string]*big.Int
 	// Incomplete says that money may have moved, and that there is no record: an earlier release wrote it, or a thief.
@@ -208,6 +211,8 @@ type postingReader struct {
 	desks    []Address
 	balances map[string]Amount
 	entered  map[accountEntry]bool
+	views    map[string]Balances // of a wallet's accounts, by their records' keys
+	whole    bool                // it reads from the chain's start
 }
 
 // An accountEntry names one change to a wallet's account. A repeated order is advised of it again.
@@ -225,6 +230,7 @@ func (r *postingReader) isRepeat(m Movement) bool {
 
 func (r *postingReader) begin(ctx context.Context, c *Client, first *Header) error {
 	r.balances, r.entered = map[string]Amount{}, map[accountEntry]bool{}
+	r.views, r.whole = map[string]Balances{}, first.Number == 1
 	if first.Account != (Hash{}) { // read after the chain's head, so it has every desk that a record names
 		account, err := c.joinedAccount(ctx, r.key)
 		if err != nil {
@@ -259,7 +265,7 @@ func (r *postingReader) read(h *Header, sealed []byte) (*Posting, error) {
 	record, err := movement.Decode(change.Movements, r.desks)
 	if err != nil {
 		idle := h.SpentHash == format.SpentHash(r.net, nil) && h.PaidHash == format.PaidHash(r.net, nil)
-		posting.Incomplete = len(r.follow(h, change.Balances, nil)) > 0 || !idle
+		posting.Incomplete = len(r.follow(h, &change, nil)) > 0 || !idle
 		return posting, nil //nolint:nilerr // a transition with no record must not hide the others
 	}
 	record.Movements = slices.DeleteFunc(record.Movements, r.isRepeat)
@@ -270,12 +276,12 @@ func (r *postingReader) read(h *Header, sealed []byte) (*Posting, error) {
 			m.Note, payouts = payouts[0].Note, payouts[1:]
 		}
 	}
-	posting.Incomplete, posting.Adjusted = false, r.follow(h, change.Balances, record.Movements)
+	posting.Incomplete, posting.Adjusted = false, r.follow(h, &change, record.Movements)
 	return posting, nil
 }
 
 // follow takes the balances past a transition, and returns what it did to them that these movements do not explain.
-func (r *postingReader) follow(h *Header, stated Balances, movements []Movement) map[string]*big.Int {
+func (r *postingReader) follow(h *Header, change *ledger.Change, movements []Movement) map[string]*big.Int {
 	unexplained := map[string]*big.Int{}
 	add := func(asset string, sign int, amount *big.Int) {
 		if unexplained[asset] == nil {
@@ -289,16 +295,36 @@ func (r *postingReader) follow(h *Header, stated Balances, movements []Movement)
 		}
 		clear(r.balances)
 	}
-	for _, b := range stated {
+	for _, b := range change.Balances {
 		add(b.Asset, -1, r.balances[b.Asset].Big())
 		add(b.Asset, 1, b.Amount.Big())
 		r.balances[b.Asset] = b.Amount
 	}
 	for i := range movements {
-		if m := &movements[i]; m.Treasury == (Hash{}) {
+		m := &movements[i]
+		if _, known := r.views[money.ViewKey(m.Treasury)]; known || r.whole || m.Treasury == (Hash{}) {
 			add(m.Asset, -m.Kind.Sign(), new(big.Int).SetUint64(m.Amount))
 		}
 	}
+	r.followViews(change.Edits, add)
 	maps.DeleteFunc(unexplained, func(_ string, rest *big.Int) bool { return rest.Sign() == 0 })
 	return unexplained
+}
+
+// followViews adds what some edits did to a wallet's accounts, where it knows what those held before.
+func (r *postingReader) followViews(edits []ledger.Edit, add func(asset string, sign int, amount *big.Int)) {
+	for _, edit := range edits {
+		var view money.View
+		if !strings.HasPrefix(edit.Key, money.ViewTable) || codec.Decode(edit.Value, &view) != nil {
+			continue
+		}
+		if before, known := r.views[edit.Key]; known || r.whole {
+			for sign, balances := range map[int]Balances{-1: before, 1: view.Balances} {
+				for _, b := range balances {
+					add(b.Asset, sign, b.Amount.Big())
+				}
+			}
+		}
+		r.views[edit.Key] = view.Balances
+	}
 }

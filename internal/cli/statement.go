@@ -26,6 +26,8 @@ const (
 	kindSuspended  = "suspended"
 	kindPassedOn   = "passed_on"
 	kindPaid       = "paid"
+	kindRefused    = "refused"
+	kindTakenBack  = "taken_back"
 	kindRaised     = "raised"
 	kindLowered    = "lowered"
 	kindGap        = "gap"
@@ -48,8 +50,12 @@ type entry struct {
 	Returned  bool           `json:"returned,omitempty"`
 	FromChain bool           `json:"from_chain,omitempty"` // so its memo is not known
 	deskd.Route
+	MemoUnproved bool        `json:"memo_unproved,omitempty"` // its payer has not signed the memo
+	Treasury     client.Hash `json:"treasury,omitzero"`       // that has the wallet's account in which this happened; Time is then the teller's
+	Waiting      bool        `json:"waiting,omitempty"`       // its advice is not consumed yet, so Number is the chain's last
 
-	refund bool // it is from the chain, and brings back a payment of this key
+	refund bool   // it is from the chain, and brings back a payment of this key
+	advice uint64 // its entry in that account
 }
 
 func textOf(a client.Address) string {
@@ -69,8 +75,13 @@ func entriesOf(event *deskd.Event) (entries []entry) {
 		return e
 	}
 	for _, n := range event.Received {
+		if n.Advised != nil {
+			entries = append(entries, advisedEntry(event.Number, &n))
+			continue
+		}
 		e := entryOf(kindReceived, &n.Note, n.From)
 		e.Direct, e.Reason, e.Returned, e.Route, e.Payee = n.Direct, n.Reason, n.Returned, n.Route, n.Payee
+		e.MemoUnproved = n.MemoUnproved
 		if n.PassedOn {
 			e.Kind, e.Reason = kindPassedOn, ""
 		} else if n.Suspended {
@@ -88,13 +99,36 @@ func entriesOf(event *deskd.Event) (entries []entry) {
 	return entries
 }
 
+// advisedEntry returns the entry of a wallet's advice. It is the one that the chain gives, with the note and all of its memo.
+func advisedEntry(number uint64, n *deskd.Received) entry {
+	e := postedEntry(&client.Posting{Number: number}, n.Advised)
+	e.NoteID, e.Sent, e.FromChain = n.NoteID, n.Time, false
+	if !e.refund {
+		e.Note = &n.Note
+	}
+	return e
+}
+
 // postedEntry returns the entry of a movement that the chain records.
 func postedEntry(p *client.Posting, m *client.Movement) entry {
 	e := entry{
-		Number: p.Number, Kind: kindUncredited, Time: p.Time.UTC(), NoteID: m.Note, Note: &deskd.Note{Amount: m.Amount, Asset: m.Asset},
+		Number: p.Number, Kind: kindUncredited, Time: p.Time.UTC(), NoteID: m.Note, Note: &deskd.Note{Amount: m.Amount, Asset: m.Asset, Ref: m.Ref},
 		Party: textOf(m.Party), Payee: m.Payee, ID: m.ID, Direct: m.Direct, FromChain: true, Route: deskd.Route{Via: m.Via},
 	}
+	if m.Treasury != (client.Hash{}) {
+		e.Treasury, e.advice, e.Time, e.Reason = m.Treasury, m.Entry, m.Time.UTC(), m.Reason.String()
+		e.Memo, e.MemoUnproved = deskd.MemoOf([]byte(m.Memo)), m.MemoUnproved
+	}
+	if m.MemoCut {
+		e.Reason = "the chain keeps only the start of its memo"
+	}
 	switch m.Kind {
+	case client.MovementRefused:
+		e.Kind = kindRefused
+	case client.MovementTakenBack:
+		e.Kind = kindTakenBack
+	case client.MovementSwept:
+		e.Kind, e.Reason = kindRaised, "what this desk owed has moved to the wallet's account"
 	case client.MovementPaid:
 		e.Kind = kindPaid
 	case client.MovementReceived, client.MovementRefunded:
@@ -129,7 +163,10 @@ func (e entry) remark() string {
 	if e.Via != (client.Address{}) {
 		remarks = append(remarks, describePassedOn(e.Route))
 	}
-	if e.FromChain {
+	if e.MemoUnproved {
+		remarks = append(remarks, "the counterparty has not signed the memo")
+	}
+	if e.FromChain && e.advice == 0 {
 		remarks = append(remarks, "the chain keeps no memo")
 	}
 	return strings.Join(slices.DeleteFunc(remarks, func(r string) bool { return r == "" }), "; ")
@@ -141,6 +178,8 @@ func (e entry) verdict() string {
 		return fmt.Sprintf("direct note %v was not credited", e.Declines)
 	case e.Kind == kindPassedOn:
 		return fmt.Sprintf("it was passed on to %v", e.Payee)
+	case e.refund && e.Reason != "":
+		return "the return of a payment: " + e.Reason
 	case e.refund:
 		return "the return of a payment"
 	case e.Returned && e.Reason == "":
@@ -196,8 +235,9 @@ func statementCommand() *cobra.Command {
 		Short: "List the notes that the key received and paid, with their memos",
 		Long: `List the notes that the key received and paid, oldest first, dated by the key's
 own clock. It reads the writer's --state, or asks the running desk. What those lack
-comes from the key's chain, which has each movement of money, but no memo. It consumes
-nothing, and fences no writer.
+comes from the key's chain, which has each movement of money, but memos only for a
+wallet's account. A wallet's advices that still wait come last. It consumes nothing,
+and fences no writer.
 
 In CSV, control characters are escaped, and text that a spreadsheet would take for a
 formula gets an apostrophe in front. JSON has the exact text.`,

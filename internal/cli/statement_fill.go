@@ -40,6 +40,8 @@ type statement struct {
 	balances map[string]string // after the last event; nil if they are not known
 	gap      *entry            // of a row of transitions, which is written once that ends
 
+	advised map[advice]bool // a repeated order is advised again
+
 	head   client.Header
 	astray bool // the folder's last transition is not the chain's
 
@@ -50,10 +52,17 @@ type statement struct {
 	unreached error           // why the chain is not asked any more
 }
 
+// An advice names one change to a wallet's account.
+type advice struct {
+	treasury client.Hash
+	entry    uint64
+}
+
 func (s *session) writeStatement(after uint64, write func(entry) error) error {
-	st := &statement{session: s, out: write, covered: after, stop: func() {}}
+	st := &statement{session: s, out: write, covered: after, stop: func() {}, advised: map[advice]bool{}}
 	defer func() { st.stop() }()
 	st.head, st.unreached = s.headUnlessDown() // first, so that a running writer's events reach it
+	waiting := st.waitingAdvices()
 	for event, err := range s.historyTo(after, st.compare) {
 		if err == nil && st.isLost(event) {
 			break
@@ -69,7 +78,10 @@ func (s *session) writeStatement(after uint64, write func(entry) error) error {
 	if err := st.fill(st.head.Number, nil, gapElsewhere); err != nil {
 		return err
 	}
-	switch err := st.endGap(); {
+	for i := range waiting {
+		waiting[i].Number, waiting[i].Waiting = st.covered, true
+	}
+	switch err := errors.Join(st.write(waiting), st.endGap()); {
 	case err != nil:
 		return err
 	case st.unreached != nil && hasNothing:
@@ -82,6 +94,30 @@ func (s *session) writeStatement(after uint64, write func(entry) error) error {
 		progress(s.cmd, "No notes are on record.")
 	}
 	return nil
+}
+
+// mayHaveAccounts reports a lone key in a network with tellers.
+func (st *statement) mayHaveAccounts() bool {
+	return st.unreached == nil && st.head.Account == client.Hash{} && len(st.Network().Tellers) > 0
+}
+
+// waitingAdvices returns the entries of those in a wallet's mailbox. They move on into the chain, so it then reads the head again.
+func (st *statement) waitingAdvices() (entries []entry) {
+	if !st.mayHaveAccounts() {
+		return nil
+	}
+	for note, err := range st.Inbox(st.cmd.Context(), st.key) {
+		if err != nil {
+			st.unreached = err
+			return nil
+		}
+		if note.Advice != nil && !note.Silent() {
+			entries = append(entries, advisedEntry(0, new(deskd.ReceivedOf(&note))))
+		}
+	}
+	slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(a.advice, b.advice) })
+	st.head, st.unreached = st.Head(st.cmd.Context(), st.key, st.key.Address())
+	return entries
 }
 
 // headUnlessDown reads the chain's head, but gives up early if a majority of the operators turn its connections away.
@@ -144,7 +180,7 @@ func (st *statement) add(event *deskd.Event) error {
 			}
 		}
 		st.covered = event.Number
-		if event.Time.IsZero() || explains(own, before, event.Balances) {
+		if event.Time.IsZero() || !st.mayHaveAccounts() && explains(own, before, event.Balances) { // an event lacks the accounts' balances
 			return st.write(own)
 		}
 		if posting := st.posting(event.Number); posting != nil {
@@ -159,7 +195,7 @@ func (st *statement) add(event *deskd.Event) error {
 func explains(entries []entry, before, after map[string]string) bool {
 	expected := maps.Clone(before)
 	for _, e := range entries {
-		if sign := signs[e.Kind]; sign != 0 && e.Amount > 0 && expected != nil {
+		if sign := signs[e.Kind]; sign != 0 && e.advice == 0 && e.Amount > 0 && expected != nil {
 			sum, _ := new(big.Int).SetString(cmp.Or(expected[e.Asset], "0"), 10)
 			amount := new(big.Int).SetUint64(e.Amount)
 			expected[e.Asset] = sum.Add(sum, amount.Mul(amount, big.NewInt(sign))).String()
@@ -264,6 +300,11 @@ func (st *statement) write(entries []entry) error {
 		return err
 	}
 	for _, e := range entries {
+		if told := (advice{e.Treasury, e.advice}); st.advised[told] {
+			continue
+		} else if e.advice > 0 {
+			st.advised[told] = true
+		}
 		if err := st.out(e); err != nil {
 			return err
 		}

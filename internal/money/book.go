@@ -142,7 +142,7 @@ func (d *Draft) accept(note *Note, asset string, sum uint64) slip.Why {
 	switch {
 	case note.Refusal.Reason != slip.None:
 		return note.Refusal
-	case d.facts.isTeller(), d.facts.Account.IsFormerBank(note.From), !named && !note.Accepted && !d.facts.Policy.Anyone:
+	case d.facts.isTeller(), d.facts.Account.IsFormerBank(note.From), !named && !note.Accepted && (!d.facts.Policy.Anyone || d.facts.Account.IsBank(note.From)):
 		return slip.Why{Reason: slip.Untrusted}
 	case !d.credit(asset, uint128.From64(sum), assets):
 		return slip.Why{Reason: slip.ManyAssets}
@@ -156,5 +156,7 @@ func (d *Draft) believes(note *Note) bool {
 	if f.Account == nil && note.Stamp != nil {
 		_, trusted = f.Trusted[note.Stamp.Account]
 	}
-	return trusted || f.isColleague(note.Stamp) || f.Account.IsBank(note.From) || f.lists(note.From)
+	// A bank's own balance is what was paid out to it, so a payment from that is no deposit.
+	deposits := note.Stamp == nil || note.Stamp.Account != format.Hash{}
+	return trusted || f.isColleague(note.Stamp) || deposits && f.Account.IsBank(note.From) || f.lists(note.From)
 }

@@ -12,7 +12,7 @@ import (
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-func TestADeskSaysThatMoneyWaitsForRoom(t *testing.T) {
+func TestADeskSaysThatItHadNoRoomForAnAsset(t *testing.T) {
 	w := newWorld(t)
 	gold := client.Payment{To: w.other.Address(), Asset: "GOLD", Amount: 5}
 	notes := []client.Note{try.Value(client.Seal(w.Network, w.bank, gold))}
@@ -40,6 +40,6 @@ func TestADeskSaysThatMoneyWaitsForRoom(t *testing.T) {
 	try.Until(t, "its log says so", func() bool {
 		log.Lock()
 		defer log.Unlock()
-		return strings.Contains(log.text.String(), "lists too many assets")
+		return strings.Contains(log.text.String(), "cannot hold more assets")
 	})
 }

@@ -17,7 +17,7 @@ type Memo struct {
 	Bytes []byte `json:"memo_base64,omitempty"`
 }
 
-func memoOf(memo []byte) Memo {
+func MemoOf(memo []byte) Memo {
 	if utf8.Valid(memo) {
 		return Memo{Text: string(memo)}
 	}
@@ -163,7 +163,7 @@ type Note struct {
 func noteOf(id client.NoteID, ref client.Ref, amount uint64, asset string, memo []byte) Note {
 	// A sender can claim a year that JSON has no way to write.
 	made := time.UnixMilli(min(id.Time().UnixMilli(), lastTime.UnixMilli())).UTC()
-	return Note{id, made, amount, asset, memoOf(memo), ref}
+	return Note{id, made, amount, asset, MemoOf(memo), ref}
 }
 
 var lastTime = time.Date(9999, time.December, 31, 0, 0, 0, 0, time.UTC)

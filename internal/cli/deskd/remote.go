@@ -96,7 +96,7 @@ func (r *Remote) Pay(ctx context.Context, id string, p client.Payment) (client.R
 		}
 		return client.Result{}, invalid(fmt.Errorf("the id %+q %w", id, keyed.CheckSpelling(id)))
 	}
-	return r.write(ctx, "/v1/payments", order{id, terms{p.To.String(), strconv.FormatUint(p.Amount, 10), p.Asset, memoOf(p.Memo)}})
+	return r.write(ctx, "/v1/payments", order{id, terms{p.To.String(), strconv.FormatUint(p.Amount, 10), p.Asset, MemoOf(p.Memo)}})
 }
 
 // write makes a request that has one of the three outcomes.

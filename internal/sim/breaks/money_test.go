@@ -20,8 +20,8 @@ var moneyRules = []breakage{
 	inEconomy("a refused batch leaves its first payments", "wrong balance", "pay.go", "reason := d.try(pay); reason", "reason := pay(); reason"),
 	inEconomy("a teller credits a stranger's transfer", "forgery credited", "book.go", "d.facts.isColleague(note.Stamp) && d.facts.keeps(", "d.facts.keeps("),
 	inEconomy("a teller takes a deposit", "credited against its will", "book.go", "case d.facts.isTeller(), d.facts.Account.IsFormerBank", "case d.facts.Account.IsFormerBank"),
-	inEconomy("a desk believes anyone", "forgery credited", "book.go", "!named && !note.Accepted && !d.facts.Policy.Anyone", "false"),
-	inEconomy("a desk believes no bank", "wrong verdict", "book.go", " || f.Account.IsBank(note.From)", ""),
+	inEconomy("a desk believes anyone", "forgery credited", "book.go", "!named && !note.Accepted &&", "false &&"),
+	inEconomy("a desk believes no bank", "wrong verdict", "book.go", " || deposits && f.Account.IsBank(note.From)", ""),
 
 	// Spend
 	inEconomy("an order may overdraw", "overdrawn", "teller.go", "case !d.debitAccount(payer, o.Asset, amountOf(&t.Payment)):", "case !d.debitAccount(payer, o.Asset, amountOf(&t.Payment)) && false:"),

@@ -1,0 +1,58 @@
+package client_test
+
+import (
+	"testing"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/testnet/try"
+)
+
+func TestMoneyThatNoAdviceToldOfIsAnAdjustment(t *testing.T) {
+	tr := newTreasury(newWorld(t), 1)
+	wallet := tr.paidWallet(100)
+	tr.receiveWith(wallet, client.WriterOptions{Opaque: true}, 1) // so that advice is lost
+	tr.pay(tr.desks[0], usd(wallet, 5))
+	tr.advised(wallet, slip.Credited, 105)
+	postings := try.All(tr.client.Postings(t.Context(), wallet, 0, 0))
+	if p := postings[1]; len(p.Movements) != 1 || p.Movements[0].Amount != 5 || p.Adjusted["USD"].Int64() != 100 {
+		t.Errorf("got %+v", p)
+	}
+}
+
+func TestOnlyAnEnclosureProvesWhoWroteAMemo(t *testing.T) {
+	tr, wallet, friend := newTreasury(newWorld(t), 2), client.GenerateKey(), client.GenerateKey()
+	liar, shop := tr.open(tr.client, tr.desks[0], client.WriterOptions{}), tr.desks[1]
+	for mailbox, payee := range map[client.Address]client.Key{shop.Address(): shop, tr.home(friend).Address(): friend} {
+		p := slip.Payment{Payer: wallet.Address(), Payee: payee.Address(), Asset: "USD", Amount: 1}
+		forged := try.Value(seal.Enclose(tr.Network, tr.desks[0], p, []byte("forged")))
+		try.OK(t, liar.SendSlip(t.Context(), mailbox, &slip.Transfer{Payment: p, Enclosure: forged}))
+		if note := tr.receive(payee, 1)[0]; len(note.Memo) > 0 || note.Discarded != "" {
+			t.Errorf("a false enclosure reads as %+v", note)
+		}
+		p.Ref[0]++
+		try.OK(t, liar.SendSlip(t.Context(), mailbox, &slip.Transfer{Payment: p, Memo: []byte("hearsay")}))
+		if note := tr.receive(payee, 1)[0]; string(note.Memo) != "hearsay" || !note.MemoUnproved {
+			t.Errorf("a member's word reads as %+v", note)
+		}
+	}
+}
+
+func TestATellerThatMustAskAboutAShopPaysEachOfItsOrdersOnce(t *testing.T) {
+	const orders = 40
+	tr := newTreasury(newWorld(t), 4)
+	wallet := tr.paidWallet(orders)
+	for _, teller := range tr.tellerWriters {
+		try.OK(t, teller.Close())
+	}
+	for i := range orders { // all but the first desk are strangers to the teller's chain
+		tr.order(wallet, usd(tr.desks[i%len(tr.desks)], 1))
+	}
+	try.OK(t, tr.open(tr.client, tr.home(wallet), client.WriterOptions{MaxNotes: 7}).Receive(t.Context()))
+	tr.expectBalance(tr.home(wallet), 0)
+	for _, shop := range tr.desks[1:] {
+		tr.receive(shop, orders/len(tr.desks))
+		tr.expectBalance(shop, deposit+orders/4)
+	}
+}
