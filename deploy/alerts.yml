@@ -181,7 +181,7 @@ groups:
         annotations: {summary: "Desk {{ $labels.desk }} did not credit some notes. Its statement lists them."}
 
   # Hosts of tellers, scraped as the job "noterelay-teller". Give the hosts of the same keys the same label "tellers".
-  # docs/money.md says what to do for each.
+  # docs/running-tellers.md says what to do for each.
   - name: noterelay-teller
     rules:
       - alert: NoterelayTellersDown

@@ -13,10 +13,10 @@ import (
 
 func TestTheTreasuryGuide(t *testing.T) {
 	runGuide(t, "docs/treasury.md",
-		"The audit passed: 2 partitions", "operator-4", "&pass=",
+		"The audit passed: 4 partitions", "all 2 desks and 2 tellers", "operator-4", "&pass=",
 		"fx.balance: verified disclosure", "750 USD", "verified receipt", "verified certificate",
 		"2 of the 2 signatures", `"name": "Bullion desk"`,
-		"It is in force.", "has left", "A change needs 3", "It reads no more.", "The audit passed: 4 partitions")
+		"It is in force.", "has left", "A change needs 3", "It reads no more.", "The audit passed: 12 partitions")
 }
 
 func TestTheDesksGuide(t *testing.T) {

@@ -29,9 +29,9 @@ func TestLivePageFollowsTheDemo(t *testing.T) {
 		line = demo.line()
 	}
 	b.open(strings.TrimSpace(line))
-	b.shows("#account", "treasury: 60 desks")
+	b.shows("#account", "treasury: 60 desks and 8 tellers")
 	equal(t, "secrets left in the address bar", eval[string](b, "location.hash"), "")
-	equal(t, "partitions", eval[int](b, `document.querySelectorAll("#partitions li").length`), 60)
+	equal(t, "partitions", eval[int](b, `document.querySelectorAll("#partitions li").length`), 68)
 	for !strings.Contains(line, "until Ctrl-C") {
 		line = demo.line()
 	}

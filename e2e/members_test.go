@@ -49,20 +49,21 @@ func TestLeavingGuardsTheMoney(t *testing.T) {
 	sign(n.desk(2), "2").exits(3, "waiting notes")
 	n.receive(n.desk(2), deposit)
 	sign(n.desk(2), "2").exits(3, "a balance")
-	n.transfer("pay", n.desk(2), n.wallet, 5)
-	sign(n.desk(2), "2").exits(3, "has paid wallets")
+	n.transfer("pay", n.desk(2), n.wallet, 4)
 	sign(filepath.Join(n.dir, "auditor.key"), "2").exits(2, "no vote")
 	sign(n.desk(0), "0").exits(0)
 	sign(n.desk(1), "1").exits(0)
 
 	apply := func(args ...string) result { return n.member(n.desk(0), "apply", append(args, "--change", "exit")...) }
 	apply("0", "1").exits(3, "have that desk apply", "--abandon")
-	n.member(n.desk(2), "apply", "--change", "exit", "0", "1").exits(3, "has paid wallets", "--abandon")
+	n.member(n.desk(2), "apply", "--change", "exit", "0", "1").exits(3, "a balance", "--abandon")
 	apply("0", "--abandon").exits(2, "needs 2")
 	apply("0", "adopt1", "--abandon").exits(2, "not of this proposal")
 	apply("0", "1", "--abandon").exits(0)
 	apply("0", "1", "--abandon").exits(0)
 	n.startTransfer("pay", n.desk(2), n.desk(0), 0).wait().exits(3, "has left")
+	n.awaitBalance(n.wallet, 4)
+	n.transfer("pay", n.wallet, n.desk(0), 4) // its money is not abandoned with the desk
 }
 
 // A floor is desks that consume all the time, and pay each other without a pause.

@@ -221,14 +221,14 @@ func TestOutputsArriveAfterTheDeskIsKilled(t *testing.T) {
 	n := newNetwork(t)
 	n.fund(n.desk(0), 100)
 	state := t.TempDir()
-	pay := n.startTransfer("pay", n.desk(0), n.wallet, 40, "--state", state, "--via", "1")
+	pay := n.startTransfer("pay", n.desk(0), n.desk(1), 40, "--state", state, "--via", "1")
 	paid := objects[outcome](t, pay.line())[0]
 	_ = pay.cmd.Process.Kill() // it may have just ended
 	n.kill(1)                  // nor does delivery need the operator that committed it
 	pay.wait()
 	equal(t, "outcome", paid.Outcome, "saved")
 
-	equal(t, "note", n.receive(n.wallet, paid.NoteID)[0], note{paid.NoteID, "40", "USD", "", n.address(n.desk(0))})
+	equal(t, "note", n.receive(n.desk(1), paid.NoteID)[0], note{paid.NoteID, "40", "USD", "", n.address(n.desk(0))})
 	n.holds(n.desk(0), 60)
 }
 

@@ -11,14 +11,63 @@ import (
 )
 
 type total struct {
-	Desks  int
-	Left   []string
-	Assets map[string]struct {
+	Desks, Tellers int
+	Left           []string
+	Assets         map[string]struct {
 		Held, Owed, Total string
 		OnItsWay          string `json:"on_its_way"`
 	}
 	OnTheirWay int `json:"payments_on_their_way"`
 	Final      bool
+}
+
+// discloseTellers returns the files of the tellers' disclosures at a root.
+func (n *network) discloseTellers(root string) (files []string) {
+	n.Helper()
+	for _, key := range n.tellerKeys() {
+		files = append(files, filepath.Join(n.TempDir(), "teller"))
+		n.client("disclose", "--account", "net/treasury.toml", "--key", key, "--root", root, "--out", files[len(files)-1]).exits(0)
+	}
+	return files
+}
+
+// totalIn returns the last line of what `verify --total` has printed.
+func totalIn(r result) total {
+	r.t.Helper()
+	lines := objects[total](r.t, r.exits(0).stdout)
+	return lines[len(lines)-1]
+}
+
+func TestATotalShowsWhatIsOnItsWayToATellerAndFromOne(t *testing.T) {
+	n := newNetwork(t)
+	saveRoot := func(root string) string {
+		n.settle()
+		n.client("save", "root", "--account", "net/treasury.toml", "--key", n.desk(0), "--out", root).exits(0)
+		return root
+	}
+	expect := func(root, want string) {
+		t.Helper()
+		flags := append(n.discloseTellers(root), "--total", "--account", "net/treasury.toml", "--root", root)
+		for desk := range 3 {
+			flags = append(flags, filepath.Join(t.TempDir(), "desk"))
+			n.client("disclose", "--account", "net/treasury.toml", "--key", n.desk(desk), "--root", root, "--out", flags[len(flags)-1]).exits(0)
+		}
+		got := totalIn(n.client("verify", flags...))
+		equal(t, "the total at "+root, fmt.Sprint(got.Desks, got.Tellers, got.Assets["USD"], got.Final), "3 2 "+want)
+	}
+	n.fund(n.desk(0), 1000)
+	n.killTellers()
+	n.transfer("pay", n.desk(0), n.wallet, 300)
+	eventually(t, "the wages wait", func() bool { return len(n.inbox(n.tellerKeys()[0]))+len(n.inbox(n.tellerKeys()[1])) > 0 })
+	expect(saveRoot("paid"), "{700 0 700 300} false")
+	n.startTellers()
+	n.awaitBalance(n.wallet, 300)
+	n.transfer("pay", n.wallet, n.desk(1), 20)
+	eventually(t, "the purchase waits", func() bool { return len(n.inbox(n.desk(1))) > 0 })
+	expect("paid", "{700 0 700 300} false")
+	expect(saveRoot("bought"), "{700 280 980 20} false")
+	n.collects(n.desk(1), 20)
+	expect(saveRoot("sold"), "{720 280 1000 0} true")
 }
 
 func TestATotalConfirmsNoFigureWhileMoneyIsOnItsWay(t *testing.T) {
@@ -31,7 +80,7 @@ func TestATotalConfirmsNoFigureWhileMoneyIsOnItsWay(t *testing.T) {
 	}
 	discloseAt := func(root string) (verify func(...string) result) {
 		round++
-		flags := []string{"--total", "--account", treasury, "--root", root}
+		flags := append(n.discloseTellers(root), "--total", "--account", treasury, "--root", root)
 		for desk := range 3 {
 			flags = append(flags, fmt.Sprint(round, "-", desk))
 			n.client("disclose", "--account", treasury, "--key", n.desk(desk), "--root", root, "--out", flags[len(flags)-1]).exits(0)
@@ -40,7 +89,7 @@ func TestATotalConfirmsNoFigureWhileMoneyIsOnItsWay(t *testing.T) {
 	}
 	expectHidden := func(verify func(...string) result) {
 		t.Helper()
-		got := objects[total](t, verify().exits(0).stdout)[3]
+		got := totalIn(verify())
 		equal(t, "the total, and what is on its way", fmt.Sprint(got.Assets["USD"], got.OnTheirWay, got.Final), "{1000 0 1000 500} 2 false")
 		verify("--expect", "USD=1000").exits(1, "not final")
 	}
@@ -61,10 +110,10 @@ func TestATotalConfirmsNoFigureWhileMoneyIsOnItsWay(t *testing.T) {
 	verify("--expect", "USD=1500", "--expect", "EUR=1").exits(1, "EUR is 0")
 	verify("--expect", "USD=15.00").exits(2, "--expect", "whole number")
 	verify("--expect", "").exits(2, "--expect")
-	equal(t, "final", objects[total](t, verify("--expect", "USD=1500").exits(0).stdout)[3].Final, true)
+	equal(t, "final", totalIn(verify("--expect", "USD=1500")).Final, true)
 }
 
-func TestATotalNeedsEveryDeskAndCountsDebts(t *testing.T) {
+func TestATotalNeedsEveryDeskAndTeller(t *testing.T) {
 	n := newNetwork(t)
 	const treasury = "net/treasury.toml"
 	disclose := func(root string, desk int, out string) {
@@ -74,17 +123,19 @@ func TestATotalNeedsEveryDeskAndCountsDebts(t *testing.T) {
 		n.settle()
 		n.client("save", "root", "--account", treasury, "--key", n.desk(0), "--out", out).exits(0)
 	}
-	verify := func(root string, files ...string) result {
+	verifyOnly := func(root string, files ...string) result {
 		return n.client("verify", append([]string{"--total", "--account", treasury, "--root", root}, files...)...)
 	}
-	totalOf := func(root string, files ...string) total {
-		return objects[total](t, verify(root, files...).exits(0).stdout)[len(files)]
+	verify := func(root string, files ...string) result {
+		return verifyOnly(root, append(files, n.discloseTellers(root)...)...)
 	}
+	totalOf := func(root string, files ...string) total { return totalIn(verify(root, files...)) }
 	n.run("keygen", "--out", "payee.key").exits(0)
 	n.fund(n.desk(0), 1000)
 	n.receive(n.desk(2), n.transfer("pay", n.desk(0), n.desk(2), 100))
 	n.transfer("pay", n.desk(0), "payee.key", 250)
 	n.transfer("pay", n.desk(0), "payee.key", 50)
+	n.awaitBalance("payee.key", 300)
 	saveRoot("early")
 	n.transfer("pay", n.desk(0), "payee.key", 1) // after the root, so it does not count there
 	for desk, out := range []string{"a", "b", "c"} {
@@ -92,8 +143,9 @@ func TestATotalNeedsEveryDeskAndCountsDebts(t *testing.T) {
 	}
 	verify("early", "a", "b").exits(1, n.address(n.desk(2))+" is missing")
 	verify("early", "a", "a", "c").exits(1, "disclosed twice")
-	verify("", "a", "b", "c").exits(2, "--root: the file's name is empty")
-	verify("early", "early").exits(1, "none of the files is a disclosure")
+	verifyOnly("early", "a", "b", "c").exits(1, "teller "+n.address(n.tellerKeys()[0])+" is missing")
+	verifyOnly("", "a", "b", "c").exits(2, "--root: the file's name is empty")
+	verifyOnly("early", "early").exits(1, "none of the files is a disclosure")
 	got := totalOf("early", "a", "b", "c").Assets["USD"]
 	equal(t, "held, owed and total", got.Held+" "+got.Owed+" "+got.Total, "700 300 1000")
 
@@ -127,24 +179,25 @@ func TestATotalFallsByAPayoutAndSurvivesAHandOver(t *testing.T) {
 		root := fmt.Sprint("root-", round)
 		n.settle()
 		n.client("save", "root", "--account", "net/treasury.toml", "--key", heir, "--out", root).exits(0)
-		flags := []string{"--total", "--account", "net/treasury.toml", "--root", root}
+		flags := append(n.discloseTellers(root), "--total", "--account", "net/treasury.toml", "--root", root)
 		for _, desk := range desks {
 			file := fmt.Sprint(root, "-", desk)
 			n.client("disclose", "--account", "net/treasury.toml", "--key", n.desk(desk), "--root", root, "--out", file).exits(0)
 			flags = append(flags, file)
 		}
-		got := objects[total](t, n.client("verify", flags...).exits(0).stdout)[len(desks)].Assets["USD"]
+		got := totalIn(n.client("verify", flags...)).Assets["USD"]
 		equal(t, "held, owed and total", got.Held+" "+got.Owed+" "+got.Total, want)
 	}
 	n.transfer("send", bank, leaver, 1000)
 	n.client("receive", "--key", leaver, "--credit-from", n.address(bank)).exits(0)
 	n.transfer("pay", leaver, n.newWallet("payee.key"), 300)
 	n.transfer("pay", leaver, bank, 200)
+	n.awaitBalance("payee.key", 300)
 	expect("500 300 800", 0, 1, 2)
 
 	n.client("account", "hand-over", "--key", leaver, "--to", n.address(heir)).exits(0)
-	eventually(t, "the output key, the debts, the payouts and the balance arrive", func() bool { return len(n.inbox(heir)) == 4 })
-	expect("0 0 0", 0, 1, 2) // they are on their way, which a total says that it leaves out
+	eventually(t, "the estate and the balance arrive", func() bool { return len(n.inbox(heir)) == 2 })
+	expect("0 300 300", 0, 1, 2) // it is on its way, which a total says that it leaves out
 	n.collects(heir, 500)
 	expect("500 300 800", 0, 1, 2)
 	n.removeDesk(leaver)

@@ -21,11 +21,13 @@ func TestTheWalkthrough(t *testing.T) {
 	b.open(printed("Page"))
 	b.opens("new", printed("Token"), "")
 	b.shows("#majority", "4 of 5")
-	b.pays("#send", printed("To"), "10.00", "", "Saved")
 
 	u.env = append(u.env, "WALLET="+b.text("#address"), "NOTERELAY_NETWORK=acme/network.toml", "NOTERELAY_TOKEN=desks.token")
-	u.followPart(page, after, `{"USD":"6000"}`, `"outcome":"saved"`, "USD  250", "The audit passed",
-		"today.root: verified root", "fx.balance: verified disclosure", "5750 USD")
+	wages, rest, _ := strings.Cut(after, "The page now shows")
+	u.followPart(page, wages, `{"USD":"4000"}`, `"outcome":"saved"`)
+	b.shows("#balances", "10.00")
+	b.pays("#pay", printed("To"), "2.50", "", "Saved")
+	u.followPart(page, rest, "USD  250", "The audit passed", "today.root: verified root", "fx-key.balance: verified disclosure", "all 2 desks and 8 tellers", " 4250 ")
 }
 
 func TestFoundersWhoSlipAreToldHowToGoOn(t *testing.T) {
