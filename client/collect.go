@@ -88,7 +88,9 @@ func (w *wallet) look(ctx context.Context, limit int, atLeast uint64) (g glance,
 	isSeen := func(id NoteID) bool { _, seen := before.seen[markOf(id)]; return seen }
 	g.partial, atLeast = last.More, max(atLeast, last.Number) // an advice moves from the mailbox into the chain, so they are read in that order
 	chain, moved := w.written(ctx, max(atLeast, before.number+1))
-	if !moved && atLeast > before.number {
+	// An advice that is gone, although the chain has not moved, may have been lost with the operators' disks.
+	gone := !g.partial && slices.ContainsFunc(slices.Collect(maps.Keys(before.seen)), func(m mark) bool { return !waiting[m] })
+	if !moved && (atLeast > before.number || gone) {
 		moved = true
 		if chain, err = c.readPurse(ctx, w.key, atLeast); err != nil {
 			return g, err

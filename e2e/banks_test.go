@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func TestACashOutThroughTwoDesksLeavesTheTreasuryForGood(t *testing.T) {
+func TestACashOutOfTwoDesksWagesLeavesTheTreasuryForGood(t *testing.T) {
 	n := newNetwork(t)
 	desks := []string{n.desk(0), n.desk(1), n.desk(2)}
 	n.run("account", "card", "--role", "bank", "--name", "harbour", "--key", "bank.key", "--out", "bank.card").exits(0)
@@ -23,13 +23,11 @@ func TestACashOutThroughTwoDesksLeavesTheTreasuryForGood(t *testing.T) {
 	}
 	n.collects(wallet, 700)
 	n.transfer("pay", wallet, "bank.key", 700)
-	n.passOn(0, "its part")
-	n.passOn(1, "its part")
 	n.collects("bank.key", 700)
 
 	shop := n.newWallet("shop")
 	n.transfer("pay", "bank.key", shop, 300)
-	eventually(t, "no desk owes that, so it goes straight to the shop", func() bool { return len(n.inbox(shop)) == 1 })
+	eventually(t, "no teller keeps that, so it goes straight to the shop", func() bool { return len(n.inbox(shop)) == 1 })
 	n.client("receive", "--key", shop).exits(0, "credits nothing")
 	n.holds(shop, 0)
 

@@ -20,7 +20,7 @@ func TestFateTracesAPaymentWhoseEventIsDeleted(t *testing.T) {
 	c := try.Value(client.Load(n.networkFile(), filepath.Join(n.dir, "token"), client.Options{}))
 	defer c.Close()
 	writer := try.Value(c.OpenWriter(t.Context(), try.Value(client.LoadKey(desk)), client.WriterOptions{State: state}))
-	payment := client.Payment{To: try.Value(client.LoadKey(n.wallet)).Address(), Asset: "USD", Amount: 40}
+	payment := client.Payment{To: try.Value(client.LoadKey(n.bankKey())).Address(), Asset: "USD", Amount: 40}
 	paid := try.Value(writer.Pay(t.Context(), "wages", payment))
 	try.OK(t, errors.Join(writer.Trim(paid.Number), writer.Close()))
 
@@ -28,8 +28,7 @@ func TestFateTracesAPaymentWhoseEventIsDeleted(t *testing.T) {
 		return object[whereabouts](n.client("fate", "--key", desk, "--id", "wages", "--state", state).exits(0)).Fate
 	}
 	equal(t, "fate", fate(), "waiting")
-	eventually(t, "it has arrived", func() bool { return len(n.inbox(n.wallet)) == 1 })
-	n.client("receive", "--key", n.wallet, "--network", n.distrustful(), "--credit-from", "none").exits(0, "goes back")
+	n.turnsDown(n.bankKey())
 	n.collects(desk, 100)
 	equal(t, "fate, once another folder has collected the return", fate(), "returned")
 }

@@ -37,7 +37,7 @@ func TestALostPaymentIsNeitherWaitingNorSaved(t *testing.T) {
 	n := newNetwork(t)
 	desk := n.desk(0)
 	pay := func(id string, flags ...string) result {
-		return n.client("pay", append(flags, "--key", desk, "--to", n.address(n.wallet), "--amount", "1", "--asset", "USD", "--id", id)...)
+		return n.client("pay", append(flags, "--key", desk, "--to", n.address(n.desk(1)), "--amount", "1", "--asset", "USD", "--id", id)...)
 	}
 	n.fund(desk, 10)
 	pay("kept").exits(0)
@@ -98,7 +98,7 @@ func TestAFolderWithALostTransitionStopsHoweverLongTheChainGrows(t *testing.T) {
 		return n.client("pay", "--key", key, "--to", n.address(shop), "--amount", "1", "--asset", "USD", "--id", id, "--state", state)
 	}
 	prepare := func(state string) result { return n.client("desk", "prepare", "--key", desk, "--state", state) }
-	n.receive(n.wallet, n.payWallet(0, 10))
+	n.fund(n.wallet, 10)
 	n.fund(desk, 10)
 	keys := []string{desk, n.wallet}
 	paid, standby, level, fresh := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
@@ -167,4 +167,20 @@ func TestTheBrowserClientSendsALostDirectNoteAgain(t *testing.T) {
 	equal(t, "after it", script[string](n, b, "fateOfStored", n.wallet, friend, "lost"), "unknown")
 	equal(t, "after its repeat", sendAndAsk(), "waiting")
 	equal(t, "notes in the mailbox", len(n.inbox(friend)), 1)
+}
+
+func TestALostOrderIsPaidByItsRepeatAndOnlyOnce(t *testing.T) {
+	n := newNetwork(t)
+	pay := func(id string) { n.transfer("pay", n.wallet, n.desk(1), 10, "--id", id, "--timeout", "1m") }
+	n.payWallet(0, 70)
+	pay("kept")
+	n.losing(func() {
+		n.startTellers()
+		pay("lost")
+	})
+	n.holds(n.wallet, 60)
+	n.startTellers()
+	pay("kept")
+	pay("lost")
+	n.holds(n.wallet, 50)
 }

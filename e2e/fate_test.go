@@ -27,39 +27,33 @@ func (n *network) awaitFate(key, id, want string) {
 // distrustful writes a network file that trusts no treasury, and returns its path.
 func (n *network) distrustful() string {
 	network, path := try.Value(files.ReadNetwork(filepath.Join(n.dir, "network.toml"))), filepath.Join(n.home, "distrustful.toml")
-	network.Trusted = nil
+	network.Trusted, network.Tellers = nil, nil
 	try.OK(n.T, files.WriteNetwork(path, network))
 	return path
 }
 
-func TestFateFollowsAPaymentThroughDesksAndBack(t *testing.T) {
+func TestFateFollowsAWalletsPaymentAndItsReturn(t *testing.T) {
 	n := newNetwork(t)
-	friend := n.newWallet("friend.key")
-	n.receive(n.wallet, n.payWallet(0, 70), n.payWallet(1, 50))
+	n.payWallet(0, 70)
+	n.transfer("pay", n.wallet, n.bankKey(), 60, "--id", "cash")
+	equal(t, "fate", n.fate(n.wallet, "cash"), "arrived")
 
-	rent := n.transfer("pay", n.wallet, friend, 60, "--id", "rent")
-	waiting := n.whereIs(n.wallet, "rent")
-	equal(t, "fate", [2]string{waiting.Fate, waiting.Via}, [2]string{"waiting", n.address(n.desk(0))})
-	n.passOn(0, rent)
-	equal(t, "fate", n.fate(n.wallet, "rent"), "arrived")
+	n.turnsDown(n.bankKey())
+	n.awaitFate(n.wallet, "cash", "returned")
+	n.collects(n.wallet, 70, "--state", t.TempDir())
+	back := n.whereIs(n.wallet, "cash")
+	equal(t, "fate, once another folder has collected the return", [2]string{back.Fate, back.Reason}, [2]string{"returned", "the recipient does not credit this sender"})
 
-	eventually(t, "it has arrived", func() bool { return len(n.inbox(friend)) == 1 })
-	n.client("receive", "--key", friend, "--network", n.distrustful(), "--credit-from", "none").exits(0, "goes back")
-	n.passOn(0, "its return")
-	n.awaitFate(n.wallet, "rent", "returned")
-	n.collects(n.wallet, 120, "--state", t.TempDir())
-	equal(t, "fate, once another folder has collected the return", n.fate(n.wallet, "rent"), "returned")
+	n.startTransfer("pay", n.wallet, n.desk(1), 71, "--id", "dear").wait().exits(3)
+	type answer struct{ Fate, Outcome string }
+	equal(t, "a refused order", object[answer](n.client("fate", "--key", n.wallet, "--id", "dear").exits(0)), answer{"unknown", "refused"})
+}
 
-	n.transfer("pay", n.wallet, friend, 100, "--id", "parts")
-	n.passOn(1, "a part")
-	whole := n.whereIs(n.wallet, "parts")
-	equal(t, "the whole and its parts", [3]string{whole.Fate, whole.Parts[0].Fate, whole.Parts[1].Fate}, [3]string{"waiting", "waiting", "arrived"})
-
-	n.passOn(0, "the other part")
-	text := n.client("fate", "--key", n.wallet, "--id", "parts", "--json=false").exits(0).stdout
-	headline, parts, _ := strings.Cut(text, "\n")
-	equal(t, "the whole has arrived", strings.HasPrefix(headline, "arrived"), true)
-	equal(t, "desks named for the whole and for its parts", [2]int{strings.Count(headline, "desk"), strings.Count(parts, "desk")}, [2]int{0, 2})
+// turnsDown has a bank send back the one payment that comes for it.
+func (n *network) turnsDown(bank string) {
+	n.Helper()
+	eventually(n.T, "it has arrived", func() bool { return len(n.inbox(bank)) == 1 })
+	n.client("receive", "--key", bank, "--network", n.distrustful(), "--credit-from", "none").exits(0, "goes back")
 }
 
 // passOn has a desk consume the one note that comes for it.
@@ -85,17 +79,18 @@ func TestADepositFromAnUnlistedSenderGoesBack(t *testing.T) {
 	n.sub("desk", "stop", "--key", desk).exits(0)
 }
 
-func TestAPassedOnNoteIsNeverFromItsDesk(t *testing.T) {
+func TestAPassedOnNoteIsNeverFromItsTeller(t *testing.T) {
 	n := newNetwork(t)
-	bank, desk, wallet := n.newWallet("bank.key"), n.address(n.desk(0)), n.address(n.wallet)
-	n.receive(n.wallet, n.payWallet(0, 7))
-	n.passOn(0, n.transfer("pay", n.wallet, bank, 7, "--memo", "new payout account"))
+	bank, wallet := n.bankKey(), n.address(n.wallet)
+	n.payWallet(0, 7)
+	n.transfer("pay", n.wallet, bank, 7, "--memo", "new payout account")
 	eventually(t, "it has arrived", func() bool { return len(n.inbox(bank)) == 1 })
+	teller := object[whereabouts](n.client("inbox", "--key", bank).exits(0)).Via
 
 	asBank := []string{"--key", bank, "--network", n.distrustful()}
-	for _, command := range [][]string{{"inbox"}, {"receive", "--credit-from", desk}, {"statement"}} {
+	for _, command := range [][]string{{"inbox"}, {"receive", "--credit-from", teller}, {"statement"}} {
 		note := object[map[string]any](n.client(command[0], append(command[1:], asBank...)...).exits(0))
-		equal(t, command[0], [4]any{note["from"], note["counterparty"], note["via"], note["claimed_from"]}, [4]any{nil, nil, desk, wallet})
+		equal(t, command[0], [4]any{note["from"], note["counterparty"], note["via"], note["claimed_from"]}, [4]any{nil, nil, teller, wallet})
 	}
 	for _, format := range []string{"--csv", "--csv=false"} {
 		text := n.client("statement", append(asBank, "--json=false", format)...).exits(0).stdout

@@ -16,15 +16,8 @@ func TestTheMoneyGuide(t *testing.T) {
 func TestAWalletNeedsSomeoneToTrust(t *testing.T) {
 	n := newNetwork(t)
 	path := filepath.Join(n.dir, "network.toml")
-	lines := strings.Split(readText(t, path), "\n")
-	for i, line := range lines {
-		if strings.HasPrefix(line, "trusted_accounts") {
-			lines[i] = ""
-		}
-	}
-	try.OK(t, os.WriteFile(path, []byte(strings.Join(lines, "\n")), 0o644))
-	n.fund(n.desk(0), 5)
-	wages := n.transfer("pay", n.desk(0), n.wallet, 5)
+	wages := n.payWallet(0, 5)
+	try.OK(t, os.Rename(n.distrustful(), path))
 	n.client("receive", "--key", n.wallet).exits(2, "network trust", "none was consumed")
 
 	n.run("network", "trust", "--network", path, "--account", filepath.Join(n.dir, "treasury.toml")).exits(0)

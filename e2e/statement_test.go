@@ -30,19 +30,18 @@ func TestAStatementFromTheKeyAloneHasNoGap(t *testing.T) {
 	n := newNetwork(t)
 	payroll, shop := n.desk(0), n.desk(1)
 	n.fund(payroll, 1000)
-	n.receive(n.wallet, n.transfer("pay", payroll, n.wallet, 300, "--id", "wages"))
+	n.receive(n.wallet, n.credits(payroll, n.wallet, 300, "--id", "wages"))
 	n.transfer("pay", n.wallet, shop, 70, "--id", "basket")
-	eventually(t, "the wallet's payment arrives", func() bool { return len(n.inbox(payroll)) == 1 })
-	n.client("receive", "--key", payroll).exits(0)
+	n.collects(n.wallet, 230)
 	n.collects(shop, 70)
 
 	for _, key := range []string{payroll, shop, n.wallet} {
 		equal(t, "the statement with no folder", moneyOf(n.statement(key, "--state", "new")), moneyOf(n.statement(key)))
 	}
 	rows := n.statement(payroll, "--state", "new")
-	equal(t, "rows", len(rows), 3)
+	equal(t, "rows", len(rows), 2)
 	equal(t, "the payment", rows[1], statementRow{Kind: "paid", Amount: "300", Counterparty: n.address(n.wallet), ID: "wages", Time: rows[1].Time, FromChain: true})
-	equal(t, "what was passed on", rows[2].Kind+" "+rows[2].Counterparty+" "+rows[2].Payee, "passed_on "+n.address(n.wallet)+" "+n.address(shop))
+	equal(t, "the shop's customer", n.statement(shop, "--state", "new")[0].Counterparty, n.address(n.wallet))
 }
 
 func TestAStatementListsAPaymentOnceWhomeverItsReaderTrusts(t *testing.T) {
@@ -50,10 +49,9 @@ func TestAStatementListsAPaymentOnceWhomeverItsReaderTrusts(t *testing.T) {
 	desk, friend := n.desk(0), "friend.key"
 	n.run("keygen", "--out", friend).exits(0)
 	n.fund(desk, 100)
-	n.receive(n.wallet, n.transfer("pay", desk, n.wallet, 50))
+	n.receive(n.wallet, n.credits(desk, n.wallet, 50))
 	n.transfer("pay", n.wallet, friend, 30)
-	eventually(t, "the wallet's payment arrives", func() bool { return len(n.inbox(desk)) == 1 })
-	n.client("receive", "--key", desk).exits(0)
+	n.awaitBalance(friend, 30)
 	n.collects(friend, 30)
 	equal(t, "rows", len(n.statement(friend)), 1)
 	equal(t, "rows, for one who trusts no treasury", len(n.statement(friend, "--network", n.distrustful())), 1)
