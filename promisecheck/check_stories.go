@@ -22,7 +22,7 @@ func totalsMatchDeposits(f *facts, complain complaint) {
 	for _, t := range f.Market.Totals {
 		last = t.Sum
 		if t.Sum > t.Deposited {
-			complain("at %v the desks held and owed %d, and at most %d was deposited", t.At, t.Sum, t.Deposited)
+			complain("at %v the desks and tellers held %d, and at most %d was deposited", t.At, t.Sum, t.Deposited)
 		}
 	}
 	for _, d := range f.Market.Deals {
@@ -31,7 +31,7 @@ func totalsMatchDeposits(f *facts, complain complaint) {
 		}
 	}
 	if last != deposits {
-		complain("in the end the desks held and owed %d, of %d deposited", last, deposits)
+		complain("in the end the desks and tellers held %d, of %d deposited", last, deposits)
 	}
 }
 
@@ -194,5 +194,31 @@ func oldIDsPayOnce(f *facts, complain complaint) {
 	each(f.Veteran.Wrong, complain)
 	if paid := fortune - f.Veteran.Balance; paid != uint64(f.Veteran.Saved) {
 		complain("the veteran paid %d under %d ids", paid, f.Veteran.Saved)
+	}
+}
+
+// A gift is paid once, and is then either recalled, spent, or still its payee's.
+func giftsEndInOnePlace(f *facts, complain complaint) {
+	for i, g := range f.Gifts {
+		found := g.Payee
+		for _, outcome := range []string{g.Recalled, g.Spent} {
+			if outcome == saved {
+				found += giftAmount
+			}
+		}
+		if wallet, desk := balancesAfter(f.Gifts[:i+1]); found != giftAmount || g.Payer != wallet || g.Desk != desk {
+			complain("after %+v the wallet should hold %d, and the desk %d", g, wallet, desk)
+		}
+		if g.Spent == "" && g.Recalled != saved {
+			complain("nobody claimed %+v, and its recall failed", g)
+		}
+	}
+}
+
+func standbysPayOrders(f *facts, complain complaint) {
+	for _, g := range f.Gifts {
+		if g.Paid != [2]string{saved, saved} || f.tooLong(f.unexcused(g.span)) {
+			complain("a teller's host was killed during %+v", g)
+		}
 	}
 }

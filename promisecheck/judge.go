@@ -46,6 +46,7 @@ var promises = []struct {
 		{"hand-overs lose nothing", handOversLoseNothing},
 		{"unlisted deposits go back", unlistedDepositsGoBack},
 		{"rivals pay once", rivalsPayOnce},
+		{"gifts end in one place", giftsEndInOnePlace},
 		{"old ids pay once", oldIDsPayOnce},
 		{"wallets add up", walletsAddUp},
 	}},
@@ -71,6 +72,7 @@ var promises = []struct {
 	{"5. With a majority, writes continue. Without one they are refused, not half-applied.", []check{
 		{"writes continue", writesContinue},
 		{"wallets go on paying", walletsGoOnPaying},
+		{"standbys pay orders", standbysPayOrders},
 		{"bare majorities serve", bareMajoritiesServe},
 		{"busy is not an outage", busyIsNotAnOutage},
 		{"latency returns", latencyReturns},
@@ -161,6 +163,9 @@ func (f *facts) countStories(counts map[string]int) {
 		counts["ids crossed by "+crosserNames[who]] = len(ids.Arrived)
 	}
 	counts["hoard: saved"], counts["hoard: consumed"] = f.Hoard.Saved, f.Hoard.Consumed
+	for _, g := range f.Gifts {
+		counts["gifts whose recall was "+g.Recalled]++
+	}
 	counts["totals"] = len(f.Market.Totals)
 	for _, w := range f.Ring {
 		counts["payments in the ring"] += len(w.Paid)
@@ -201,7 +206,7 @@ func thereIsEvidence(f *facts, complain complaint) {
 		"reads of a fate", "event logs", "balances from a reader", "balances from a disclosure",
 		"deals from wallets", "deals to send back", "standbys", "races of twins", "ids from two folders", "desks that joined, recovered and left",
 		"desks that handed over", "payments of rival wallets", "totals", "hoard: saved", "hoard: consumed", "payments in the ring",
-		"payments of the veteran",
+		"payments of the veteran", "gifts whose recall was saved",
 	}
 	for _, name := range crosserNames {
 		needed = append(needed, "ids crossed by "+name)

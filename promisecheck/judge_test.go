@@ -54,7 +54,11 @@ func honest() *record {
 		Rivals:      rivalRecord{honestCrossing(), plenty - 1},
 		Ring:        []ringWallet{{Paid: []moment{second}, Seen: []link{{Number: 1, Hash: 71}}, Chains: [][]tag{{71}}, Balance: plenty}},
 		Veteran:     veteranRecord{Saved: 1, Balance: fortune - 1},
-		Hoard:       hoardRecord{Saved: 2, Consumed: 1},
+		Gifts: []gift{
+			{span: at(1, 2), Paid: [2]string{saved, saved}, Recalled: saved, Payer: plenty, Desk: plenty},
+			{Paid: [2]string{saved, saved}, Recalled: refused, Spent: saved, Payer: plenty - giftAmount, Desk: plenty + giftAmount},
+		},
+		Hoard: hoardRecord{Saved: 2, Consumed: 1},
 	}
 }
 
@@ -181,6 +185,11 @@ var doctorings = []struct {
 	{"unlisted deposits go back", "two returns", func(r *record) { r.Successions[0].Declined = 2 }},
 	{"rivals pay once", "a second debit", func(r *record) { r.Rivals.Balance-- }},
 	{"rivals pay once", "a lost payment", func(r *record) { r.Rivals.Arrived, r.Rivals.Balance = nil, plenty }},
+	{"gifts end in one place", "recalled and spent", func(r *record) { r.Gifts[1].Recalled, r.Gifts[1].Payer = saved, plenty }},
+	{"gifts end in one place", "paid twice", func(r *record) { r.Gifts[1].Payer -= giftAmount }},
+	{"gifts end in one place", "recalled and kept", func(r *record) { r.Gifts[0].Payee = giftAmount }},
+	{"standbys pay orders", "two verdicts", func(r *record) { r.Gifts[0].Paid[1] = refused }},
+	{"standbys pay orders", "a slow takeover", func(r *record) { r.Gifts[0].span = at(50, 61) }},
 	{"leavers pay nobody", "a payment", func(r *record) { r.Careers[0].LeaverPaid = true }},
 	{"wallets add up", "a lost payment", func(r *record) { r.Ring[0].Balance-- }},
 	{"wallets' commits stay", "a fork", func(r *record) { r.Ring[0].Chains[0][0]++ }},

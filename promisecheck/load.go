@@ -57,6 +57,7 @@ func newRun(program, networkFile, tokenFile, scratch string) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
+	network.Trusted = nil // a run has treasuries of its own
 	r := &run{
 		record: &record{
 			Operators: len(network.Operators), Desks: desks, Vaults: vaults,
@@ -67,7 +68,8 @@ func newRun(program, networkFile, tokenFile, scratch string) (*run, error) {
 	}
 	r.account, r.keys = r.newAccount(desks)
 	for range vaults {
-		r.keys = append(r.keys, client.GenerateKey())
+		vault := client.GenerateKey()
+		r.keys, r.account.Banks = append(r.keys, vault), append(r.account.Banks, vault.Address())
 	}
 	for i, key := range r.keys {
 		r.index[key.Address()] = i
@@ -98,7 +100,8 @@ func (r *run) dial(via ...int) *client.Client {
 // dialTrusting makes a client whose wallets credit what an account's desks pay.
 func (r *run) dialTrusting(account *client.Account) *client.Client {
 	network := must(client.LoadNetwork(r.networkFile))
-	network.Trusted = []client.Hash{account.ID(network)}
+	network.Trusted = nil
+	network.Trust(account.ID(network), account.Tellers.Addresses)
 	return must(client.New(network, r.token, client.Options{}))
 }
 
@@ -191,6 +194,7 @@ func (r *run) execute(ctx context.Context, o loadOptions, during func() error) e
 	workers.Go(func() { r.tell(ctx, load, "changes of members", r.followCareers) })
 	workers.Go(func() { r.tell(ctx, load, "hand-overs", r.followSuccessions) })
 	workers.Go(func() { r.tell(ctx, load, "a wallet's rivals", r.payAsRivals) })
+	workers.Go(func() { r.tell(ctx, load, "gifts", r.giveAndRecall) })
 	ring := func(ctx, load context.Context) error { return r.payInARing(ctx, load, 2+int(o.rate/100)) }
 	workers.Go(func() { r.tell(ctx, load, "the ring of wallets", ring) })
 	veteran := func(ctx, load context.Context) error { return r.serveAsVeteran(ctx, load, o.rate) }

@@ -166,6 +166,7 @@ type record struct {
 	Careers                  []career
 	Successions              []succession
 	Rivals                   rivalRecord
+	Gifts                    []gift
 	Ring                     []ringWallet
 	Veteran                  veteranRecord
 	Hoard                    hoardRecord

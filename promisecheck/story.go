@@ -73,16 +73,34 @@ func rest(ctx context.Context, length time.Duration) {
 	}
 }
 
-// newAccount makes an account with new desks, and returns their keys in its order.
-func (r *run) newAccount(size int) (*client.Account, []client.Key) {
+// newAccount makes an account with new desks, and returns their keys in its order. Those pay its banks straight.
+func (r *run) newAccount(size int, banks ...client.Address) (*client.Account, []client.Key) {
 	keys := make([]client.Key, size)
 	for i := range keys {
 		keys[i] = client.GenerateKey()
 	}
 	slices.SortFunc(keys, func(a, b client.Key) int { return a.Address().Compare(b.Address()) })
-	account := &client.Account{Name: "promisecheck", Auditors: []client.Address{r.auditor.Address()}}
+	account := &client.Account{Name: "promisecheck", Auditors: []client.Address{r.auditor.Address()}, Banks: banks}
 	for _, key := range keys {
 		account.Partitions = append(account.Partitions, key.Address())
 	}
 	return account, keys
+}
+
+// addTellers gives an account that is not founded yet so many tellers, and returns their keys.
+func addTellers(account *client.Account, count int) (keys []client.Key) {
+	for range count {
+		key := client.GenerateKey()
+		keys = append(keys, key)
+		account.Partitions = append(account.Partitions, key.Address())
+		account.Tellers.Addresses = append(account.Tellers.Addresses, key.Address())
+	}
+	return keys
+}
+
+// runTeller has a teller work until its writer is crashed.
+func (r *run) runTeller(ctx context.Context, c *client.Client, account *client.Account, key client.Key) *client.Writer {
+	w := r.openWriter(c, key, client.WriterOptions{Account: account, Recovery: recoveryOf(key).Secret.Address()})
+	go func() { _ = w.Follow(ctx) }() // if it stops early, wallets cannot pay
+	return w
 }

@@ -75,7 +75,8 @@ func (t *terminal) startDesk(ctx context.Context, who int) error {
 	}
 	err := t.script(ctx, append(commands,
 		[]string{"account", "card", "--role", "desk", "--name", "desk", "--key", t.path("key"), "--out", t.path("card")},
-		[]string{"account", "found", "--name", "promisecheck", "--out", t.path("account"), t.path("card")},
+		[]string{"account", "card", "--role", "bank", "--name", "payee", "--key", t.path("payee"), "--out", t.path("payee.card")},
+		[]string{"account", "found", "--name", "promisecheck", "--out", t.path("account"), t.path("card"), t.path("payee.card")},
 		[]string{"account", "join", "--account", t.path("account"), "--key", t.path("key")},
 		[]string{"receive", "--key", t.path("key"), "--credit-from", "anyone"},
 	)...)
@@ -121,7 +122,7 @@ func (t *terminal) transfer(verb, state string) payFunc {
 // crossDeskIDs pays through the running desk, and sends from another folder. The desk must outlast every fault.
 func (t *terminal) crossDeskIDs(who int) story {
 	return func(ctx, load context.Context) error {
-		err := t.crossIDs(ctx, load, &t.Crossed[who], 2*time.Second, t.transfer("send", "elsewhere"), t.transfer("pay", "state"))
+		err := t.crossIDs(ctx, load, &t.Crossed[who], 2*time.Second, must(client.LoadKey(t.path("payee"))), t.transfer("send", "elsewhere"), t.transfer("pay", "state"))
 		return errors.Join(err, t.script(ctx, []string{"desk", "status", "--key", t.path("key")}))
 	}
 }

@@ -13,11 +13,11 @@ import (
 
 const (
 	estate   = 1000 // the bank deposits this much at the desk that leaves, and as much at the shop
-	wages    = 400  // the leaver pays it to a wallet, and so owes it
+	wages    = 400  // the leaver pays it to a wallet
 	purchase = 50   // the wallet spends this much at a time
 )
 
-// A succession is what was left after a desk had handed over and gone, while others paid it and paid through it.
+// A succession is what was left after a desk had handed over and gone, while another paid it and its wages were spent.
 type succession struct {
 	span
 	Desks, Wallet uint64 // the balances of the two desks that stayed, and of the wallet
@@ -26,11 +26,15 @@ type succession struct {
 
 func (s succession) moneyIsWhole() bool { return s.Desks == 2*estate && s.Wallet == 0 }
 
-// newFirm makes a firm whose client trusts its account. Close it afterwards.
-func (r *run) newFirm(ctx context.Context, desks int) *firm {
+// newFirm makes a firm whose client trusts its account, and starts its tellers. Close it afterwards.
+func (r *run) newFirm(ctx context.Context, desks, tellers int, banks ...client.Address) *firm {
 	f := &firm{run: r, ctx: ctx}
-	f.account, f.founders = r.newAccount(desks)
+	f.account, f.founders = r.newAccount(desks, banks...)
+	keys := addTellers(f.account, tellers)
 	f.client = r.dialTrusting(f.account)
+	for _, key := range keys {
+		f.writers = append(f.writers, r.runTeller(ctx, f.client, f.account, key))
+	}
 	return f
 }
 
@@ -66,13 +70,20 @@ func (f *firm) hire(desk *client.Writer, amount uint64) (client.Key, *client.Wri
 	key := client.GenerateKey()
 	w := must(f.client.OpenWriter(f.ctx, key, client.WriterOptions{}))
 	f.writers = append(f.writers, w)
-	f.transfer(desk.Pay, w, key, amount)
+	f.send(desk.Pay, key, amount)
+	f.do("collect the wages", func() error {
+		got, err := w.Collect(f.ctx)
+		if err == nil && !got.Balances.Of(asset).Equals64(amount) {
+			err = errors.New("they are on their way")
+		}
+		return err
+	})
 	return key, w
 }
 
 func (r *run) followSuccessions(ctx, load context.Context) error {
 	for load.Err() == nil {
-		f := r.newFirm(ctx, 3)
+		f := r.newFirm(ctx, 3, 1)
 		seen := f.followSuccession()
 		f.close()
 		add(r.record, &r.Successions, seen)
@@ -133,11 +144,8 @@ func (f *firm) followSuccession() (seen succession) {
 	return seen
 }
 
-// spend pays if there is enough. Any outcome will do, since the books must balance after each.
+// spend tries to pay. Any outcome will do, since the books must balance after each.
 func (f *firm) spend(w *client.Writer, to client.Key, amount uint64) {
-	if w.State().Balances.Of(asset).Lo < amount {
-		return
-	}
 	id := client.NewPayID()
 	decide(f.ctx, func() (client.Result, error) {
 		return w.Pay(f.ctx, id, client.Payment{To: to.Address(), Asset: asset, Amount: amount})

@@ -51,8 +51,7 @@ func (r *run) shareIDs(ctx, load context.Context) error {
 }
 
 // crossIDs gives each id to both send and pay, with the same terms. They take turns at going first, and at going together.
-func (r *run) crossIDs(ctx, load context.Context, ids *idRecord, pace time.Duration, send, pay payFunc) error {
-	recipient := client.GenerateKey()
+func (r *run) crossIDs(ctx, load context.Context, ids *idRecord, pace time.Duration, recipient client.Key, send, pay payFunc) error {
 	var id uint64
 	every(load, pace, func() {
 		id++
@@ -85,7 +84,7 @@ func (r *run) crossWalletIDs(ctx, load context.Context) error {
 		return err
 	})
 	err = errors.Join(err, persist(ctx, func() error { return w.Receive(ctx) }))
-	return errors.Join(err, r.crossIDs(ctx, load, &r.Crossed[aWallet], 300*time.Millisecond, outbox.Send, w.Pay))
+	return errors.Join(err, r.crossIDs(ctx, load, &r.Crossed[aWallet], 300*time.Millisecond, client.GenerateKey(), outbox.Send, w.Pay))
 }
 
 // tryID repeats a write until it has an answer, and records that.

@@ -19,7 +19,7 @@ const (
 	standbyDesk = 1 // loses its folder to a standby every few seconds
 	twinDesk    = 2 // the same, but to two that start together
 	firstWallet = 3
-	pickyWallet = 6 // credits nothing
+	pickyWallet = 6 // is a bank of the account, and credits nothing
 	forger      = 7 // pays with money that no desk gave it
 	traders     = 8
 )
@@ -66,6 +66,7 @@ type market struct {
 	account *client.Account
 	bank    client.Key
 	keys    []client.Key
+	tellers []client.Key
 	writers [traders]atomic.Pointer[client.Writer]
 	deals   atomic.Uint64
 
@@ -78,8 +79,12 @@ func (r *run) runMarket(ctx, load context.Context) error {
 	for range traders - firstWallet {
 		m.keys = append(m.keys, client.GenerateKey())
 	}
+	m.account.Banks, m.tellers = []client.Address{m.keys[pickyWallet].Address()}, addTellers(m.account, 2)
 	m.client = r.dialTrusting(m.account)
 	defer m.client.Close()
+	for _, key := range m.tellers {
+		defer r.runTeller(ctx, m.client, m.account, key).Crash()
+	}
 	for trader := range traders {
 		defer func() { m.writers[trader].Load().Crash() }()
 		if err := m.takeOver(ctx, trader); err != nil {
@@ -206,7 +211,7 @@ func (m *market) handle(trader int) error {
 			return fmt.Errorf("trader %d: %w", trader, err)
 		}
 		for _, n := range event.Received {
-			if !n.PassedOn() {
+			if !n.Silent() {
 				add(m.record, &m.Market.Arrivals, arrival{trader, tagOf(n.ID), serialOf(n.Memo), n.Amount, n.Discarded == "", n.Returns != nil})
 			}
 		}
@@ -224,7 +229,7 @@ func (m *market) deposit(ctx context.Context, outbox *client.Outbox) {
 	m.transact(ctx, d, outbox.Send)
 }
 
-// pay draws amounts that keep the wallets poor, so that their payments need several desks.
+// pay draws amounts that keep the wallets poor, so that some of their orders are refused.
 func (m *market) pay(ctx context.Context, from int) {
 	d := deal{From: from, To: rand.IntN(forger), Amount: 1 + rand.Uint64N(100)}
 	if d.To == from {

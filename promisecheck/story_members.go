@@ -127,16 +127,21 @@ func (f *firm) open(key client.Key, options client.WriterOptions) *client.Writer
 	return w
 }
 
-// transfer pays a desk, has it consume the note, and returns its balance.
-func (f *firm) transfer(pay func(context.Context, string, client.Payment) (client.Result, error), w *client.Writer, to client.Key, amount uint64) uint64 {
-	var result client.Result
-	f.do("pay a desk", func() error {
+// send makes a payment that must be saved.
+func (f *firm) send(pay payFunc, to client.Key, amount uint64) (result client.Result) {
+	f.do("make a payment", func() error {
 		id := rand.Text()
 		result = decide(f.ctx, func() (client.Result, error) {
 			return pay(f.ctx, id, client.Payment{To: to.Address(), Asset: asset, Amount: amount})
 		})
 		return result.Err
 	})
+	return result
+}
+
+// transfer pays a desk, has it consume the note, and returns its balance.
+func (f *firm) transfer(pay payFunc, w *client.Writer, to client.Key, amount uint64) uint64 {
+	result := f.send(pay, to, amount)
 	f.do("consume a payment", func() error {
 		consumed, err := f.client.Consumed(f.ctx, to.Address(), result.NoteID)
 		if err == nil && !consumed {

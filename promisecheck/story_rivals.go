@@ -19,7 +19,7 @@ type rivalRecord struct {
 // payAsRivals has two devices pay from one wallet at the same moment. Every try has only the key, and does not claim the chain.
 // They take turns at sharing an id of their own, sharing a drawn id, and having one of either kind each.
 func (r *run) payAsRivals(ctx, load context.Context) error {
-	f := r.newFirm(ctx, 1)
+	f := r.newFirm(ctx, 1, 1)
 	defer f.close()
 	deskKey := f.founders[0]
 	desk := f.fund(plenty, deskKey)[0]
@@ -67,8 +67,8 @@ func (f *firm) readRivals(key client.Key, desk *client.Writer) error {
 			return err
 		}
 		for _, n := range event.Received {
-			if !n.Direct() && n.Discarded == "" {
-				f.Rivals.Arrived = append(f.Rivals.Arrived, keyedNote{ID: serialOf(n.Memo), Amount: n.Amount, Note: tagOf(n.ID)})
+			if n.For != nil && n.Discarded == "" {
+				f.Rivals.Arrived = append(f.Rivals.Arrived, keyedNote{ID: serialOf(n.Memo), Amount: n.Amount, Note: tagOf(n.For.Note)})
 			}
 		}
 	}

@@ -3,9 +3,10 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 )
 
-// A total is what the market's desks held and owed at one root.
+// A total is what the market's desks and tellers held at one root.
 type total struct {
 	At             moment
 	Sum, Deposited uint64 // the second is all that the bank had begun to send them by then
@@ -18,7 +19,7 @@ func (m *market) readTotal(ctx context.Context) error {
 		return err
 	}
 	t := total{At: now(), Deposited: m.deposited.Load()}
-	for _, key := range m.keys[:firstWallet] {
+	for _, key := range slices.Concat(m.keys[:firstWallet], m.tellers) {
 		opened, err := m.client.Disclose(ctx, key, root)
 		if err != nil {
 			return err
@@ -26,11 +27,7 @@ func (m *market) readTotal(ctx context.Context) error {
 		if err := opened.Verify(m.network, m.account, root); err != nil {
 			add(m.record, &m.BadAudits, fmt.Sprintf("a disclosure in the market at %v: %v", t.At, err))
 		}
-		owed, err := m.client.Owed(ctx, key, opened.Number)
-		if err != nil {
-			return err
-		}
-		t.Sum += opened.Balances.Of(asset).Lo + owed.Of(asset).Lo
+		t.Sum += opened.Balances.Of(asset).Lo
 	}
 	add(m.record, &m.Market.Totals, t)
 	return nil

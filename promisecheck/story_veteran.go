@@ -37,7 +37,8 @@ type veteran struct {
 
 // serveAsVeteran has one desk pay fast, and lose its folder to a standby every minute.
 func (r *run) serveAsVeteran(ctx, load context.Context, rate float64) error {
-	v := &veteran{firm: r.newFirm(ctx, 1), payee: client.GenerateKey().Address()}
+	payee := client.GenerateKey().Address()
+	v := &veteran{firm: r.newFirm(ctx, 1, 0, payee), payee: payee}
 	defer v.close()
 	key := v.founders[0]
 	w := v.fund(fortune, key)[0]
