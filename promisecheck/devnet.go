@@ -52,7 +52,7 @@ func (d devnet) nodes() (nodes []node, err error) {
 type action func(node) error
 
 func (d devnet) up(nodesPerOperator int) error {
-	if err := d.dev("up", "--desks", "1", "--hot-window-s", hotWindow, "--nodes-per-operator", strconv.Itoa(nodesPerOperator)); err != nil {
+	if err := d.dev("up", "--desks", "1", "--tellers", "0", "--hot-window-s", hotWindow, "--nodes-per-operator", strconv.Itoa(nodesPerOperator)); err != nil {
 		return err
 	}
 	return d.yield(func(node) bool { return true })

@@ -30,7 +30,9 @@ type span struct{ Start, End moment }
 // A tag is the last 64 bits of a hash or a note id, which keeps records small.
 type tag uint64
 
-func tagOf(hash [32]byte) tag { return tag(binary.BigEndian.Uint64(hash[24:])) }
+func tagOf(hash [32]byte) tag {
+	return tag(binary.BigEndian.Uint64(hash[24:]) ^ binary.BigEndian.Uint64(hash[8:])) // an order's id ends in zeros
+}
 
 const (
 	saved   = "saved"
