@@ -139,7 +139,7 @@ func (c *counter) give(round int) {
 	if round%4 != 0 {
 		spend, _ := c.paying(payee, c.founders[0])
 		all.Go(func() {
-			rest(c.ctx, rand.N(100*time.Millisecond)) // so that the two meet at different steps
+			rest(c.ctx, rand.N(400*time.Millisecond)) // so that the two meet at different steps
 			g.Spent = c.visit(payee, spend)
 		})
 	}
