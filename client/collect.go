@@ -92,7 +92,8 @@ func (w *wallet) look(ctx context.Context, limit int, atLeast uint64) (g glance,
 	gone := !g.partial && slices.ContainsFunc(slices.Collect(maps.Keys(before.seen)), func(m mark) bool { return !waiting[m] })
 	if !moved && (atLeast > before.number || gone) {
 		moved = true
-		if chain, err = c.readPurse(ctx, w.key, atLeast); err != nil {
+		chain, err = c.readPurse(ctx, w.key, atLeast)
+		if err != nil {
 			return g, err
 		}
 	}

@@ -120,7 +120,8 @@ func (w *Writer) payFromOwn(ctx context.Context, id string, p *Payment) Result {
 func (w *Writer) order(ctx context.Context, source keyed.Source, p *Payment) (result Result, left bool) {
 	c, self := w.client, w.key.Address()
 	order := slip.Order{Ref: source.Ref, Payee: p.To, Asset: p.Asset, Amount: p.Amount}
-	if order.Enclosure, result.Err = seal.Enclose(c.net, w.key, order.Payment(self), p.Memo); result.Err != nil {
+	order.Enclosure, result.Err = seal.Enclose(c.net, w.key, order.Payment(self), p.Memo)
+	if result.Err != nil {
 		return result, false
 	}
 	reply := w.wallet.ask(ctx, &request{

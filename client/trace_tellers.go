@@ -83,7 +83,8 @@ func (c *Client) traceAtHome(ctx context.Context, key Key, leg *Leg) error {
 		return err
 	}
 	if home := slip.WalletOf(leg.To).Home(tellers); leg.Via == leg.To {
-		if leg.Fate, err = c.search(ctx, home, leg.NoteID, payer{}); leg.Fate != Unknown {
+		leg.Fate, err = c.search(ctx, home, leg.NoteID, payer{})
+		if leg.Fate != Unknown {
 			leg.Via = home
 		}
 	}

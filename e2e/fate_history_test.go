@@ -28,7 +28,7 @@ func TestFateTracesAPaymentWhoseEventIsDeleted(t *testing.T) {
 		return object[whereabouts](n.client("fate", "--key", desk, "--id", "wages", "--state", state).exits(0)).Fate
 	}
 	equal(t, "fate", fate(), "waiting")
-	n.turnsDown(n.bankKey())
+	n.bankTurnsDown()
 	n.collects(desk, 100)
 	equal(t, "fate, once another folder has collected the return", fate(), "returned")
 }

@@ -29,6 +29,7 @@ func (n *network) losing(writes func()) {
 		rebooted := regexp.MustCompile(`(?m)^runtime = .*`).ReplaceAllString(readText(n.T, config), "runtime = 'next-boot'")
 		try.OK(n.T, os.WriteFile(config, []byte(rebooted), 0o600))
 	}
+	try.OK(n.T, os.RemoveAll(filepath.Join(n.tellers(), "state"))) // which is ahead of their chains
 	n.restart(all...)
 	n.awaitVoters(all...)
 }
@@ -174,12 +175,8 @@ func TestALostOrderIsPaidByItsRepeatAndOnlyOnce(t *testing.T) {
 	pay := func(id string) { n.transfer("pay", n.wallet, n.desk(1), 10, "--id", id, "--timeout", "1m") }
 	n.payWallet(0, 70)
 	pay("kept")
-	n.losing(func() {
-		n.startTellers()
-		pay("lost")
-	})
+	n.losing(func() { pay("lost") })
 	n.holds(n.wallet, 60)
-	n.startTellers()
 	pay("kept")
 	pay("lost")
 	n.holds(n.wallet, 50)

@@ -38,7 +38,7 @@ func TestFateFollowsAWalletsPaymentAndItsReturn(t *testing.T) {
 	n.transfer("pay", n.wallet, n.bankKey(), 60, "--id", "cash")
 	equal(t, "fate", n.fate(n.wallet, "cash"), "arrived")
 
-	n.turnsDown(n.bankKey())
+	n.bankTurnsDown()
 	n.awaitFate(n.wallet, "cash", "returned")
 	n.collects(n.wallet, 70, "--state", t.TempDir())
 	back := n.whereIs(n.wallet, "cash")
@@ -49,11 +49,11 @@ func TestFateFollowsAWalletsPaymentAndItsReturn(t *testing.T) {
 	equal(t, "a refused order", object[answer](n.client("fate", "--key", n.wallet, "--id", "dear").exits(0)), answer{"unknown", "refused"})
 }
 
-// turnsDown has a bank send back the one payment that comes for it.
-func (n *network) turnsDown(bank string) {
+// bankTurnsDown has the bank send back the one payment that comes for it.
+func (n *network) bankTurnsDown() {
 	n.Helper()
-	eventually(n.T, "it has arrived", func() bool { return len(n.inbox(bank)) == 1 })
-	n.client("receive", "--key", bank, "--network", n.distrustful(), "--credit-from", "none").exits(0, "goes back")
+	eventually(n.T, "it has arrived", func() bool { return len(n.inbox(n.bankKey())) == 1 })
+	n.client("receive", "--key", n.bankKey(), "--network", n.distrustful(), "--credit-from", "none").exits(0, "goes back")
 }
 
 // passOn has a desk consume the one note that comes for it.
