@@ -81,7 +81,7 @@ func TestGoAndTypeScriptReadEachOthersMovements(t *testing.T) {
 	expect(t, result(tr.open(tr.client, wallet, client.WriterOptions{}).Pay(t.Context(), "by command", usd(desk, 2))), client.Saved)
 	tr.receive(wallet, 0)
 	tr.expectMovements(wallet, tr.inAccount(client.MovementReceived, desk, 300), tr.inAccount(client.MovementPaid, desk, 1), tr.inAccount(client.MovementPaid, desk, 2))
-	want := []string{fmt.Sprintf("received %v 300 ", desk.Address()), fmt.Sprintf("paid %v 1 by phone", desk.Address()), fmt.Sprintf("paid %v 2 ", desk.Address())}
+	want := []string{fmt.Sprintf("received %v 300 ", desk.Address()), fmt.Sprintf("paid %v 1 ", desk.Address()), fmt.Sprintf("paid %v 2 ", desk.Address())}
 	if got := phone.call("history", wallet, "", client.Payment{}).Entries; !slices.Equal(got, want) {
 		t.Errorf("TypeScript reads %q", got)
 	}

@@ -55,7 +55,7 @@ func (w *world) newDevice() *device {
 		cards = append(cards, card)
 	}
 	network := try.Value(format.NewNetwork(w.Network.Name, int(w.Network.Shards), cards))
-	network.Trusted = w.Network.Trusted
+	network.Trusted, network.Tellers = w.Network.Trusted, w.Network.Tellers
 	site := httptest.NewServer(web.Handler(network, http.NotFoundHandler()))
 	w.t.Cleanup(site.Close)
 	cmd := exec.Command(program, "--no-warnings", "--experimental-websocket", "testdata/device.mjs", site.URL+"/network.json", string(try.Value(w.Token.MarshalText())))

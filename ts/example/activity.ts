@@ -96,7 +96,7 @@ function whereabouts({ legs, to, asset, direct, treasury }: Followed): string[] 
     return state === "unknown" ? "Not traced" : "Arrived";
   };
   if (direct && legsIn(legs, "consumed").length > 0) return ["Only the recipient can say whether it was credited"];
-  if (legsIn(legs, "waiting", "returned").length === 0) return [];
+  if (legsIn(legs, "waiting", "unclaimed", "returned").length === 0) return [];
   return legs.map((leg) => (legs.length > 1 ? `${formatMoney(leg.amount, asset)}: ${place(leg)}` : place(leg)));
 }
 

@@ -3,7 +3,7 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { encode, u8 } from "./codec.js";
 import { HeldReturn, heldTable, slipFor } from "./earlier/notes.js";
-import { convert } from "./earlier/shares.js";
+import { convert, duesIn } from "./earlier/shares.js";
 import { Tags } from "./earlier/tags.js";
 import { check } from "./errors.js";
 import { zeroHash, type Note, type Transition } from "./format.js";
@@ -230,7 +230,9 @@ export class Draft {
   pay({ to, asset, amount, memo }: Order, payout: Omit<Payout, "note">, id = ""): void {
     const held = this.#books.balances.get(asset) ?? 0n;
     const { outcome } = this.#books.pay({ payee: to, ref: refOf(this.terms.network, this.terms.key, payout.key), asset, amount }, memo);
-    check(outcome === "paid", "overdraft", `the balance is too low: it is ${held} ${asset}, and the payment is ${amount}`);
+    const hasAccount = this.#edits.keys("W").length + duesIn(this.#edits).length > 0;
+    const advice = hasAccount ? ". This id pays only from the key's own balance, and not from its account at a teller" : "";
+    check(outcome === "paid", "overdraft", `the balance is too low: it is ${held} ${asset}, and the payment is ${amount}${advice}`);
     this.#payout = payout;
     this.#enter({ kind: "paid", party: formatAddress(to), asset, amount, id });
   }

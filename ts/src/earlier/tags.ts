@@ -58,7 +58,7 @@ export class Tags {
     if (note.slip?.type !== "return") return note;
     const { ref, asset, amount } = note.slip.payment;
     const payout = [...this.register.payouts.values()].find((payout) => equalBytes(payout.note.subarray(0, ref.length), ref));
-    if (!payout || this.edits.get(records.cameBack(ref)).length > 0) return note;
+    if (!payout) return note;
     const returns = { partition: note.slip.by, number: payout.number, index: 0, note: payout.note };
     return { ...note, slip: undefined, plain: { from: note.from, asset, amount, memo: note.memo, route: { ...noRoute, returns } } };
   }
