@@ -23,7 +23,7 @@ func TestTheDesksGuide(t *testing.T) {
 	const page = "docs/desks.md"
 	api := between(t, readText(t, "../"+page), "## Start it", "## Keep a desk running")
 	got := newUser(t).followPart(page, api, `"memo":"opening deposit"`, `"note_ids":[`, ",paid,", `{"number":6,"balances":{"USD":"400"}}`)
-	equal(t, "answers that name the first payment's transition", strings.Count(got.stdout, `"number":4}`), 2)
+	equal(t, "answers that name the first payment's transition", strings.Count(got.stdout, `"number":4,"ref"`), 2)
 }
 
 // The rest of the page needs Node.js, and has a test of its own.
@@ -64,7 +64,7 @@ func TestCommandsGoThroughADeskAndAStandbyPaysNothingTwice(t *testing.T) {
 	paid := n.transfer("pay", key, n.wallet, 30, "--id", "a") // with another --state than the desk's
 	n.startTransfer("pay", key, n.wallet, 31, "--id", "a").wait().exits(2, "different payment")
 	n.startTransfer("pay", key, n.wallet, 71).wait().exits(3, "too low")
-	equal(t, "fate", n.fate(key, "a"), "waiting")
+	eventually(t, "the teller has it", func() bool { return n.fate(key, "a") == "unclaimed" })
 	rows, err := csv.NewReader(strings.NewReader(n.client("statement", "--key", key, "--json=false", "--csv").exits(0).stdout)).ReadAll()
 	try.OK(t, err)
 	equal(t, "rows", len(rows), 3)

@@ -26,17 +26,10 @@ type site struct {
 	fenced chan *host
 }
 
-type host struct {
-	stop   func() error
-	writer *client.Writer
-}
+type host struct{ stop func() error }
 
 func newSite(t *testing.T) *site {
 	t.Parallel()
-	return newSoleSite(t)
-}
-
-func newSoleSite(t testing.TB) *site {
 	s := &site{Cluster: testnet.Start(5), t: t, key: client.GenerateKey(), bank: client.GenerateKey(), active: make(chan *host, 100), fenced: make(chan *host, 100)}
 	t.Cleanup(s.Close)
 	s.client = s.connect()
@@ -56,7 +49,7 @@ func (s *site) start() *host {
 	h, ended := new(host), make(chan error, 1)
 	run := teller.Host{
 		Client: s.connect(), Key: s.key, Options: s.options,
-		OnActive: func(w *client.Writer) { s.active <- &host{h.stop, w} },
+		OnActive: func(*client.Writer) { s.active <- h },
 		OnStandby: func(cause error) {
 			if errors.Is(cause, client.ErrFenced) {
 				s.fenced <- h
@@ -67,8 +60,7 @@ func (s *site) start() *host {
 	h.stop = sync.OnceValue(func() error { cancel(); return <-ended })
 	go func() { ended <- run.Run(ctx) }()
 	s.t.Cleanup(func() {
-		_, crashes := s.t.(*testing.B)
-		if err := h.stop(); !errors.Is(err, context.Canceled) && (!crashes || !errors.Is(err, client.ErrClosed)) {
+		if err := h.stop(); !errors.Is(err, context.Canceled) {
 			s.t.Errorf("a host ended with %v", err)
 		}
 	})
@@ -163,33 +155,5 @@ func TestAHostThatCanNeverWriteEnds(t *testing.T) {
 	defer cancel()
 	if err := host.Run(ctx); !errors.Is(err, client.ErrInvalid) {
 		t.Errorf("with no recovery key, it ends with %v", err)
-	}
-}
-
-// BenchmarkTakeover kills the active host under 4,000 notes a second, and times the gap between two commits.
-func BenchmarkTakeover(b *testing.B) {
-	const batch, every = 200, 50 * time.Millisecond
-	s, commits := newSoleSite(b), make(chan time.Time, 1<<16)
-	s.options.OnCommit = func(*client.Event) { commits <- time.Now() }
-	load := func(span time.Duration) {
-		for end, tick := time.Now().Add(span), time.Tick(every); time.Now().Before(end); <-tick {
-			s.deposit(batch)
-		}
-	}
-	s.start()
-	for b.Loop() {
-		active := next(b, s.active)
-		s.start()
-		load(5 * time.Second)
-		active.writer.Crash()
-		_ = active.stop()
-		load(4 * time.Second)
-		s.awaitBalance()
-		var gap time.Duration
-		for last := <-commits; len(commits) > 0; {
-			at := <-commits
-			gap, last = max(gap, at.Sub(last)), at
-		}
-		b.Logf("the longest gap was %v, after %d notes in all", gap, s.deposited)
 	}
 }
