@@ -26,7 +26,7 @@ func TestTheFullestDraftFitsATransition(t *testing.T) {
 		d.Draft = money.NewDraft(facts, readFunc(func(string) ([]byte, error) { return nil, nil }), nil)
 		for i := range format.MaxConsumed {
 			opened := &money.Note{From: stranger(i), Plain: &seal.Content{Asset: asset(i), Amount: math.MaxUint64}}
-			if !d.consume(new(incomingOf(net, key, nil, nil, opened))).Done() {
+			if !d.consume(new(incomingOf(net, key, nil, opened))).Done() {
 				break
 			}
 		}

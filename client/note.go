@@ -228,8 +228,9 @@ func openAll(o *noteOpener, notes []*Note) []Incoming {
 		defer places.Release(1)
 		opened := money.Open(o.net, o.opener(), notes[from:to])
 		for i := range opened {
-			incoming[from+i] = incomingOf(o.net, o.key, o.opener(), notes[from+i], &opened[i])
+			incoming[from+i] = incomingOf(o.net, o.key, notes[from+i], &opened[i])
 		}
+		o.openMemos(incoming[from:to])
 	})
 	return incoming
 }

@@ -49,8 +49,8 @@ func noteIDOf(ref Ref) (id NoteID) {
 
 const memoEstate = "the books of a desk that leaves"
 
-// incomingOf returns what an opened note says to key. It may run on any goroutine.
-func incomingOf(net *Network, key Key, opener *seal.Opener, sealed *Note, opened *money.Note) Incoming {
+// incomingOf returns what an opened note says to key, but for an enclosure. It may run on any goroutine.
+func incomingOf(net *Network, key Key, sealed *Note, opened *money.Note) Incoming {
 	note := Incoming{ID: opened.ID, From: opened.From, Stamp: opened.Stamp, opened: opened}
 	switch {
 	case opened.Stamp.IsBounce():
@@ -59,7 +59,7 @@ func incomingOf(net *Network, key Key, opener *seal.Opener, sealed *Note, opened
 		note.describePlain(opened.Plain)
 	case opened.Slip != nil:
 		note.describe(opened.Slip, key.Address())
-		note.openMemo(net, key, opener)
+		note.vetAdvice(net, key.Address())
 	default:
 		note.Discarded = slip.Unreadable.String()
 	}
@@ -139,27 +139,48 @@ func (n *Incoming) describeAdvice(a *slip.Advice, wallet Address) {
 	}
 }
 
-// openMemo opens an enclosure that is for key, or from it. One that does not open loses only the memo.
-func (n *Incoming) openMemo(net *Network, key Key, opener *seal.Opener) {
-	var memo []byte
-	switch s := n.opened.Slip.(type) {
-	case *slip.Transfer:
-		if s.Payee == key.Address() {
-			memo, _ = opener.OpenEnclosure(s.Payment, s.Enclosure)
-		}
-	case *slip.Advice:
-		if facts := (money.Facts{Self: key.Address(), Trusted: trustedTellers(net)}); !facts.Counts(n.Stamp) {
-			n.Route, n.Memo, n.MemoUnproved, n.Discarded = Route{}, nil, false, slip.Untrusted.String()
-			return
-		}
-		n.Advice = new(*s)
-		n.Advice.Enclosure = nil
-		if s.Event == slip.Credited {
-			memo, _ = opener.OpenEnclosure(s.Payment(key.Address()), s.Enclosure)
-		} else {
-			memo, _ = seal.OpenOwnEnclosure(net, key, s.Payment(key.Address()), s.Enclosure)
+// vetAdvice believes an advice only from the wallet's home, in a treasury that it trusts.
+func (n *Incoming) vetAdvice(net *Network, wallet Address) {
+	advice, is := n.opened.Slip.(*slip.Advice)
+	if !is {
+		return
+	}
+	if facts := (money.Facts{Self: wallet, Trusted: trustedTellers(net)}); !facts.Counts(n.Stamp) {
+		n.Route, n.Memo, n.MemoUnproved, n.Discarded = Route{}, nil, false, slip.Untrusted.String()
+		return
+	}
+	n.Advice = new(*advice)
+	n.Advice.Enclosure = nil
+}
+
+// openMemos opens the enclosures that are for the key, or from it. One that does not open loses only the memo.
+func (o *noteOpener) openMemos(notes []Incoming) {
+	var enclosed []seal.Enclosed
+	var holders []*Incoming
+	self := o.key.Address()
+	for i := range notes {
+		note := &notes[i]
+		switch s := note.opened.Slip.(type) {
+		case *slip.Transfer:
+			if s.Payee == self {
+				enclosed, holders = append(enclosed, seal.Enclosed{Payment: s.Payment, Enclosure: s.Enclosure}), append(holders, note)
+			}
+		case *slip.Advice:
+			if note.Advice != nil && s.Event == slip.Credited {
+				enclosed, holders = append(enclosed, seal.Enclosed{Payment: s.Payment(self), Enclosure: s.Enclosure}), append(holders, note)
+			} else if note.Advice != nil {
+				memo, _ := seal.OpenOwnEnclosure(o.net, o.key, s.Payment(self), s.Enclosure)
+				note.prove(memo)
+			}
 		}
 	}
+	for i, memo := range o.opener().OpenEnclosures(enclosed) {
+		holders[i].prove(memo)
+	}
+}
+
+// prove gives a note the memo of its enclosure, if that had one.
+func (n *Incoming) prove(memo []byte) {
 	if memo != nil {
 		n.Memo, n.MemoUnproved = memo, false
 	}

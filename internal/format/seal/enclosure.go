@@ -55,42 +55,82 @@ func Enclose(net *format.Network, payer format.Key, p slip.Payment, memo []byte)
 
 // OpenEnclosure returns the memo of a payment to this key.
 func (o *Opener) OpenEnclosure(p slip.Payment, enclosure []byte) ([]byte, error) {
-	return openEnclosure(o.net, p, enclosure, func(info format.Hash) (*box, bool) {
-		return recipientBox(o.key, [encBytes]byte(enclosure[enclosureSalt:]), info[:])
-	})
+	return o.decryptEnclosure(p, enclosure).verify(o.net)
+}
+
+// An Enclosed is a payment and its enclosure.
+type Enclosed struct {
+	slip.Payment
+	Enclosure []byte
+}
+
+// OpenEnclosures is OpenEnclosure for many, whose signatures it checks together. One that does not open has a nil memo.
+func (o *Opener) OpenEnclosures(all []Enclosed) [][]byte {
+	unchecked, signatures := make([]signedMemo, len(all)), make([]format.Signed, 0, len(all))
+	for i, e := range all {
+		unchecked[i] = o.decryptEnclosure(e.Payment, e.Enclosure)
+		if unchecked[i].memo != nil {
+			signatures = append(signatures, unchecked[i].Signed)
+		}
+	}
+	memos, good := make([][]byte, len(all)), len(signatures) > 2 && o.net.VerifyAll(signatures)
+	for i, m := range unchecked {
+		memos[i] = m.memo
+		if !good {
+			memos[i], _ = m.verify(o.net)
+		}
+	}
+	return memos
 }
 
 // OpenOwnEnclosure returns the memo of a payment that payer made.
 func OpenOwnEnclosure(net *format.Network, payer format.Key, p slip.Payment, enclosure []byte) ([]byte, error) {
-	return openEnclosure(net, p, enclosure, func(info format.Hash) (*box, bool) {
+	return decryptEnclosure(net, p, enclosure, func(info format.Hash) (*box, bool) {
 		_, opener, err := setup(keyedDigest(net, "enclosure secret", payer, info, enclosure[:enclosureSalt]), p.Payee, info)
 		return opener, err == nil
+	}).verify(net)
+}
+
+// A signedMemo is what an enclosure holds, or why it holds nothing. It is zero for an empty one.
+type signedMemo struct {
+	memo []byte
+	format.Signed
+	err error
+}
+
+func (m signedMemo) verify(net *format.Network) ([]byte, error) {
+	if m.memo != nil && !net.Verify(m.By, m.Digest, m.Signature) {
+		return nil, errForged
+	}
+	return m.memo, m.err
+}
+
+func (o *Opener) decryptEnclosure(p slip.Payment, enclosure []byte) signedMemo {
+	return decryptEnclosure(o.net, p, enclosure, func(info format.Hash) (*box, bool) {
+		return recipientBox(o.key, [encBytes]byte(enclosure[enclosureSalt:]), info[:])
 	})
 }
 
-func openEnclosure(net *format.Network, p slip.Payment, enclosure []byte, boxOf func(info format.Hash) (*box, bool)) ([]byte, error) {
+func decryptEnclosure(net *format.Network, p slip.Payment, enclosure []byte, boxOf func(info format.Hash) (*box, bool)) signedMemo {
 	if len(enclosure) == 0 {
-		return nil, nil
+		return signedMemo{}
 	}
 	if len(enclosure) < enclosureHead {
-		return nil, errUnreadable
+		return signedMemo{err: errUnreadable}
 	}
 	info := enclosureInfo(net, p)
 	opener, ok := boxOf(info)
 	if !ok {
-		return nil, errUnreadable
+		return signedMemo{err: errUnreadable}
 	}
 	plain, err := opener.open(enclosure[enclosureHead:])
 	if err != nil {
-		return nil, errUnreadable
+		return signedMemo{err: errUnreadable}
 	}
 	var signature format.Signature
 	memo := plain[copy(signature[:], plain):]
-	switch {
-	case len(memo) == 0:
-		return nil, errMalformed
-	case !net.Verify(p.Payer, enclosureDigest(net, info, memo), signature):
-		return nil, errForged
+	if len(memo) == 0 {
+		return signedMemo{err: errMalformed}
 	}
-	return memo, nil
+	return signedMemo{memo: memo, Signed: format.Signed{By: p.Payer, Digest: enclosureDigest(net, info, memo), Signature: signature}}
 }

@@ -8,6 +8,7 @@ import (
 	"crypto/subtle"
 
 	"github.com/cloudflare/circl/dh/x25519"
+	edwards "github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 )
 
 // This file is RFC 9180's base mode, with X25519, HKDF-SHA256 and AES-128-GCM.
@@ -33,9 +34,10 @@ var noPresharedKey = extract(secret{}, hpkeSuite, "psk_id_hash", nil)
 // A keyPair is an X25519 key.
 type keyPair struct{ private, public x25519.Key }
 
+// newKeyPair finds the public key from Ed25519's table of the base point, in half the time of a ladder.
 func newKeyPair(private x25519.Key) *keyPair {
 	pair := &keyPair{private: private}
-	x25519.KeyGen(&pair.public, &pair.private)
+	edwards.ScalarBaseMult((*[32]byte)(&pair.public), (*[32]byte)(&pair.private))
 	return pair
 }
 
