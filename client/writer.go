@@ -59,6 +59,9 @@ type WriterOptions struct {
 	Account *Account
 	// Recovery is the address of a RecoveryKey's Secret. Claim has a desk's chain name it, for good. Later writers need none.
 	Recovery Address
+	// Began is when the program decided to write. The writer gives way to one that began later.
+	// Zero means when it first claims the chain.
+	Began time.Time
 	// PrivateIDs declares that an idempotency key given to this state folder is given to no other.
 	// Without a majority, a keyed payment is then refused, and not in doubt, unless the writer is fenced.
 	PrivateIDs bool
@@ -222,7 +225,7 @@ func (w *Writer) load(s statestore.Store) error {
 	}
 	pipeline, err := w.recoverPipeline(left)
 	config := writer.Config{
-		Network: w.client.net, Key: w.key, Timeout: w.client.pool.Timeout,
+		Network: w.client.net, Key: w.key, Timeout: w.client.pool.Timeout, Began: w.options.Began,
 		MaxPayments: w.options.MaxNotes, PrivateIDs: w.options.PrivateIDs, Unchecked: w.recheck.due,
 	}
 	w.core = writer.New(config, host{w}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), pipeline)

@@ -69,6 +69,7 @@ func hostName() string {
 // runDesk is deskd.Run that announces the desk for as long as it serves.
 func (s *session) runDesk(cfg deskd.Config) error {
 	here := presenceHere(cfg.Writer.State)
+	cfg.Writer.Began = here.Since // or a desk that hangs after the check would fence one that was promoted meanwhile
 	yields, _ := s.cmd.Flags().GetBool(yieldFlag)
 	if yields {
 		if err := s.yieldToOther(here); err != nil {

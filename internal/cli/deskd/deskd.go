@@ -85,6 +85,7 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 func (d *desk) run(ctx context.Context) (err error) {
+	d.Writer.Began = cmp.Or(d.Writer.Began, time.Now())
 	if err := d.check(ctx); err != nil {
 		return err
 	}
@@ -127,9 +128,11 @@ func (d *desk) takeOver(ctx context.Context) error {
 	if !errors.Is(err, client.ErrFenced) || d.writer.HasClaimed() {
 		return err
 	}
+	asked := time.Now()
 	if now, unknown := d.Client.Presence(ctx, d.Key); unknown != nil || now.Host != "" && now != d.earlier {
 		return cmp.Or(unknown, err)
 	}
+	d.Writer.Began = asked
 	return d.openWriter(ctx)
 }
 

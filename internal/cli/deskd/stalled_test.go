@@ -75,12 +75,37 @@ func TestAStalledDeskGivesWayToOneThatStartedLater(t *testing.T) {
 	w := newWorld(t)
 	err := w.startPast(func() {
 		w.claimAndDie()
-		try.OK(t, w.client.UpdatePresence(t.Context(), w.key, func(p *client.Presence) bool {
-			*p = client.Presence{Host: "elsewhere", Since: time.Now()}
-			return true
-		}))
+		w.announceElsewhere()
 	})
 	if !errors.Is(err, client.ErrFenced) {
 		t.Errorf("the desk ended with %v, and should have been fenced", err)
 	}
+}
+
+func TestADeskThatHangsBeforeItsClaimGivesWayToo(t *testing.T) {
+	w := newWorld(t)
+	ctx, served := context.WithCancel(t.Context())
+	defer served()
+	cfg := w.config(t.TempDir())
+	cfg.Ready = func(Endpoint, Info) { served() }
+	lock := try.Value(w.client.OpenWriter(ctx, w.key, cfg.Writer))
+	ended := make(chan error, 1)
+	go func() { ended <- Run(ctx, cfg) }()
+	for !Runs(w.Network, w.key.Address(), cfg.Writer.State) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	time.Sleep(100 * time.Millisecond) // or the two starts would count as one moment
+	w.claimAndDie()
+	w.announceElsewhere()
+	try.OK(t, lock.Close())
+	if err := <-ended; !errors.Is(err, client.ErrFenced) {
+		t.Errorf("the desk ended with %v, and should have been fenced", err)
+	}
+}
+
+func (w *world) announceElsewhere() {
+	try.OK(w, w.client.UpdatePresence(w.Context(), w.key, func(p *client.Presence) bool {
+		*p = client.Presence{Host: "elsewhere", Since: time.Now()}
+		return true
+	}))
 }

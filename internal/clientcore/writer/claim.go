@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -118,7 +119,7 @@ func (m *Machine) beginClaim() {
 		return
 	}
 	if c.began.IsZero() {
-		c.Claim, c.began = format.Claim{Counter: m.counterAt(m.Now), Nonce: m.random.Uint64() >> 1}, m.Now
+		c.Claim, c.began = format.Claim{Counter: m.counterAt(cmp.Or(m.Began, m.Now)), Nonce: m.random.Uint64() >> 1}, m.Now
 		m.preferSwift()
 		if m.presume() {
 			return

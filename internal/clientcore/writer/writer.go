@@ -81,6 +81,7 @@ type Config struct {
 	MaxPayments int           // in one transition
 	PrivateIDs  bool          // no other writer is given the same idempotency keys
 	Unchecked   bool          // the host may have lost some keys, and finds them only when it has Read
+	Began       time.Time     // from when its claim ranks; zero means from when it first claims
 }
 
 // A Machine is one writer of one chain.
