@@ -72,13 +72,16 @@ type glance struct {
 // look reads about so many bytes of the mailbox, or for 0 all, and the chain if that has moved. The caller holds w.reading.
 func (w *wallet) look(ctx context.Context, limit int, atLeast uint64) (g glance, err error) {
 	c, before, waiting := w.client, w.copy(), map[mark]bool{}
-	var notes []*Note
+	var notes, fromDesks []*Note
 	last, err := c.skim(ctx, w.key, limit, func(page *wire.Page) {
 		for _, n := range notesOf(page, func(n *Note) bool { return n.Stamp != nil }) {
 			if slices.Contains(c.net.Tellers[n.Stamp.Account], n.Stamp.Partition) && !waiting[markOf(n.ID)] {
 				notes, waiting[markOf(n.ID)] = append(notes, n), true
-			} else if !seal.IsSlip(n) && slices.Contains(c.net.Trusted, n.Stamp.Account) && !slices.Contains(g.earlier, n.Stamp.Account) {
-				g.earlier = append(g.earlier, n.Stamp.Account)
+			} else if slices.Contains(c.net.Trusted, n.Stamp.Account) && !waiting[markOf(n.ID)] {
+				fromDesks, waiting[markOf(n.ID)] = append(fromDesks, n), true
+				if !seal.IsSlip(n) && !slices.Contains(g.earlier, n.Stamp.Account) {
+					g.earlier = append(g.earlier, n.Stamp.Account)
+				}
 			}
 		}
 	})
@@ -98,7 +101,12 @@ func (w *wallet) look(ctx context.Context, limit int, atLeast uint64) (g glance,
 		}
 	}
 	opened := openAll(lazyOpener(c.net, w.key), slices.DeleteFunc(notes, func(n *Note) bool { return !moved && isSeen(n.ID) }))
+	var carried []Incoming
+	if len(before.own)+len(chain.own) > 0 && !before.desk && !chain.desk {
+		carried = c.carryOversIn(w.key, fromDesks)
+	}
 	w.with(func(p *purse) {
+		p.carried = carried
 		if moved {
 			p.number, p.desk, p.own, p.records = chain.number, chain.desk, chain.own, chain.records
 		}

@@ -246,6 +246,7 @@ func TestAnHeirTakesEachEarlierPayoutBackOnce(t *testing.T) {
 	if !strings.HasPrefix(wallet.Address().String(), entry.Owner) {
 		t.Errorf("in suspense is %+v", entry)
 	}
+	tr.addTellers()
 	try.OK(t, tr.settle(heir, entry, client.Decision{To: client.ToWallet, Wallet: new(wallet.Address())}))
 	tr.expectAccount(wallet, 100, heir)
 }

@@ -25,6 +25,8 @@ type purse struct {
 	records records // of the register, only the views and the dues, as the advices in seen leave them
 	// seen has the waiting notes from tellers that the application has been given. It says which of them the chain can keep whole.
 	seen map[mark]bool
+	// carried has the messages of carry-overs that waited at the last look.
+	carried []Incoming
 }
 
 // purseKey is where a writer's store has it.
@@ -112,7 +114,8 @@ func (c *Client) readPurse(ctx context.Context, key Key, atLeast uint64) (purse,
 	pages := func(yield func(*wire.History, error) bool) { yield(page, nil) }
 	e := c.headOfSnapshot(key, page)
 	if e == nil || e.Number < atLeast {
-		if e, err = c.rebuild(ctx, key, 0, nil); err != nil {
+		e, err = c.rebuild(ctx, key, 0, nil)
+		if err != nil {
 			return purse{}, err
 		}
 		request.From = max(e.snapshot, 1)
@@ -179,7 +182,7 @@ func (p *purse) state(ctx context.Context, c *Client, key Key) (state State, err
 			sums[b.Asset] = sum
 		}
 	}
-	add(p.own)
+	add(p.ownLessCarried(c, key))
 	for _, treasury := range c.treasuries() {
 		if view := d.View(treasury); view.Number > 0 {
 			add(view.Balances)
@@ -199,9 +202,9 @@ func (p *purse) choose(c *Client, key Key, payment *Payment, payees Hash) Hash {
 	if p.desk || payment.Amount == 0 {
 		return Hash{}
 	}
-	d, _ := c.trial(key, p.records, p.own)
+	d, _ := c.trial(key, p.records, p.ownLessCarried(c, key))
 	treasury := d.Choose(c.net.Trusted, payees, payment.Asset, payment.Amount)
-	if d.View(treasury).Balances.Of(payment.Asset).IsZero() && !p.own.Of(payment.Asset).IsZero() && p.records[money.DuesKey] == nil {
+	if d.View(treasury).Balances.Of(payment.Asset).IsZero() && !d.Balances.Of(payment.Asset).IsZero() && p.records[money.DuesKey] == nil {
 		return Hash{} // a bank's overdraft must not depend on a teller
 	}
 	return treasury

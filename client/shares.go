@@ -35,3 +35,23 @@ func (c *Client) withoutShares(ctx context.Context, draft *money.Draft, facts *m
 	})
 	return dues, err
 }
+
+// carryOversIn returns the notes that may tell of a balance of the first release which is now at a teller.
+func (c *Client) carryOversIn(key Key, notes []*Note) []Incoming {
+	return slices.DeleteFunc(openAll(lazyOpener(c.net, key), notes), func(n Incoming) bool {
+		_, said := money.CarriedIn(n.Memo)
+		return !said || n.Amount > 0
+	})
+}
+
+// ownLessCarried returns the key's own balances as those messages will leave them, so that no money shows twice meanwhile.
+func (p *purse) ownLessCarried(c *Client, key Key) Balances {
+	if len(p.carried) == 0 {
+		return p.own
+	}
+	d, _ := c.trial(key, records{}, p.own)
+	for _, message := range p.carried {
+		d.Book(new(*message.opened))
+	}
+	return d.Balances
+}

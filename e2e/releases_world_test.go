@@ -85,7 +85,7 @@ func (c *cooperative) collect(key string, flags ...string) {
 // turnsDown has a key send back all that waits for it, by trusting nobody.
 func (c *cooperative) turnsDown(key string) {
 	c.Helper()
-	untrusting := regexp.MustCompile(`(?m)^trusted_accounts.*`).ReplaceAllString(readText(c.T, c.path("net/network.toml")), "")
+	untrusting := regexp.MustCompile(`(?m)^trusted_accounts.*|^\[\[tellers\]\][^\]]*\]`).ReplaceAllString(readText(c.T, c.path("net/network.toml")), "")
 	try.OK(c.T, os.WriteFile(c.path("untrusting.toml"), []byte(untrusting), 0o600))
 	c.collect(key, "--network", "untrusting.toml", "--credit-from", "none")
 }

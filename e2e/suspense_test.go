@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"cmp"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -26,62 +28,51 @@ func (r result) prints(texts ...string) {
 	}
 }
 
-// Bob and Carol turn down what the first release paid them, before any desk has carried over.
-func TestReturnsThatNothingCoversAreShownApartAndSettledOnce(t *testing.T) {
-	c := unpack(t, "e5b2282")
-	c.up()
-	c.turnsDown("bob.key")
-	c.turnsDown("carol.key")
-	c.awaitMail(payroll, 2)
+// total adds up what all the members disclose at a new root.
+func (c *cooperative) total() result {
+	c.settle()
+	root := filepath.Join(c.TempDir(), "root")
+	c.as(payroll, "save root", "--out", root).exits(0)
+	flags := []string{"--total", "--account", "net/treasury.toml", "--root", root}
+	for i, member := range slices.Concat(c.desks(), c.tellerKeys()) {
+		flags = append(flags, fmt.Sprint(root, i))
+		c.as(member, "disclose", "--root", root, "--out", fmt.Sprint(root, i)).exits(0)
+	}
+	return c.client("verify", flags...)
+}
+
+// Two keys that the payroll desk owes turn out to be banks.
+func TestMoneyInSuspenseIsShownApartAndSettledOnce(t *testing.T) {
+	c := unpack(t, "b39d9fb")
+	c.up("--tellers", "2")
+	c.nameBanks("bob.key", onPage)
+	c.collect(payroll)
 	before, _ := c.balance(payroll)
-	c.collect(payroll, "--credit-from", c.address(bank))
-	equal(t, "the notes that wait", len(c.inbox(payroll)), 0)
 
 	entries := objects[client.SuspenseEntry](t, c.suspense("--state", "elsewhere").exits(0).stdout)
 	equal(t, "the entries", len(entries), 2)
-	equal(t, "the first", fmt.Sprint(entries[0].Party, entries[0].Amount, entries[0].Cause), fmt.Sprint(c.address("bob.key"), " 60uncovered"))
-	c.suspense("--json=false").prints(entries[1].ID+": 70 USD, uncovered", c.address("carol.key"))
-	c.client("balance", "--key", payroll).prints(`"suspense":{"entries":2,"amounts":{"USD":"130"}}`)
-	for _, state := range [][]string{nil, {"--state", "empty"}} {
-		equal(t, "the statement's rows", strings.Count(c.client("statement", append(state, "--key", payroll)...).stdout, `"kind":"suspended"`), 2)
-	}
-	c.settle()
-	c.as(payroll, "save root", "--out", "root").exits(0)
-	for i, desk := range c.desks() {
-		c.as(desk, "disclose", "--root", "root", "--out", fmt.Sprint(i)).exits(0)
-	}
-	c.client("verify", "--total", "--account", "net/treasury.toml", "--root", "root", "0", "1", "2").prints(`"in_suspense":"130"`, `"final":false`)
+	slices.SortFunc(entries, func(a, b client.SuspenseEntry) int { return cmp.Compare(a.Amount, b.Amount) })
+	equal(t, "the first", fmt.Sprint(entries[0].Party, entries[0].Amount, entries[0].Cause), fmt.Sprint(c.address("bob.key"), " 60bank"))
+	c.suspense("--json=false").prints(entries[1].ID+": 700 USD, bank", c.address(onPage))
+	c.client("balance", "--key", payroll).prints(`"suspense":{"entries":2,"amounts":{"USD":"760"}}`)
+	c.total().prints(`"in_suspense":"760"`, `"final":false`)
 
 	c.suspense("--settle", entries[0].ID).exits(2, "--to")
 	c.suspense("--settle", "0123", "--to", "balance").exits(2, "no such entry")
 	c.suspense("--settle", entries[0].ID, "--to", "balance").prints(`"amount":"60"`)
 	desk := c.startDesk(payroll)
-	c.client("balance", "--key", payroll, "--json=false").prints("70 in suspense")
+	c.client("balance", "--key", payroll, "--json=false").prints("700 in suspense")
 	equal(t, "the running desk's entries", object[client.SuspenseEntry](c.suspense().exits(0)).ID, entries[1].ID)
 	for range 2 {
 		c.suspense("--settle", entries[0].ID, "--to", "balance").exits(0)
 		c.suspense("--settle", entries[1].ID, "--to", "balance").exits(0)
 	}
-	c.suspense("--settle", entries[1].ID, "--to", "dismissed").exits(2, "70 USD went to the desk's balance")
+	c.suspense("--settle", entries[1].ID, "--to", "dismissed").exits(2, "700 USD went to the desk's balance")
 	c.suspense().exits(0, "Nothing is in suspense")
 	c.client("desk", "stop", "--key", payroll).exits(0)
 	desk.wait().exits(0)
 
-	c.carryOver()
-	c.holds(payroll, before+130)
-	// Alice has not collected the shop's 300, so the 200 that she spent there were wages.
-	for desk, want := range map[string]int{payroll: 1000 - 200 + 800 - 100, shop: 300} {
-		owed := objects[struct{ Owed map[string]string }](t, c.discloseNow(desk))[0].Owed
-		equal(t, "what "+desk+" owes", owed["USD"], fmt.Sprint(want))
-	}
-}
-
-func (c *cooperative) discloseNow(desk string) string {
-	c.settle()
-	root, disclosure := desk+".root", desk+".now"
-	c.as(desk, "save root", "--out", root).exits(0)
-	c.as(desk, "disclose", "--root", root, "--out", disclosure).exits(0)
-	return c.client("verify", "--account", "net/treasury.toml", "--root", root, disclosure).exits(0).stdout
+	c.holds(payroll, before+760)
 }
 
 func TestAnEditedTallyIsReadStrictly(t *testing.T) {
@@ -116,13 +107,28 @@ func TestADeskThatLeftUnconvertedAnswersARepeatFromAnyFolder(t *testing.T) {
 	equal(t, "the note", c.transfer("pay", d.From, d.To, d.Amount, "--id", d.ID, "--state", "empty", "--memo", d.ID), d.NoteID)
 }
 
+// The bank turns down a payout of the shop, which a standby converts that no longer lists that bank.
 func TestAConversionReadsTheFoldersThatItIsGiven(t *testing.T) {
-	c := unpack(t, "e5b2282")
-	c.up()
-	c.turnsDown("bob.key")
-	c.awaitMail(payroll, 1)
-	standby := []string{"--key", payroll, "--state", "standby", "--credit-from", "none", "--earlier-state"}
-	c.client("receive", append(standby, "misspelt")...).exits(2, "misspelt is no state folder")
-	c.client("receive", append(standby, ".local/state/noterelay")...).exits(0)
-	equal(t, "the entry is unvouched", object[client.SuspenseEntry](c.suspense().exits(0)).Unvouched, false)
+	for name, given := range map[string]bool{"with the folder that paid": true, "without it": false} {
+		t.Run(name, func(t *testing.T) {
+			c := unpack(t, "04f6aac")
+			c.up("--tellers", "0")
+			c.turnsDown(bank)
+			c.awaitMail(shop, 3)
+			before, _ := c.balance(shop)
+			standby := []string{"--key", shop, "--state", "standby", "--credit-from", "none"}
+			if given {
+				c.client("receive", append(standby, "--earlier-state", "misspelt")...).exits(2, "misspelt is no state folder")
+				c.client("receive", append(standby, "--earlier-state", ".local/state/noterelay")...).exits(0)
+				c.holds(shop, before+250+90)
+				return
+			}
+			c.client("receive", standby...).exits(0)
+			c.holds(shop, before+250)
+			c.client("desk", "suspense", "--key", shop).prints(`"cause":"unrecorded"`, `"amount":"90"`)
+			for _, state := range []string{"standby", "empty"} {
+				equal(t, "the statement's rows", strings.Count(c.client("statement", "--key", shop, "--state", state).stdout, `"kind":"suspended"`), 1)
+			}
+		})
+	}
 }

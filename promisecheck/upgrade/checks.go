@@ -78,10 +78,10 @@ func (t *trial) checkVaultAt(operator int) error {
 		arrived := map[*transfer]bool{}
 		for _, note := range notes {
 			x := t.transferOf(note)
-			if x == nil && note.Amount == "0" {
-				continue // a desk's message that it has carried a debt over
+			if x == nil && (note.Amount == "0" || note.Memo == "") {
+				continue // a desk's message that it has carried a debt over, or the advice of a sweep
 			}
-			if x == nil || arrived[x] || x.outcome != saved || x.noteID != note.NoteID || strconv.Itoa(x.amount) != note.Amount {
+			if x == nil || arrived[x] || x.outcome != saved || (x.noteID != note.NoteID && (x.ref == "" || x.ref != note.Ref)) || strconv.Itoa(x.amount) != note.Amount {
 				return fmt.Errorf("operator %d has %+v, for %+v", operator, note, x)
 			}
 			arrived[x] = true
@@ -95,19 +95,29 @@ func (t *trial) checkVaultAt(operator int) error {
 	})
 }
 
-// cameBack lists the wallet's payments that were returned, which the manual allows for balances of the first release.
-// Only the folder that paid can tell.
-func (t *trial) cameBack(wallet *party) (map[*transfer]bool, error) {
-	returned := map[*transfer]bool{}
+// cameBack returns how much has come back of each of a wallet's payments. The manual allows that for balances of the
+// first release, and for an earlier payment that was repeated after its desk had swept. Only the folder that paid can tell.
+func (t *trial) cameBack(wallet *party) (map[*transfer]int, error) {
+	returned := map[*transfer]int{}
 	for _, x := range t.transfers {
-		if t.format > 1 || x.from != wallet || x.outcome != saved {
+		if x.from != wallet || x.outcome != saved || t.format > 1 && !x.wasInDoubt {
 			continue
 		}
-		fate, err := ask[struct{ Fate string }](t.new, append(wallet.as("fate", "--id", x.id), "--state", x.state)...)
+		told, err := ask[struct {
+			Fate  string
+			Parts []struct{ Fate, Amount string }
+		}](t.new, append(wallet.as("fate", "--id", x.id), "--state", x.state)...)
 		if err != nil {
 			return nil, err
 		}
-		returned[x] = fate.Fate == "returned"
+		for _, part := range told.Parts {
+			if amount, _ := strconv.Atoi(part.Amount); part.Fate == "returned" {
+				returned[x] += amount
+			}
+		}
+		if told.Fate == "returned" {
+			returned[x] = x.amount
+		}
 	}
 	return returned, nil
 }
@@ -116,7 +126,7 @@ func (t *trial) cameBack(wallet *party) (map[*transfer]bool, error) {
 func (t *trial) checkBalances() error {
 	return until(func() (err error) {
 		want := map[*party]int{}
-		void := map[*transfer]bool{}
+		void := map[*transfer]int{}
 		for _, wallet := range t.wallets {
 			returned, fateErr := t.cameBack(wallet)
 			for x, back := range returned {
@@ -125,9 +135,9 @@ func (t *trial) checkBalances() error {
 			err = errors.Join(err, fateErr, wallet.run("receive"))
 		}
 		for _, x := range t.transfers {
-			if x.outcome == saved && !void[x] {
-				want[x.from] -= x.amount
-				want[x.to] += x.amount
+			if x.outcome == saved {
+				want[x.from] -= x.amount - void[x]
+				want[x.to] += x.amount - void[x]
 			}
 		}
 		for _, p := range slices.Concat(t.desks, t.wallets) {
@@ -168,61 +178,31 @@ func (t *trial) repeat(transfers []*transfer) error {
 	return nil
 }
 
-// checkSpending has each wallet pay all that it has to one desk. What comes back is paid again, once
-// for each desk, which tells money that is stuck from money that only fails checkOnePayment.
+// checkSpending has each wallet pay all that it has to one desk, in one payment, after a cent more is refused.
 func (t *trial) checkSpending() error {
-	t.needed = map[*party]int{}
 	for i, wallet := range t.wallets {
-		if err := t.spendAll(wallet, t.desks[i%len(t.desks)], 1+len(t.desks)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (t *trial) checkOnePayment() (err error) {
-	for _, wallet := range t.wallets {
-		if made := t.needed[wallet]; made > 1 {
-			err = errors.Join(err, fmt.Errorf("%s needed %d payments", wallet.name, made))
-		}
-	}
-	return err
-}
-
-func (t *trial) spendAll(wallet, shop *party, tries int) error {
-	for made := 0; ; made++ {
-		left, err := wallet.balance()
-		switch {
-		case err != nil:
-			return err
-		case left == 0 && made > 0:
-			t.needed[wallet] = made
-			return nil
-		case made == tries:
-			return fmt.Errorf("%s still holds %d after %d payments", wallet.name, left, made)
-		}
-		before, err := shop.balance()
-		x := t.draft(wallet, shop, left)
-		if err := errors.Join(err, t.try(x)); err != nil {
-			return err
-		}
-		err = until(func() error {
-			err := wallet.run("receive")
-			back, walletErr := wallet.balance()
-			after, shopErr := shop.balance()
-			x.amount = after - before // what was credited
-			if back+x.amount != left {
-				err = errors.Join(err, fmt.Errorf("of %s's %d, %d arrived and %d came back", wallet.name, left, x.amount, back))
-			}
-			return errors.Join(err, walletErr, shopErr)
-		})
+		held, err := wallet.balance()
 		if err != nil {
 			return err
 		}
+		shop := t.desks[i%len(t.desks)]
+		more := t.draft(wallet, shop, held+1)
+		if err := t.try(more); more.outcome != refused {
+			return errors.Join(fmt.Errorf("%s is not refused more than its %d", wallet.name, held), err)
+		}
+		if err := t.try(t.draft(wallet, shop, held)); err != nil {
+			return err
+		}
 	}
+	return errors.Join(t.checkBalances(), together(t.wallets, func(wallet *party) error {
+		if left, err := wallet.balance(); err != nil || left > 0 {
+			return errors.Join(fmt.Errorf("%s still holds %d", wallet.name, left), err)
+		}
+		return nil
+	}))
 }
 
-// checkTotal waits for a root that has the last payments. The desks owe the vault what they paid it.
+// checkTotal waits for a root that has the last payments. A teller has what the desks paid the vault.
 func (t *trial) checkTotal() error {
 	return until(func() error {
 		folder, err := os.MkdirTemp(".", "total-")
@@ -232,6 +212,12 @@ func (t *trial) checkTotal() error {
 		for _, desk := range t.desks {
 			file := filepath.Join(folder, desk.name)
 			err = errors.Join(err, desk.run(append([]string{"disclose", "--root", root, "--out", file}, treasury...)...))
+			verify = append(verify, file)
+		}
+		tellers, _ := filepath.Glob("tellers/*.key") // the pattern is good
+		for _, key := range tellers {
+			file := filepath.Join(folder, filepath.Base(key))
+			err = errors.Join(err, t.new.run(append([]string{"disclose", "--key", key, "--root", root, "--out", file}, treasury...)...))
 			verify = append(verify, file)
 		}
 		sum, verifyErr := ask[struct {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 	"time"
@@ -27,7 +28,7 @@ type trial struct {
 	courier        *party // sends with the new program from the start of the upgrade
 	desks, wallets []*party
 	statements     map[*party][]line // as the old program printed them
-	needed         map[*party]int    // payments, for a wallet to spend its balance
+	tellers        *exec.Cmd         // their host
 
 	mu        sync.Mutex
 	transfers []*transfer
@@ -99,8 +100,10 @@ func (t *trial) run() (err error) {
 		{"it saves proofs and statements", t.saveEvidence},
 		{"one wallet collects", func() error { return t.collector().run("receive") }},
 		{"operators upgrade under load", t.upgradeOperatorsUnderLoad},
-		{"desks upgrade", t.upgradeDesks},
-		{"wallets upgrade, and repeat what is in doubt", t.upgradeWallets},
+		{"the treasury gets tellers", t.addTellers},
+		{"the first desk upgrades", func() error { return t.upgradeDesks(t.desks[:1]) }},
+		{"wallets upgrade, and shop while the other desks do", t.upgradeWallets},
+		{"all repeat what is in doubt", t.repeatDoubtful},
 		{"desks carry balances over", t.carryOver},
 	} {
 		if err := step.run(); err != nil {
@@ -115,8 +118,7 @@ func (t *trial) run() (err error) {
 		{"proofs verify", t.checkProofs},
 		{"ids give their old notes", func() error { return t.checkIDs("") }},
 		{"ids give them in new folders too", func() error { return t.checkIDs("-standby") }},
-		{"wallets can spend everything", t.checkSpending},
-		{"each needs only one payment", t.checkOnePayment},
+		{"wallets can spend everything, and no more", t.checkSpending},
 		{"the treasury's total is the deposits", t.checkTotal},
 		{"a wiped operator gets everything back", t.checkWipe},
 	} {
@@ -128,6 +130,9 @@ func (t *trial) run() (err error) {
 func (t *trial) shutDown() error {
 	for _, desk := range t.desks {
 		desk.kill()
+	}
+	if t.tellers != nil {
+		(&party{process: t.tellers}).kill()
 	}
 	return t.new.run("dev", "down", "--dir", "net")
 }

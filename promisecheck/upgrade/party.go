@@ -35,18 +35,26 @@ func (p *party) as(args ...string) []string {
 
 func (p *party) run(args ...string) error { return p.program.run(p.as(args...)...) }
 
-func (p *party) startDesk(flags ...string) error {
-	logFile, err := os.OpenFile(p.name+".log", os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+// spawn starts a command that logs to a file of this name.
+func (p program) spawn(name string, args ...string) (*exec.Cmd, error) {
+	logFile, err := os.OpenFile(name+".log", os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = logFile.Close() }() // the process has its own descriptor
+	cmd := exec.Command(string(p), args...)
+	cmd.Stdout, cmd.Stderr = logFile, logFile
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	return cmd, nil
+}
+
+func (p *party) startDesk(flags ...string) (err error) {
+	p.process, err = p.program.spawn(p.name, append(p.as("desk", "run", "--secret", p.name+".secret"), flags...)...)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = logFile.Close() }() // the desk has its own descriptor
-	cmd := exec.Command(string(p.program), append(p.as("desk", "run", "--secret", p.name+".secret"), flags...)...)
-	cmd.Stdout, cmd.Stderr = logFile, logFile
-	if err := cmd.Start(); err != nil {
-		return err
-	}
-	p.process = cmd
 	status, err := ask[struct{ URL string }](p.program, p.as("desk", "status", "--timeout", "30s")...)
 	if err != nil {
 		return err
@@ -87,9 +95,9 @@ func (p *party) balance() (int, error) {
 
 // A line is a note in an inbox or a statement.
 type line struct {
-	NoteID                           string `json:"note_id"`
-	Number                           int
-	Kind, Amount, Memo, Counterparty string
+	NoteID                                string `json:"note_id"`
+	Number                                int
+	Kind, Amount, Memo, Counterparty, Ref string
 }
 
 func (p *party) inbox(flags ...string) ([]line, error) {
@@ -98,8 +106,8 @@ func (p *party) inbox(flags ...string) ([]line, error) {
 
 // An answer is what a command or a desk's API said of a transfer.
 type answer struct {
-	Outcome, ID, Code, Error string
-	NoteID                   string `json:"note_id"`
+	Outcome, ID, Code, Error, Ref string
+	NoteID                        string `json:"note_id"`
 }
 
 // pay goes through the API of a running desk, and otherwise runs verb. With no id, the command draws one.

@@ -116,8 +116,30 @@ func (t *trial) upgradeOperatorsUnderLoad() error {
 	return err
 }
 
-func (t *trial) upgradeDesks() error {
+// addTellers also names the bank. The desks only sign, with folders that the old program does not hold.
+func (t *trial) addTellers() (err error) {
+	as := func(desk *party, args ...string) []string {
+		return slices.Concat(args, treasury, []string{"--key", desk.key(), "--state", "signing"})
+	}
+	commands := [][]string{
+		{"account", "card", "--role", "teller", "--name", "tellers", "--key", "tellers", "--out", "tellers.card"},
+		{"account", "card", "--role", "bank", "--name", "bank", "--key", t.bank.key(), "--out", "bank.card"},
+		as(t.desks[0], "account", "propose", "--add", "tellers.card", "--add", "bank.card", "--out", "tellers.change"),
+	}
+	apply := as(t.desks[0], "account", "apply", "--change", "tellers.change")
 	for _, desk := range t.desks {
+		commands = append(commands, as(desk, "account", "sign", "--change", "tellers.change", "--out", desk.name+".approval"))
+		apply = append(apply, desk.name+".approval")
+	}
+	if err := t.new.script(append(commands, apply, append([]string{"network", "trust", "--key", t.desks[0].key()}, treasury...))...); err != nil {
+		return err
+	}
+	t.tellers, err = t.new.spawn("tellers", append([]string{"teller", "run", "--key", "tellers", "--state", "tellers.state"}, treasury...)...)
+	return err
+}
+
+func (t *trial) upgradeDesks(desks []*party) error {
+	for _, desk := range desks {
 		err := desk.stopDesk()
 		desk.program = t.new
 		if t.format == 1 {
@@ -142,11 +164,27 @@ func (t *trial) upgradeWallets() error {
 	for _, p := range append([]*party{t.bank, t.vault}, t.wallets...) {
 		p.program = t.new
 	}
-	if t.format == 1 {
-		if err := t.new.run("network", "trust", "--account", "treasury.toml"); err != nil {
+	ctx, stop := context.WithCancel(context.Background())
+	var shoppers sync.WaitGroup
+	defer shoppers.Wait()
+	defer stop()
+	for _, wallet := range t.wallets {
+		shoppers.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+				_ = t.try(t.draft(wallet, anyOf(t.desks), 1)) // the balances must agree with whatever it says
+			}
+		})
+	}
+	for i := 1; i < len(t.desks); i++ {
+		time.Sleep(time.Second)
+		if err := t.upgradeDesks(t.desks[i : i+1]); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+func (t *trial) repeatDoubtful() error {
 	defer t.logOutcomes()
 	return together(t.payers(), func(p *party) error {
 		for _, x := range t.transfers {

@@ -28,6 +28,8 @@ type transfer struct {
 	memo, id        string
 	state           string // the folder that first tried it
 	outcome, noteID string // the outcome is empty while it is in doubt
+	ref             string // by which a teller's advice names it
+	wasInDoubt      bool
 	savedAt         time.Time
 }
 
@@ -45,9 +47,11 @@ func (t *trial) try(x *transfer) error {
 	case x.outcome == saved && a.NoteID != x.noteID:
 		return errors.Join(fmt.Errorf("%s's id %s gave note %s, and now %q", x.from.name, x.id, x.noteID, a.NoteID), err)
 	case x.outcome == "" && a.Outcome == saved:
-		x.outcome, x.noteID, x.savedAt = saved, a.NoteID, time.Now()
+		x.outcome, x.noteID, x.ref, x.savedAt = saved, a.NoteID, a.Ref, time.Now()
 	case x.outcome == "" && a.Outcome == refused:
 		x.outcome = refused
+	case x.outcome == "":
+		x.wasInDoubt = true
 	}
 	return err
 }
