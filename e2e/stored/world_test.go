@@ -66,7 +66,7 @@ func (w *world) place(c *node.Config) {
 	operator := c.Network.OperatorOf(c.Key.Address())
 	c.Data = w.path(fmt.Sprint("nodes/", operator))
 	if operator == 0 {
-		c.IndexBytes = 1 // so that its runs spill
+		c.IndexBytes = 1 // so that its runs go to sheets
 	}
 }
 

@@ -152,12 +152,15 @@ func TestFlippedBitIsRepaired(t *testing.T) {
 					r.await("a later note is in a segment", func() bool { return len(m.holding(segments, later.Sealed[:32])) > 0 })
 				}
 			}
-			if c.files == tables { // a start moves the log there, and with it the list that names the mailbox
-				text = note.To[:]
+			if c.files == tables { // a start moves the log there, and with it a chain's record, which each start reads
+				r.consume(p.keys[1])
+				delete(p.waiting, p.keys[1].Address())
+				text = new(p.keys[1].Address())[:]
+				p.expectAll(0)
 				r.Stop(0)
 				r.Restart(0)
 				r.awaitVoting(0)
-				r.await("the list is in the tables", func() bool { return len(m.holding(tables, text)) > 0 })
+				r.await("the record is in the tables", func() bool { return len(m.holding(tables, text)) > 0 })
 			}
 			if !c.running {
 				r.Stop(0)

@@ -38,6 +38,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/access"
 	"noterelay.example/noterelay/internal/protocol/bounce"
@@ -71,7 +72,7 @@ type Config struct {
 	Memory        int             // bytes that the node may use; 0 for no limit
 	OwnMemory     int             // bytes that it plans with, and fits its caches to; 0 for plenty
 	MailboxQuota  uint64          // bytes; 0 means mailbox.DefaultQuota
-	IndexBytes    int             // of the index of waiting notes; 0 fits it to OwnMemory
+	IndexBytes    int             // of the index of the latest waiting notes; 0 fits it to OwnMemory
 	KeptLimit     uint64          // bytes of one chain's consumed notes; 0 means format.MaxKeptBytes
 }
 
@@ -126,8 +127,9 @@ func Start(cfg Config) (*Core, error) {
 	h.Memory, h.OwnMemory, h.Tiers = cfg.Memory, cfg.OwnMemory, cfg.Tiers
 	limits := mailbox.LimitsFor(cfg.OwnMemory)
 	limits.Quota = cmp.Or(cfg.MailboxQuota, limits.Quota)
-	limits.IndexBytes = cmp.Or(cfg.IndexBytes, limits.IndexBytes)
-	c := &Core{Verdict: verdict, h: h, access: ended, boxes: mailbox.New(h, limits), outputs: output.New(h), siblings: map[uint32]*sibling{}}
+	limits.IndexRuns = cmp.Or(mailbox.RunsIn(cfg.IndexBytes), limits.IndexRuns)
+	secret := cfg.Network.Digest("catalog", func(c *codec.Coder) { c.Fixed(new(cfg.Key.Seed())[:]) })
+	c := &Core{Verdict: verdict, h: h, access: ended, boxes: mailbox.New(h, limits, [16]byte(secret[:])), outputs: output.New(h), siblings: map[uint32]*sibling{}}
 	c.boxes.KeptLimit = cmp.Or(cfg.KeptLimit, format.MaxKeptBytes)
 	feeds := feed.New(h)
 	c.lanes = lane.New(h, c.boxes)

@@ -88,7 +88,7 @@ func (n *Node) String() string { return fmt.Sprintf("n%d.%d", n.ID.Operator, n.I
 // Key returns the key of the node's operator.
 func (n *Node) Key() format.Key { return n.key }
 
-// indexBytes differ between the operators, so that in every world some never spill, and some often or always do.
+// indexBytes differ between the operators, so that in every world some never write a sheet, and some often or always do.
 var indexBytes = [...]int{0, 4 << 10, 1}
 
 func (n *Node) config() protocol.Config {

@@ -100,24 +100,18 @@ func (r blockReader) table() (t blockTable, err error) {
 	if size > len(buf) || !r.intact(0, buf[:size]) {
 		return t, errChecksum
 	}
-	t.ends = slices.Clone(buf[tableHead:size])
+	t.ends = buf[tableHead:size]
 	return t, nil
 }
 
-func (r blockReader) record(t *blockTable, slot int, last kv.Part) (record kv.Record, err error) {
-	if !t.slots.Has(slot) {
-		return record, kv.ErrInconsistent
-	}
-	first := t.rank(slot, kv.Head)
-	offset := t.start(first)
-	buf := make([]byte, t.start(first+int(last)+1)-offset)
-	if err := r.read(buf, offset); err != nil {
+func (r blockReader) record(e extent, last kv.Part) (record kv.Record, err error) {
+	buf := make([]byte, e[last+1]-e[0])
+	if err := r.read(buf, e[0]); err != nil {
 		return record, err
 	}
-	for i := range int(last) + 1 {
-		start, end := t.start(first+i), t.start(first+i+1)
-		part := buf[start-offset : end-offset]
-		if !r.intact(start, part) {
+	for i := range last + 1 {
+		part := buf[e[i]-e[0] : e[i+1]-e[0]]
+		if !r.intact(e[i], part) {
 			return record, errChecksum
 		}
 		record[i] = part[crcSize:]

@@ -26,6 +26,22 @@ func fetch(f vfs.File, offset, size int64) (cached bool) {
 	return true
 }
 
+var errNotCached = errors.New("not in the page cache")
+
+// A cachedFile reads only from the page cache, and has the kernel fetch what is not there.
+type cachedFile struct{ vfs.File }
+
+func (f *cachedFile) ReadAt(buf []byte, offset int64) (int, error) {
+	switch n, err := unix.Preadv2(int(f.Fd()), [][]byte{buf}, offset, unix.RWF_NOWAIT); {
+	case n == len(buf):
+		return n, nil
+	case err == nil || errors.Is(err, unix.EAGAIN):
+		_ = unix.Fadvise(int(f.Fd()), offset, int64(len(buf)), unix.FADV_WILLNEED)
+		return 0, errNotCached
+	}
+	return f.File.ReadAt(buf, offset) // it cannot tell
+}
+
 // dropCached asks the kernel to free a range of a file's page cache. It only saves time, so a file system may decline.
 func dropCached(f vfs.File, offset, size int64) {
 	_ = unix.Fadvise(int(f.Fd()), offset, size, unix.FADV_DONTNEED)

@@ -28,6 +28,8 @@ type limits struct {
 	openTables int
 
 	segmentBytes uint64
+	openSegments int
+	offsetBytes  int   // of memory, for where the records are in their blocks
 	queuedBytes  int64 // of memory, in blocks that wait to be written
 }
 
@@ -36,6 +38,7 @@ type limits struct {
 func fit(budget Budget, diskBytes uint64) limits {
 	disk := int64(cmp.Or(min(diskBytes, math.MaxInt64), math.MaxInt64))
 	memory := cmp.Or(budget.Memory, math.MaxInt64)
+	files := cmp.Or(budget.Files, math.MaxInt)
 	layer := int(min(64<<20, disk/64, memory/16))
 	return limits{
 		layerBytes: layer,
@@ -46,9 +49,11 @@ func fit(budget Budget, diskBytes uint64) limits {
 		tableBytes: layer / 8,
 		baseBytes:  min(64<<20, disk/32),
 		cacheBytes: CacheBytes(memory),
-		openTables: OpenTables(cmp.Or(budget.Files, math.MaxInt)),
+		openTables: openTableFiles(files),
 
 		segmentBytes: uint64(min(32<<20, disk/128)),
+		openSegments: openSegments(files),
+		offsetBytes:  int(cmp.Or(budget.Memory, 1<<30) / 8),
 		queuedBytes:  min(128<<20, memory/8),
 	}
 }
@@ -56,8 +61,12 @@ func fit(budget Budget, diskBytes uint64) limits {
 // CacheBytes is the memory that a store takes outside Go's heap, in a process that may use that much.
 func CacheBytes(memory int64) int64 { return min(48<<20, memory/16) }
 
-// OpenTables is how many tables a store keeps open, in a process that may open that many files.
-func OpenTables(files int) int { return min(1000, files/4) }
+// OpenTables is how many tables and segments a store keeps open, in a process that may open that many files.
+func OpenTables(files int) int { return openTableFiles(files) + openSegments(files) }
+
+func openTableFiles(files int) int { return min(1000, files/4) }
+
+func openSegments(files int) int { return min(4096, files/32) }
 
 // workingRoom is the free space that a log file and two checkpoints need.
 func (l limits) workingRoom() uint64 { return uint64(l.logBytes + 2*l.layerBytes) }

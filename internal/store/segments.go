@@ -20,8 +20,6 @@ const (
 	SegmentSuffix  = ".seg"
 	segmentPattern = "%016x" + SegmentSuffix
 	segmentsDir    = "segments"
-
-	cachePerTable = 12 << 10 // the table of one block stays in memory for so many bytes of Pebble's cache
 )
 
 // segments implements kv.Segments. The owner reads, and one goroutine writes.
@@ -31,8 +29,9 @@ type segments struct {
 	dir   string
 
 	// The owner's.
-	files  *simplelru.LRU[uint64, vfs.File]
-	tables *simplelru.LRU[kv.Place, blockTable]
+	files   *simplelru.LRU[uint64, vfs.File]
+	offsets offsets
+	cached  cachedFile // saves allocations
 
 	mu      sync.Mutex
 	jobs    []*segmentJob
@@ -47,10 +46,10 @@ type segments struct {
 func newSegments(s *Store, fs vfs.FS, dir string) *segments {
 	g := &segments{store: s, fs: fs, dir: fs.PathJoin(dir, segmentsDir), lengths: map[uint64]uint64{}}
 	g.asked, g.drained = make(chan struct{}, 1), make(chan struct{}, 1)
-	g.writer.segments = g
-	// These fail only for a size below 1. A file that was only read has nothing to report when it closes.
-	g.files, _ = simplelru.NewLRU(max(s.limits.openTables/4, 1), func(_ uint64, f vfs.File) { _ = f.Close() })
-	g.tables, _ = simplelru.NewLRU[kv.Place, blockTable](max(int(s.limits.cacheBytes/cachePerTable), 1), nil)
+	g.writer = segmentWriter{segments: g, growing: map[uint64]*growingSegment{}}
+	// This fails only for a size below 1. A file that was only read has nothing to report when it closes.
+	g.files, _ = simplelru.NewLRU(max(s.limits.openSegments, 1), func(_ uint64, f vfs.File) { _ = f.Close() })
+	g.offsets = offsets{limit: s.limits.offsetBytes, at: map[blockName]int64{}}
 	return g
 }
 
@@ -89,6 +88,9 @@ func (g *segments) keep(lengths map[uint64]uint64) error {
 
 // describe takes a segment that is missing, short or garbled for damage.
 func (g *segments) describe(segment uint64, err error) error {
+	if err == nil {
+		return nil
+	}
 	for _, damage := range []error{os.ErrNotExist, io.EOF, io.ErrUnexpectedEOF, errChecksum} {
 		if errors.Is(err, damage) {
 			return damaged("%s: %w", g.path(segment), err)
@@ -98,26 +100,42 @@ func (g *segments) describe(segment uint64, err error) error {
 }
 
 func (g *segments) Read(block kv.Place, slot int, last kv.Part) kv.Record {
-	record, err := g.read(block, slot, last)
+	record, err := g.read(g.mustOpen(block.Segment), block, slot, last)
 	g.store.must(g.describe(block.Segment, err))
 	return record
 }
 
-func (g *segments) read(block kv.Place, slot int, last kv.Part) (record kv.Record, err error) {
-	file, err := g.open(block.Segment)
-	if err != nil {
-		return record, err
+func (g *segments) Peek(block kv.Place, slot int) (kv.Record, bool) {
+	g.cached.File = g.mustOpen(block.Segment)
+	record, err := g.read(&g.cached, block, slot, kv.Body)
+	if errors.Is(err, errNotCached) {
+		return record, false
 	}
+	g.store.must(g.describe(block.Segment, err))
+	return record, true
+}
+
+func (g *segments) read(file io.ReaderAt, block kv.Place, slot int, last kv.Part) (kv.Record, error) {
 	r := blockReader{file, g.store.log.salt, block}
-	table, found := g.tables.Get(block)
-	if !found {
-		table, err = r.table()
+	table := g.offsets.find(block)
+	if table == nil {
+		t, err := r.table()
 		if err != nil {
-			return record, err
+			return kv.Record{}, err
 		}
-		g.tables.Add(block, table)
+		table = g.offsets.add(block, &t)
 	}
-	return r.record(&table, slot, last)
+	e, found := extentOf(table, slot)
+	if !found {
+		return kv.Record{}, kv.ErrInconsistent
+	}
+	return r.record(e, last)
+}
+
+func (g *segments) mustOpen(segment uint64) vfs.File {
+	file, err := g.open(segment)
+	g.store.must(g.describe(segment, err))
+	return file
 }
 
 func (g *segments) open(segment uint64) (vfs.File, error) {
@@ -132,9 +150,7 @@ func (g *segments) open(segment uint64) (vfs.File, error) {
 }
 
 func (g *segments) Fetch(block kv.Place) bool {
-	file, err := g.open(block.Segment)
-	g.store.must(g.describe(block.Segment, err))
-	return fetch(file, int64(block.Offset), int64(block.Size))
+	return fetch(g.mustOpen(block.Segment), int64(block.Offset), int64(block.Size))
 }
 
 func (g *segments) Write(segment uint64, slots kv.Slots, memory uint64, record kv.Recorder) kv.Writing {
@@ -144,6 +160,8 @@ func (g *segments) Write(segment uint64, slots kv.Slots, memory uint64, record k
 func (g *segments) Copy(segment uint64, slots kv.Slots, from kv.Place) kv.Writing {
 	return g.ask(&segmentJob{segment: segment, slots: slots, from: from})
 }
+
+func (g *segments) End(segment uint64) { g.ask(&segmentJob{segment: segment, end: true}) }
 
 func (g *segments) Remove(segment uint64) {
 	g.files.Remove(segment) // first, so that freeing its pages falls to the writer
@@ -183,5 +201,5 @@ func (g *segments) durableLengths() map[uint64]uint64 {
 
 func (g *segments) close() error {
 	g.files.Purge()
-	return g.writer.closeFile()
+	return g.writer.closeFiles()
 }

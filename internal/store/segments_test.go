@@ -101,9 +101,10 @@ func TestCrashKeepsEveryBlockThatTheMapPointsTo(t *testing.T) {
 	crashes := crashesDuring(vfs.NewCrashableMem(), 1, 1, func(fs vfs.FS, durable *atomic.Int64) {
 		s := openShelf(t, fs)
 		for block := range byte(2 * perSegment) {
-			s.write(1+uint64(block/perSegment), block, someSlots(rng))
+			s.write(1+uint64(block%2), block%2*perSegment+block/2, someSlots(rng)) // two segments grow at once
 			durable.Add(1)
 		}
+		s.Segments().End(2)
 		for block := range byte(perSegment) {
 			b := s.blocks()[block]
 			b.Slots[0] = 0
@@ -140,7 +141,16 @@ func withSegment(t *testing.T) (fs *vfs.MemFS, path string) {
 
 func TestFlippedBitInASegment(t *testing.T) {
 	finders := map[string]func(shelf) error{
-		"a read":  func(s shelf) error { return failureOf(s.readAll) },
+		"a read": func(s shelf) error { return failureOf(s.readAll) },
+		"a peek": func(s shelf) error {
+			return failureOf(func() {
+				for _, b := range s.blocks() {
+					for slot := range b.Slots.All() {
+						s.Segments().Peek(b.Place, slot)
+					}
+				}
+			})
+		},
 		"a scrub": func(s shelf) error { return s.Scrub(t.Context()) },
 		"a copy": func(s shelf) error {
 			for _, b := range s.blocks() {
@@ -218,5 +228,20 @@ func TestAFetchBringsABlockBackIntoMemory(t *testing.T) {
 	t.Log("in memory at first:", s.Segments().Fetch(place)) // a file system in memory drops nothing
 	try.Until(t, "the block is in memory", func() bool { return s.Segments().Fetch(place) })
 	s.readAll()
+	try.OK(t, s.Close())
+}
+
+func TestAPeekBringsARecordBackIntoMemory(t *testing.T) {
+	s := shelf{t, try.Value(Open(t.TempDir()))}
+	s.write(1, 0, kv.Slots{math.MaxUint64, math.MaxUint64})
+	dropCached(try.Value(s.segments.open(1)), 0, 0)
+	var got kv.Record
+	try.Until(t, "the record is in memory", func() (inMemory bool) {
+		got, inMemory = s.Segments().Peek(s.blocks()[0].Place, 127)
+		return inMemory
+	})
+	if !bytes.Equal(got[kv.Body], recordOf(0)(nil, 127, kv.Body)) {
+		t.Errorf("the record is %v", got)
+	}
 	try.OK(t, s.Close())
 }

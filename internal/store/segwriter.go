@@ -12,12 +12,13 @@ import (
 // syncEvery is the most bytes of a segment that one sync puts in the way of the log's.
 const syncEvery = 1 << 20
 
-// A segmentJob writes a block, copies one, or removes a segment.
+// A segmentJob writes a block, copies one, or ends or removes a segment.
 type segmentJob struct {
 	segment uint64
 	slots   kv.Slots
 	record  kv.Recorder
 	from    kv.Place
+	end     bool
 	remove  bool
 	memory  int64
 
@@ -29,11 +30,15 @@ type segmentJob struct {
 type segmentWriter struct {
 	*segments
 	rester
-	out      vfs.File
-	end      kv.Place // where the next block goes
-	unsynced []*segmentJob
+	growing  map[uint64]*growingSegment
+	unsynced []*segmentJob // all of one segment
 	buf      []byte
 	source   wholeBlock
+}
+
+type growingSegment struct {
+	vfs.File
+	end kv.Place // where the next block goes
 }
 
 func (w *segmentWriter) work() error {
@@ -56,10 +61,12 @@ func (w *segmentWriter) do(job *segmentJob) error {
 	if job.remove {
 		return w.remove(job.segment)
 	}
-	if job.segment != w.end.Segment {
-		if err := w.startFile(job.segment); err != nil {
-			return err
-		}
+	if job.end {
+		return w.endFile(job.segment)
+	}
+	out, err := w.turnTo(job.segment)
+	if err != nil {
+		return err
 	}
 	if job.record == nil {
 		if err := w.loadSource(job); err != nil {
@@ -67,17 +74,17 @@ func (w *segmentWriter) do(job *segmentJob) error {
 		}
 		job.record = w.source.appendPart
 	}
-	w.buf = appendBlock(w.buf[:0], w.store.log.salt, w.end, job.slots, job.record)
-	job.record, job.place = nil, w.end
+	w.buf = appendBlock(w.buf[:0], w.store.log.salt, out.end, job.slots, job.record)
+	job.record, job.place = nil, out.end
 	w.queued.Add(-job.memory)
 	poke(w.drained)
 	job.place.Size = uint64(len(w.buf))
-	if _, err := w.out.Write(w.buf); err != nil {
+	if _, err := out.Write(w.buf); err != nil {
 		return err
 	}
-	w.end.Offset += job.place.Size
+	out.end.Offset += job.place.Size
 	w.unsynced = append(w.unsynced, job)
-	if w.end.Offset-w.unsynced[0].place.Offset >= syncEvery {
+	if out.end.Offset-w.unsynced[0].place.Offset >= syncEvery {
 		return w.sync()
 	}
 	w.rest(w.hurry)
@@ -104,11 +111,12 @@ func (w *segmentWriter) sync() error {
 	if len(w.unsynced) == 0 {
 		return nil
 	}
-	if err := w.out.SyncData(); err != nil {
+	out := w.growing[w.unsynced[0].segment]
+	if err := out.SyncData(); err != nil {
 		return err
 	}
 	w.mu.Lock()
-	w.lengths[w.end.Segment] = w.end.Offset
+	w.lengths[out.end.Segment] = out.end.Offset
 	w.mu.Unlock()
 	for _, job := range w.unsynced {
 		job.done.Store(true)
@@ -118,32 +126,43 @@ func (w *segmentWriter) sync() error {
 	return nil
 }
 
-func (w *segmentWriter) startFile(segment uint64) (err error) {
-	if err := errors.Join(w.sync(), w.closeFile()); err != nil {
-		return err
+// turnTo returns the segment that takes the next block.
+func (w *segmentWriter) turnTo(segment uint64) (*growingSegment, error) {
+	if len(w.unsynced) > 0 && w.unsynced[0].segment != segment {
+		if err := w.sync(); err != nil {
+			return nil, err
+		}
 	}
-	out, err := w.fs.Create(w.path(segment), vfs.WriteCategoryUnspecified)
+	if out := w.growing[segment]; out != nil {
+		return out, nil
+	}
+	file, err := w.fs.Create(w.path(segment), vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	w.out, w.end = out, kv.Place{Segment: segment}
-	return syncDir(w.fs, w.dir)
+	w.growing[segment] = &growingSegment{file, kv.Place{Segment: segment}}
+	return w.growing[segment], syncDir(w.fs, w.dir)
 }
 
-func (w *segmentWriter) closeFile() error {
-	out := w.out
-	w.out = nil
+func (w *segmentWriter) endFile(segment uint64) error {
+	out := w.growing[segment]
 	if out == nil {
 		return nil
 	}
-	return out.Close()
+	defer delete(w.growing, segment)
+	return errors.Join(w.sync(), out.Close())
+}
+
+func (w *segmentWriter) closeFiles() (err error) {
+	for _, out := range w.growing {
+		err = errors.Join(err, out.Close())
+	}
+	return err
 }
 
 func (w *segmentWriter) remove(segment uint64) error {
-	if segment == w.end.Segment { // an open file would keep its disk space
-		if err := errors.Join(w.sync(), w.closeFile()); err != nil {
-			return err
-		}
+	if err := w.endFile(segment); err != nil { // an open file would keep its disk space
+		return err
 	}
 	w.mu.Lock()
 	length := w.lengths[segment]

@@ -12,7 +12,7 @@
 //	tables.go, bodies.go           the tables, and how they hold large values
 //	checkpoint.go, absorb.go       moving a layer into them
 //	segments.go, segwriter.go      the segments beside the map, where notes wait
-//	block.go                       what is in one
+//	block.go, offsets.go           what is in one, and where
 //	foresee.go                     reading them ahead of the owner
 //	rest.go, reclaim.go            pacing table writes, and getting space back
 //	direct_linux.go                system calls that steer the page cache and the disk

@@ -57,6 +57,9 @@ func (c *chain) locate(e *entry) (stamps []*format.Stamp, unknown []format.NoteI
 	for _, source := range e.Sources {
 		ids := rest[:source.Count]
 		rest = rest[source.Count:]
+		if e.Account == (format.Hash{}) && c.findsWhole(e, source.Position, ids) { // a wallet has no marks, and so needs no stamps
+			continue
+		}
 		notes := c.notesAt(e, source, parts)
 		if notes == nil {
 			unknown = append(unknown, ids...)
@@ -77,6 +80,15 @@ func (c *chain) locate(e *entry) (stamps []*format.Stamp, unknown []format.NoteI
 		}
 	}
 	return stamps, append(unknown, rest...)
+}
+
+// findsWhole lists a run in e if it is known, without reading it, to have just these ids.
+func (c *chain) findsWhole(e *entry, p format.Position, ids []format.NoteID) bool {
+	ref, found := c.boxes.FindWhole(c.name, p, ids)
+	if found {
+		c.checked, e.whole = c.checked+ref.Bytes, append(e.whole, ref)
+	}
+	return found
 }
 
 // notesAt returns the notes of a source's run, or nil, and lists the run in e.

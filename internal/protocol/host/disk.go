@@ -21,15 +21,17 @@ const (
 	TableOwnLanes Table = 'E' // which lanes the node writes to, once it has sent ahead
 	TableBlock    Table = 'F' // block: which of its runs are held, and where it is
 	TableFresh    Table = 'G' // arrival: the runs that one round added to a block that is in no segment yet
-	TableContents Table = 'H' // block: its runs without their notes, until they have all spilled
+	TableContents Table = 'H' // block: its runs without their notes, in format 3
 	TableSegment  Table = 'I' // segment: its length, and how much of it is garbage
 	TableMember   Table = 'J' // segment, block: present while the block is in the segment
-	TableSpilled  Table = 'K' // the arrival before which the shard's runs have spilled from the index
+	TableSpilled  Table = 'K' // the arrival before which the shard's runs have keys, in format 3
 	TablePack     Table = 'L' // pack: its size; in shard 1, their totals and the time of the last pass
+	TableSheet    Table = 'M' // first arrival: where a sheet of the mailboxes' catalog is; in shard 1, the catalog's record
+	TableTally    Table = 'N' // first arrival, mailbox: its usage in that sheet; in shard 1, first arrival: the sheet's runs that are held
 
 	TableLane       Table = 'a' // lane: its length
-	TableEntry      Table = 'b' // lane, seq: where a run that has spilled is in its mailbox
-	TableMailbox    Table = 'c' // address: the usage of its runs that have spilled
+	TableEntry      Table = 'b' // lane, seq: where a run that is set aside, or of an earlier format, is
+	TableMailbox    Table = 'c' // address: the usage of its runs of earlier formats
 	TableRun        Table = 'd' // address, arrival: the size of such a run; in formats 1 and 2, the run
 	TableChain      Table = 'e' // address: promise, claim, tail and certificate
 	TableTail       Table = 'f' // address: present while the chain has uncommitted entries, or a sweep due

@@ -14,15 +14,19 @@ type Segments interface {
 	FullAt() uint64
 	// Keep comes first. It names the segments that the Map points to, with their lengths, and deletes all others.
 	Keep(lengths map[uint64]uint64)
-	// Write adds a block to the segment of the last Write or Copy, or begins a segment with a higher number than any.
+	// Write adds a block to a segment that was begun since Keep and has not ended, or begins one with a higher number than any.
 	// Any goroutine may call record until the block is written, and that keeps about this much memory alive.
 	Write(segment uint64, slots Slots, memory uint64, record Recorder) Writing
 	// Copy is Write for some of the records of another block.
 	Copy(segment uint64, slots Slots, from Place) Writing
 	// Read returns a record's parts up to the last, which the caller may keep. It panics as a Map does.
 	Read(block Place, slot int, last Part) Record
+	// Peek is Read for a whole record, if that need not wait for the disk. If it would, Peek begins to read what it lacks.
+	Peek(block Place, slot int) (record Record, inMemory bool)
 	// Fetch reports whether a block is in memory, so that a Read will not wait for the disk. If not, it begins to read it.
 	Fetch(block Place) bool
+	// End says that a segment takes no more blocks.
+	End(segment uint64)
 	// Remove deletes a segment, after the copies that were asked for.
 	Remove(segment uint64)
 }

@@ -45,9 +45,13 @@ func (l *Lanes) grow(ln *lane, length uint64) {
 	}
 }
 
-// onUnfile must come before a run is removed.
+// onUnfile must come before a run is removed, or goes where a start does not look.
 func (l *Lanes) onUnfile(shard format.Shard, p format.Position) {
-	ln := l.of(l.h.Shard(shard)).lane(p.Lane)
+	s := l.h.Shard(shard)
+	if s == nil { // it is being erased
+		return
+	}
+	ln := l.of(s).lane(p.Lane)
 	if ln.saved < p.Seq {
 		l.save(ln)
 	}

@@ -2,7 +2,6 @@ package mailbox
 
 import (
 	"encoding/binary"
-	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -13,26 +12,25 @@ import (
 // A run's arrival says where its notes are: it is the number of a block, and a slot in that.
 // So no index changes when a block moves from memory to a segment, or on to another.
 
-// cachedBlocks is how many records of blocks stay in memory.
-const cachedBlocks = 1 << 15
-
 func blockOf(arrival uint64) (number uint64, slot int) {
 	return arrival / kv.BlockSlots, int(arrival % kv.BlockSlots)
 }
 
 // A block holds runs that arrived one after another.
 type block struct {
+	blockRecord
+	number uint64
+	fresh  *fresh
+	dirty  bool
+}
+
+type blockRecord struct {
 	live  kv.Slots // the runs that are still held; the record goes with the last
 	bytes uint64   // their size
 	place kv.Place // in no segment while the block is fresh
-
-	number    uint64
-	fresh     *fresh
-	dirty     bool
-	warmUntil time.Duration // it was in memory lately
 }
 
-func (k *block) Code(c *codec.Coder) {
+func (k *blockRecord) Code(c *codec.Coder) {
 	var live [len(k.live) * 8]byte
 	for i, word := range k.live {
 		binary.LittleEndian.PutUint64(live[8*i:], word)
@@ -42,9 +40,13 @@ func (k *block) Code(c *codec.Coder) {
 		k.live[i] = binary.LittleEndian.Uint64(live[8*i:])
 	}
 	codec.Uint(c, &k.bytes)
-	codec.Uint(c, &k.place.Segment)
-	codec.Uint(c, &k.place.Offset)
-	codec.Uint(c, &k.place.Size)
+	codePlace(c, &k.place)
+}
+
+func codePlace(c *codec.Coder, p *kv.Place) {
+	codec.Uint(c, &p.Segment)
+	codec.Uint(c, &p.Offset)
+	codec.Uint(c, &p.Size)
 }
 
 func (k *block) empty() bool { return k.live == kv.Slots{} }
@@ -60,17 +62,33 @@ func loadBlock(disk *host.Disk, number uint64) *block {
 	return k
 }
 
-// block returns a block, which stays valid until the end of the round.
-func (b *Boxes) block(number uint64) *block {
+// look returns a block for reading, valid until the next call.
+func (b *Boxes) look(number uint64) *block {
 	if b.lastBlock != nil && b.lastBlock.number == number {
 		return b.lastBlock
 	}
-	k := b.blocks[number]
-	if k == nil {
-		k = loadBlock(b.h.Disk, number)
-		b.blocks[number] = k
+	b.lastBlock = b.blocks[number]
+	if b.lastBlock != nil {
+		return b.lastBlock
 	}
-	b.lastBlock = k
+	b.looked, b.lastBlock = block{blockRecord: *b.shelved(number), number: number}, &b.looked
+	return b.lastBlock
+}
+
+// holds reports whether the run that had an arrival is still in its block.
+func (b *Boxes) holds(arrival uint64) bool {
+	number, slot := blockOf(arrival)
+	return b.look(number).live.Has(slot)
+}
+
+// change returns a block whose record is saved at the end of the round.
+func (b *Boxes) change(number uint64) *block {
+	k := b.look(number)
+	if k == &b.looked {
+		k = new(*k)
+		b.blocks[number], b.lastBlock = k, k
+	}
+	b.touch(k)
 	return k
 }
 
@@ -85,7 +103,7 @@ func (b *Boxes) touch(k *block) {
 // read returns the run that has an arrival.
 func (b *Boxes) read(arrival uint64) Stored {
 	number, slot := blockOf(arrival)
-	return Stored{b.block(number).read(b.h.Disk, slot), arrival}
+	return Stored{b.look(number).read(b.h.Disk, slot), arrival}
 }
 
 func (k *block) read(disk *host.Disk, slot int) format.Run {
@@ -102,24 +120,35 @@ func (k *block) readParts(disk *host.Disk, slot int, last kv.Part) head {
 	return decodeRecord(disk.Segments().Read(k.place, slot, last), last)
 }
 
-// free lets go of a run's notes. One that an earlier format filed is in no block.
-func (b *Boxes) free(arrival, bytes uint64) {
-	number, slot := blockOf(arrival)
-	k := b.block(number)
-	if !k.live.Has(slot) {
-		return
+// free lets go of a run's notes, and reports whether they were in a segment. One that an earlier format filed is in no block.
+func (b *Boxes) free(arrival, bytes uint64) (filed bool) {
+	if !b.holds(arrival) {
+		return false
 	}
+	number, slot := blockOf(arrival)
+	k := b.change(number)
 	k.live.Remove(slot)
 	k.bytes -= bytes
-	b.touch(k)
 	if k.fresh == nil {
 		b.segment(k.place.Segment).live -= bytes
+		b.shelve(k)
+	}
+	return k.fresh == nil
+}
+
+// release is free for a run that has no keys.
+func (b *Boxes) release(r Ref, mailbox func() group) {
+	if b.free(r.Arrival, r.Bytes) {
+		b.uncount(r, mailbox)
 	}
 }
 
 func (b *Boxes) saveBlocks() {
 	for _, k := range b.dirty {
 		k.dirty = false
+		if k.fresh == nil || k.empty() {
+			delete(b.blocks, k.number)
+		}
 		if k.empty() {
 			b.deleteBlock(k)
 			continue
@@ -131,30 +160,16 @@ func (b *Boxes) saveBlocks() {
 	}
 	clear(b.dirty)
 	b.dirty, b.lastBlock = b.dirty[:0], nil
-	b.forgetBlocks()
 }
 
 func (b *Boxes) deleteBlock(k *block) {
 	if k.fresh != nil {
 		b.endFresh(k)
+		b.shelve(k)
 	} else {
 		b.h.Disk.Delete(memberKey(k.place.Segment, k.number))
-		b.dropContents(k.number)
 	}
 	b.h.Disk.Delete(blockKey(k.number))
-	delete(b.blocks, k.number)
-}
-
-// forgetBlocks keeps the cache to its size. Which blocks go makes no difference but to speed.
-func (b *Boxes) forgetBlocks() {
-	for number, k := range b.blocks {
-		if len(b.blocks) <= b.h.Scale(cachedBlocks)+len(b.fresh) {
-			return
-		}
-		if k.fresh == nil && !k.dirty {
-			delete(b.blocks, number)
-		}
-	}
 }
 
 // ReadBlock returns the runs that a disk holds in a block. It is for those who judge a disk.

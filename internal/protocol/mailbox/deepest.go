@@ -6,6 +6,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/kv"
 )
 
 // Listed is how many mailboxes a Census names.
@@ -62,6 +63,9 @@ type Census struct {
 func (b *Boxes) Count(c *Census) (wrapped bool) {
 	found, to := b.fullestIndexed(nil, c.shard)
 	found = slices.Concat(found, c.Fullest, []Depth{b.Deepest()})
+	if c.shard == 0 {
+		found = b.fullestTallied(found)
+	}
 	for i := range found {
 		found[i].Notes = b.Usage(found[i].Mailbox).Notes
 	}
@@ -107,4 +111,38 @@ func (b *Boxes) fullestIndexed(found []Depth, from format.Shard) (_ []Depth, to 
 		}
 	}
 	return found, to
+}
+
+// fullestTallied adds the mailboxes with the largest tallies. A mailbox of under a few hundred runs may have none.
+func (b *Boxes) fullestTallied(found []Depth) []Depth {
+	type candidate struct {
+		*tally
+		sheet *sheet
+	}
+	var fullest []candidate
+	for _, sh := range b.catalog.sheets {
+		for i := range sh.tallies {
+			t := &sh.tallies[i]
+			at := slices.IndexFunc(fullest, func(c candidate) bool { return c.group == t.group })
+			if at < 0 && len(fullest) < 2*Listed {
+				fullest = append(fullest, candidate{t, sh})
+			}
+			if at < 0 {
+				at = len(fullest) - 1
+			}
+			if t == fullest[at].tally || t.Notes > fullest[at].Notes {
+				fullest[at] = candidate{t, sh}
+				slices.SortStableFunc(fullest, func(x, y candidate) int { return cmp.Compare(y.Notes, x.Notes) })
+			}
+		}
+	}
+	for _, c := range fullest { // only a run knows the address
+		sheetScan{Boxes: b, from: rowKey{c.group, 0}, to: rowKey{c.group, noEnd}, patience: patient, stopped: c.Notes == 0, visit: func(r row) bool {
+			number, slot := blockOf(r.arrival)
+			h := b.look(number).readParts(b.h.Disk, slot, kv.Head)
+			found = append(found, Depth{Mailbox: h.Mailbox()})
+			return false
+		}}.through(c.sheet)
+	}
+	return found
 }

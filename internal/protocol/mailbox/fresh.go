@@ -67,8 +67,7 @@ func (b *Boxes) Add(r *format.Run) {
 	if len(f.runs) == kv.BlockSlots || f.size >= blockBytes {
 		b.closeBlock()
 	}
-	b.makeRoom(b.shardOf(mailbox))
-	b.index(&mailbox, ref)
+	b.shardOf(mailbox).add(&mailbox, ref)
 	b.OnArrival(mailbox)
 }
 
@@ -119,7 +118,8 @@ func (k *block) loadFresh(disk *host.Disk) {
 func (b *Boxes) resumeFresh() {
 	b.h.Disk.ScanAll(host.TableFresh.Key(0), func(key, _ []byte) {
 		if number, slot := blockOf(host.LastUint(key)); slot == 0 {
-			b.fresh = append(b.fresh, b.block(number))
+			b.blocks[number] = loadBlock(b.h.Disk, number)
+			b.fresh = append(b.fresh, b.blocks[number])
 		}
 	})
 	for _, k := range b.fresh {
@@ -128,8 +128,8 @@ func (b *Boxes) resumeFresh() {
 		b.unfiledBytes += k.fresh.size
 		for slot := range k.live.All() {
 			r := Stored{k.fresh.runs[slot], k.arrival(slot)}
-			if r.Arrival >= uint64(b.shardOf(r.Mailbox()).spilled) {
-				b.index(new(r.Mailbox()), r.Ref())
+			if s := b.shardOf(r.Mailbox()); !s.keyed(r.Arrival) {
+				s.add(new(r.Mailbox()), r.Ref())
 			}
 		}
 	}
@@ -190,13 +190,13 @@ func (b *Boxes) fileDue() {
 func (b *Boxes) filed(k *block) {
 	runs := k.fresh.runs
 	b.endFresh(k)
-	listed := make(contents, 0, k.live.Len())
 	for slot := range k.live.All() {
 		r := Stored{runs[slot], k.arrival(slot)}
-		listed = append(listed, listedRun{r.Mailbox(), r.Ref()})
+		if s := b.shardOf(r.Mailbox()); !s.keyed(r.Arrival) {
+			b.list(s, &runs[slot], r.Ref())
+		}
+		b.lately[k.number%uint64(len(b.lately))] = r.Mailbox()
 	}
-	b.lately[k.number%uint64(len(b.lately))] = listed[0].mailbox
-	b.saveContents(k, listed)
 	for slot := range k.live.All() {
 		b.OnFiled(&runs[slot])
 	}

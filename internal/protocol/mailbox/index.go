@@ -1,27 +1,23 @@
 package mailbox
 
 import (
+	"cmp"
 	"hash/maphash"
-	"math"
 	"slices"
 	"sort"
-	"unsafe"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/protocol/host"
 )
 
-// maxIndexed is the most runs in one shard's index. It keeps its numbers short, and every step on it quick.
-const maxIndexed = math.MaxUint16
-
 // hashSeed is secret, because anyone can choose addresses.
 var hashSeed = maphash.MakeSeed()
 
 // An id is a place in one of an index's arrays. 0 is none.
-type id uint16
+type id uint32
 
 // An index finds one shard's runs by position and by mailbox. It is a few arrays
-// without pointers, so a run costs 34 bytes, and the collector nothing.
+// without pointers, so a run costs 52 bytes, and the collector nothing.
 type index struct {
 	entries []entry
 	boxes   []box
@@ -35,6 +31,7 @@ type index struct {
 // An entry is a run. Those of a mailbox are linked in the order of their arrival.
 type entry struct {
 	arrival, seq   uint64
+	digest         uint64 // once it is filed
 	bytes          uint32
 	notes          uint16
 	lane, box      id
@@ -57,11 +54,6 @@ type laneList struct {
 	ids  []id
 }
 
-// size is about the memory that the index takes.
-func (x *index) size() int {
-	return cap(x.entries)*int(unsafe.Sizeof(entry{})+unsafe.Sizeof(id(0))) + cap(x.boxes)*int(unsafe.Sizeof(box{})+unsafe.Sizeof(id(0)))
-}
-
 func (x *index) ref(i id) Ref {
 	e := &x.entries[i]
 	return Ref{format.Position{Lane: x.lanes[e.lane].name, Seq: e.seq}, e.arrival, uint64(e.notes), uint64(e.bytes)}
@@ -70,7 +62,7 @@ func (x *index) ref(i id) Ref {
 func (x *index) mailbox(i id) *format.Address { return &x.boxes[x.entries[i].box].address }
 
 // add takes a run that is later than all others in arrival, and in its lane.
-func (x *index) add(mailbox *format.Address, r Ref) {
+func (x *index) add(mailbox *format.Address, r Ref) id {
 	lane := x.openLane(r.Lane)
 	l := &x.lanes[lane]
 	if len(l.ids) > 0 && l.last >= r.Seq {
@@ -89,6 +81,7 @@ func (x *index) add(mailbox *format.Address, r Ref) {
 	b.notes += uint32(r.Notes)
 	b.bytes += r.Bytes
 	l.ids, l.last = append(l.ids, i), r.Seq
+	return i
 }
 
 func (x *index) newEntry() id {
@@ -260,12 +253,35 @@ func (x *index) growBuckets() {
 	}
 }
 
-// shrink gives back the memory of the entries that are gone.
-func (x *index) shrink() {
-	var small index
-	for i := x.oldest(); i != 0; i = x.oldest() {
-		small.add(x.mailbox(i), x.ref(i))
-		x.remove(i)
+type keptRun struct {
+	mailbox format.Address
+	digest  uint64
+	Ref
+}
+
+// An index gives its memory back once it has room for this many entries, and uses under an eighth of that.
+const roomyIndex = 1024
+
+func (x *index) roomy() bool { return cap(x.entries) >= roomyIndex && 8*x.runs < cap(x.entries) }
+
+// keepFrom drops the entries from before an arrival, at a cost only for the others. It appends those to a buffer.
+func (x *index) keepFrom(arrival uint64, kept []keptRun) []keptRun {
+	for lane := range x.lanes {
+		l := &x.lanes[lane]
+		for at := len(l.ids) - 1; at >= 0 && x.entries[l.ids[at]].arrival >= arrival; at-- {
+			kept = append(kept, keptRun{*x.mailbox(l.ids[at]), x.entries[l.ids[at]].digest, x.ref(l.ids[at])})
+		}
+		l.ids = l.ids[:0]
 	}
-	*x = small
+	slices.SortFunc(kept, func(a, b keptRun) int { return cmp.Compare(a.Arrival, b.Arrival) })
+	if x.roomy() {
+		*x = index{}
+	}
+	clear(x.buckets)
+	*x = index{entries: x.entries[:0], boxes: x.boxes[:0], buckets: x.buckets, lanes: x.lanes}
+	for i := range kept {
+		added := x.add(&kept[i].mailbox, kept[i].Ref)
+		x.entries[added].digest = kept[i].digest
+	}
+	return kept
 }

@@ -1,17 +1,20 @@
 // Package mailbox stores runs of notes, once each, and finds them two ways: by
 // their place in a lane, for replicas, and by their arrival in a mailbox, for readers.
 //
-//	index.go    those two ways, in memory
-//	spill.go    and as keys, for the runs that memory has no room for
+//	index.go    those two ways, in memory, for the latest runs
+//	flush.go    moving its runs to a sheet, and rebuilding it at a start
+//	catalog.go  the same two ways on disk, for all other runs
+//	sheet.go, row.go, merge.go  the catalog's sorted files, and keeping them few
+//	view.go     what they say of one mailbox
 //	blocks.go   where a run's notes are
+//	shelves.go  a cache of that
 //	record.go   and how they are encoded there
 //	fresh.go    a block's first moments, in memory and in the log
 //	segments.go the rest of its life, and getting its space back
 //	warm.go     having the disk read it, while the loop goes on
-//	contents.go what a start rebuilds the index from
-//	unfiled.go  what earlier formats left
+//	keyed.go, unfiled.go  what earlier formats left
 //	kept.go     consumed runs that a chain wants kept
-//	quota.go, deepest.go, foresee.go
+//	quota.go, deepest.go, evict.go, foresee.go
 package mailbox
 
 import (
@@ -34,14 +37,14 @@ type Boxes struct {
 	lately   [8]format.Address // the mailboxes of some runs that were just filed
 	deepest  format.Address
 
-	shards      []shard
-	indexBytes  int
-	spill       spill
-	listings    []listing // ascending
-	listedBytes int
+	shards  []shard
+	shrunk  int // the last that was looked at for that
+	catalog catalog
 
-	blocks       map[uint64]*block // the fresh ones, the changed ones, and a cache of others
+	blocks       map[uint64]*block // the fresh ones and the changed ones
+	shelves      map[uint64]*shelf // a cache of the others
 	lastBlock    *block            // that was asked for
+	looked       block             // is that one, if it is not in blocks
 	dirty        []*block
 	fresh        []*block // oldest first
 	open         *block   // takes the next run, or is nil
@@ -60,33 +63,60 @@ type Boxes struct {
 	// OnArrival is told of each run that is added, and OnFiled of each that is still there a moment later.
 	OnArrival func(format.Address)
 	OnFiled   func(*format.Run)
-	// OnUnfile is told of each run that is about to be removed.
+	// OnUnfile is told of each run that is about to be removed, and of a lane's last that is about to leave the index.
 	OnUnfile func(format.Shard, format.Position)
+}
+
+// A shard is what the mailboxes know of one.
+type shard struct {
+	index
+	id      format.Shard
+	covered uint64 // the runs that arrived before this have left the index
+	tallied uint64 // at least the bytes in its mailboxes' tallies
+
+	spilled  host.Count // the runs that arrived before this have keys
+	hasKeys  bool       // it may have runs with keys
+	evicting host.Key   // where evict goes on among those, or zero
 }
 
 // Limits are the sizes that the mailboxes keep to.
 type Limits struct {
-	Quota      uint64 // of one mailbox
-	IndexBytes int
-	FreshBytes uint64
+	Quota        uint64 // of one mailbox
+	IndexRuns    int    // filed runs, at which the index is flushed
+	FreshBytes   uint64
+	ShelvedBytes int // of blocks' records
 }
 
 // LimitsFor returns the limits for a node with that much memory, or with plenty if it is 0.
-// Only the index gains from more than plenty.
+// Only the cache of blocks gains from more than plenty.
 func LimitsFor(memory int) Limits {
 	const plenty = 1 << 30
 	memory = cmp.Or(memory, plenty)
-	return Limits{Quota: DefaultQuota, IndexBytes: memory / 5, FreshBytes: uint64(min(memory, plenty) / 12)}
+	return Limits{Quota: DefaultQuota, IndexRuns: RunsIn(min(memory, plenty) / 64), FreshBytes: uint64(min(memory, plenty) / 12), ShelvedBytes: memory / 16}
 }
 
-// New opens the mailboxes. Set the hooks, and then call Resume.
-func New(h *host.Host, limits Limits) *Boxes {
-	b := &Boxes{h: h, limits: limits, diskFree: math.MaxUint64, blocks: map[uint64]*block{}}
+// RunsIn returns about how many runs an index of that size holds.
+func RunsIn(indexBytes int) int {
+	const runBytes = 128 // with a mailbox of its own
+	return (indexBytes + runBytes - 1) / runBytes
+}
+
+// A tiny index makes tiny pages and blocks, so that a test's few runs fill several.
+func (l *Limits) pageRows() int   { return min(2+l.IndexRuns/4, 128) }
+func (l *Limits) blockPages() int { return min(2+l.IndexRuns/4, kv.BlockSlots-1) }
+
+// deepRuns is how many runs of a mailbox in one sheet earn it a tally.
+func (l *Limits) deepRuns() int { return 2 * l.pageRows() }
+
+// New opens the mailboxes. Nobody else may know the secret. Set the hooks, and then call Resume.
+func New(h *host.Host, limits Limits, secret [16]byte) *Boxes {
+	b := &Boxes{h: h, limits: limits, diskFree: math.MaxUint64, blocks: map[uint64]*block{}, shelves: map[uint64]*shelf{}}
 	h.Disk.Load(host.TableArrivals.Key(0), &b.arrivals)
 	b.saved = b.arrivals
 	h.Disk.Evict = b.evict
 	b.startQuota(limits.Quota)
 	b.loadShards()
+	b.loadCatalog(secret)
 	b.loadSegments()
 	b.loadListed()
 	b.resumeFresh()
@@ -96,6 +126,8 @@ func New(h *host.Host, limits Limits) *Boxes {
 // Resume takes up the work that was under way when the node stopped.
 func (b *Boxes) Resume() {
 	b.fileEarlier()
+	b.dropContents()
+	b.plan()
 	b.wake()
 }
 
@@ -110,7 +142,7 @@ func (b *Boxes) Flush() {
 	}
 	b.saveBlocks()
 	b.saveSegments()
-	b.saveSpilled()
+	b.saveSheets()
 	if b.pressed() {
 		b.fileDue()
 	}
@@ -120,7 +152,7 @@ func (b *Boxes) Flush() {
 // Arrived is past the arrival of every run that has reached this node. No mailbox has ever ended later.
 func (b *Boxes) Arrived() uint64 { return uint64(b.arrivals) }
 
-// Usage is what a mailbox holds. On disk it is a tally of the runs that have keys, and is absent if there are none.
+// Usage is what a mailbox holds.
 type Usage struct {
 	Front, End   uint64 // Front <= each run's arrival < End
 	Notes, Bytes uint64
@@ -132,6 +164,14 @@ func (u *Usage) Code(c *codec.Coder) {
 	codec.Uint(c, &u.End)
 	codec.Uint(c, &u.Notes)
 	codec.Uint(c, &u.Bytes)
+}
+
+func (u *Usage) add(more Usage) {
+	if u.Notes == 0 && more.Notes > 0 {
+		*u = more
+	} else if more.Notes > 0 {
+		*u = Usage{min(u.Front, more.Front), max(u.End, more.End), u.Notes + more.Notes, u.Bytes + more.Bytes}
+	}
 }
 
 // A Stored is a run as this replica holds it.
@@ -160,24 +200,21 @@ func (b *Boxes) shardOf(mailbox format.Address) *shard { return &b.shards[b.h.Ne
 func (b *Boxes) Usage(mailbox format.Address) Usage {
 	s := b.shardOf(mailbox)
 	u := b.keyed(s, mailbox)
+	b.addSheets(&u, b.view(s, &mailbox, patient))
 	if box := s.box(&mailbox); box != nil {
-		if u.Notes == 0 {
-			u.Front = s.entries[box.first].arrival
-		}
-		u.End = s.entries[box.last].arrival + 1
-		u.Notes += uint64(box.notes)
-		u.Bytes += box.bytes
+		u.add(Usage{s.entries[box.first].arrival, s.entries[box.last].arrival + 1, uint64(box.notes), box.bytes})
 	}
 	return u
 }
 
 // Find returns a mailbox's run at a position.
-func (b *Boxes) Find(mailbox format.Address, p format.Position) (r Stored, found bool) {
-	at, found := b.locate(mailbox, p)
-	if found {
-		r = b.load(at, p)
+func (b *Boxes) Find(mailbox format.Address, p format.Position) (Stored, bool) {
+	if at, found := b.locate(mailbox, p); found {
+		if r := b.load(at, p); r.Mailbox() == mailbox {
+			return r, true
+		}
 	}
-	return r, found
+	return Stored{}, false
 }
 
 // FindIDs is Find for a reader that needs no sealed bytes. The notes may lack them.
@@ -187,21 +224,29 @@ func (b *Boxes) FindIDs(mailbox format.Address, p format.Position) (notes []form
 		return nil, ref, false
 	}
 	number, slot := blockOf(at.Arrival)
-	if k := b.block(number); k.live.Has(slot) {
+	if k := b.look(number); k.live.Has(slot) {
 		h := k.readParts(b.h.Disk, slot, kv.Head)
-		return h.Notes, Ref{p, at.Arrival, uint64(len(h.Notes)), h.size}, true
+		if h.Mailbox() != mailbox {
+			return nil, ref, false
+		}
+		return h.Notes, h.ref(at.Arrival), true
 	}
 	r := b.load(at, p)
 	return r.Notes, r.Ref(), true
 }
 
+// locate may find another mailbox's run in the sheets, since a lane's rows do not say whose they are.
 func (b *Boxes) locate(mailbox format.Address, p format.Position) (at slot, found bool) {
 	s := b.shardOf(mailbox)
 	if i := s.find(p); i != 0 {
 		return slot{mailbox, s.entries[i].arrival}, *s.mailbox(i) == mailbox
 	}
-	if !s.hasKeys {
-		return at, false
+	found = !b.scanLaneRows(s, p, p.Seq+1, func(arrival uint64) bool {
+		at = slot{mailbox, arrival}
+		return false
+	})
+	if found || !s.hasKeys {
+		return at, found
 	}
 	var keyed slot
 	found = b.h.Disk.Load(entryKey(s.id, p), &keyed)
@@ -209,6 +254,7 @@ func (b *Boxes) locate(mailbox format.Address, p format.Position) (at slot, foun
 }
 
 // LastFiled returns the number of the last run that a lane holds, if that is past a position, and otherwise the position's.
+// The position must be past all that OnUnfile was told of.
 func (b *Boxes) LastFiled(shard format.Shard, p format.Position) uint64 {
 	s, last := &b.shards[shard], p.Seq
 	if ids := s.from(p); len(ids) > 0 {
@@ -224,7 +270,7 @@ func (b *Boxes) LastFiled(shard format.Shard, p format.Position) uint64 {
 // Drained reports whether a lane holds no run.
 func (b *Boxes) Drained(shard format.Shard, lane format.Lane) bool {
 	s, start := &b.shards[shard], format.Position{Lane: lane}
-	drained := len(s.from(start)) == 0
+	drained := len(s.from(start)) == 0 && b.scanLaneRows(s, start, noEnd, func(uint64) bool { return false })
 	b.scanLaneKeys(s, start, func(_, _ []byte) bool {
 		drained = false
 		return false
@@ -241,45 +287,60 @@ func (b *Boxes) scanLaneKeys(s *shard, from format.Position, visit func(key, val
 // ScanLane visits the runs that a lane still holds past a position, until visit returns false.
 func (b *Boxes) ScanLane(shard format.Shard, after format.Position, visit func(*Stored) bool) {
 	after.Seq++
-	s := &b.shards[shard]
-	indexed, more := s.from(after), true
+	s, more := &b.shards[shard], true
 	var r Stored
-	visitIndexed := func(before uint64) {
-		for ; more && len(indexed) > 0 && s.entries[indexed[0]].seq < before; indexed = indexed[1:] {
-			r = b.read(s.entries[indexed[0]].arrival)
-			more = visit(&r)
-		}
+	visitUnkeyed := func(before uint64) {
+		more = more && b.scanLaneRows(s, after, before, func(arrival uint64) bool {
+			r = b.read(arrival)
+			return visit(&r)
+		})
+		after.Seq = before
 	}
 	b.scanLaneKeys(s, after, func(key, value []byte) bool { // a run that is set aside may have a key, while an earlier one has none
-		p := format.Position{Lane: after.Lane, Seq: host.LastUint(key)}
-		visitIndexed(p.Seq)
+		visitUnkeyed(host.LastUint(key))
 		if more {
 			var at slot
 			host.MustDecode(value, &at)
-			r = b.load(at, p)
+			r = b.load(at, after)
 			more = visit(&r)
 		}
 		return more
 	})
-	visitIndexed(math.MaxUint64)
+	visitUnkeyed(noEnd)
 }
 
-// Scan visits a mailbox's runs that arrived in [from, to), until visit returns false. It must not change their notes.
+// Scan visits a mailbox's runs that arrived in [from, to), until visit returns false.
+// It must not change their notes, or read another mailbox.
 func (b *Boxes) Scan(mailbox format.Address, from, to uint64, visit func(*Stored) bool) {
-	s, more := b.shardOf(mailbox), true
+	b.scan(mailbox, from, to, patient, visit)
+}
+
+func (b *Boxes) scan(mailbox format.Address, from, to uint64, p patience, visit func(*Stored) bool) (stop uint64, cold bool) {
 	var r Stored
+	b.scanArrivals(b.shardOf(mailbox), mailbox, from, to, func(arrival uint64, keyed []byte) bool {
+		number, slot := blockOf(arrival)
+		if k := b.look(number); k.fresh != nil || !k.live.Has(slot) {
+			r = b.follow(arrival, keyed)
+		} else if record, read := b.record(k.place, slot, p); read {
+			r = Stored{decodeRecord(record, kv.Body).Run, arrival}
+		} else {
+			stop, cold = arrival, true
+			return false
+		}
+		return r.Mailbox() != mailbox || visit(&r)
+	})
+	return stop, cold
+}
+
+// scanArrivals also gives the value of a run's key, if it has one.
+func (b *Boxes) scanArrivals(s *shard, mailbox format.Address, from, to uint64, visit func(arrival uint64, keyed []byte) bool) {
+	more := true
 	b.scanRunKeys(s, mailbox, from, to, func(arrival uint64, value []byte) bool {
-		r = b.follow(arrival, value)
-		more = visit(&r)
+		more = visit(arrival, value)
 		return more
 	})
-	box := s.box(&mailbox)
-	if !more || box == nil {
-		return
-	}
-	for i := s.seek(box, from); more && i != 0 && s.entries[i].arrival < to; i = s.entries[i].next {
-		r = b.read(s.entries[i].arrival)
-		more = visit(&r)
+	if more {
+		b.scanMailboxRows(s, &mailbox, from, to, func(arrival uint64) bool { return visit(arrival, nil) })
 	}
 }
 
@@ -287,13 +348,23 @@ func (b *Boxes) Scan(mailbox format.Address, from, to uint64, visit func(*Stored
 func (b *Boxes) Remove(mailbox format.Address, refs []Ref, front uint64) {
 	s := b.shardOf(mailbox)
 	var keyed []Ref
+	var g group
+	groupOnce := func() group {
+		if g == (group{}) {
+			g = b.groupOf(&mailbox)
+		}
+		return g
+	}
 	for _, r := range refs {
 		b.OnUnfile(s.id, r.Position)
-		b.free(r.Arrival, r.Bytes)
-		if i := s.find(r.Position); i != 0 {
-			s.remove(i)
-		} else {
+		if s.keyed(r.Arrival) || !b.holds(r.Arrival) {
 			keyed = append(keyed, r)
+			b.free(r.Arrival, r.Bytes)
+			continue
+		}
+		b.release(r, groupOnce)
+		if r.Arrival >= s.covered {
+			s.remove(s.find(r.Position))
 		}
 	}
 	b.removeKeyed(s, mailbox, keyed, front)

@@ -14,7 +14,7 @@ import (
 	"noterelay.example/noterelay/internal/sim/disk"
 )
 
-// A model keeps in one list the runs that Boxes keeps in its index, under keys, and in blocks.
+// A model keeps in one list the runs that Boxes keeps in its index, in sheets, under keys, and in blocks.
 type model struct {
 	*testing.T
 	*rand.Rand
@@ -37,9 +37,9 @@ func (s state) clone() state { return state{slices.Clone(s.runs), slices.Clone(s
 
 const mailboxes, lanes = 5, 2
 
-func newModel(t *testing.T, seed uint64, indexBytes int) *model {
+func newModel(t *testing.T, seed uint64, indexRuns int) *model {
 	m := &model{T: t, Rand: rand.New(rand.NewPCG(seed, 3)), limits: LimitsFor(0), away: true}
-	m.limits.IndexBytes = indexBytes
+	m.limits.IndexRuns, m.limits.ShelvedBytes = indexRuns, shelfBytes
 	m.open()
 	return m
 }
@@ -47,7 +47,7 @@ func newModel(t *testing.T, seed uint64, indexBytes int) *model {
 func (m *model) open() { m.openOn(&m.image) }
 
 func (m *model) openOn(image kv.Map) {
-	m.boxes = New(host.New(&format.Network{Shards: 1}, format.Key{}, wire.NodeID{}, image, m.Rand), m.limits)
+	m.boxes = New(host.New(&format.Network{Shards: 1}, format.Key{}, wire.NodeID{}, image, m.Rand), m.limits, [16]byte{byte(m.Uint32())})
 	m.boxes.Attended = func(format.Address) bool { return !m.away }
 	m.boxes.OnUnfile = func(format.Shard, format.Position) {}
 	m.boxes.OnArrival = func(format.Address) {}
@@ -152,6 +152,9 @@ func (m *model) compare() {
 	after := format.Position{Lane: format.Lane{Operator: uint8(m.IntN(lanes))}, Seq: m.Uint64N(m.added + 1)}
 	m.compareScan("a lane", func(visit func(*Stored) bool) { m.boxes.ScanLane(0, after, visit) },
 		func(r *Stored) bool { return r.Lane == after.Lane && r.Seq > after.Seq })
+	if m.boxes.Drained(0, after.Lane) == slices.ContainsFunc(m.runs, func(r Stored) bool { return r.Lane == after.Lane }) {
+		m.Fatalf("lane %v is wrongly taken for drained, or for not", after.Lane)
+	}
 	for _, r := range m.runs {
 		if got, found := m.boxes.Find(r.Mailbox(), r.Position); !found || !reflect.DeepEqual(got, r) {
 			m.Fatalf("run %d is not at its position", r.Arrival)
@@ -160,30 +163,50 @@ func (m *model) compare() {
 		if ref != r.Ref() || !slices.EqualFunc(notes, r.Notes, func(a, b format.Note) bool { return a.ID == b.ID }) {
 			m.Fatalf("run %d has other ids, or the Ref %+v", r.Arrival, ref)
 		}
+		if ref, found := m.boxes.FindWhole(r.Mailbox(), r.Position, idsOf(r)); found && ref != r.Ref() {
+			m.Fatalf("run %d has the Ref %+v in its sheet", r.Arrival, ref)
+		}
+		if m.findsAnyhow(format.Address{(r.Mailbox()[0] + 1) % mailboxes}, r) {
+			m.Fatalf("run %d is in another mailbox too", r.Arrival)
+		}
 	}
 	for _, r := range m.removed {
-		if _, found := m.boxes.Find(r.Mailbox(), r.Position); found {
+		if m.findsAnyhow(r.Mailbox(), r) {
 			m.Fatalf("run %d is back", r.Arrival)
 		}
 	}
 }
 
+func idsOf(r Stored) (ids []format.NoteID) {
+	for i := range r.Notes {
+		ids = append(ids, r.Notes[i].ID)
+	}
+	return ids
+}
+
+func (m *model) findsAnyhow(mailbox format.Address, r Stored) bool {
+	_, found := m.boxes.Find(mailbox, r.Position)
+	_, _, foundIDs := m.boxes.FindIDs(mailbox, r.Position)
+	_, foundWhole := m.boxes.FindWhole(mailbox, r.Position, idsOf(r))
+	return found || foundIDs || foundWhole
+}
+
 func (m *model) wantNothingLeft() {
 	m.settle()
 	m.image.Scan([]byte{'B'}, []byte{0xff}, func(key, _ []byte) bool {
-		if table := host.Table(key[0]); table != host.TableArrivals && table != host.TableSpilled {
+		if table := host.Table(key[0]); table != host.TableArrivals && table != host.TableSpilled && !slices.Equal(key, new(catalogKey()).Bytes()) {
 			m.Errorf("empty mailboxes leave the key %q", key)
 		}
 		return true
 	})
-	if b := m.boxes; len(b.segments.all) > 0 || b.freshBytes != 0 || b.listedBytes != 0 {
-		m.Errorf("empty mailboxes leave %d segments, %d fresh bytes and %d listed", len(b.segments.all), b.freshBytes, b.listedBytes)
+	if b := m.boxes; len(b.segments.all) > 0 || b.freshBytes != 0 || b.catalog.listed.bytes != 0 {
+		m.Errorf("empty mailboxes leave %d segments, %d fresh bytes and %d listed", len(b.segments.all), b.freshBytes, b.catalog.listed.bytes)
 	}
 }
 
 func TestRunsReadAsOneListWhereverTheyAre(t *testing.T) {
 	for seed := range uint64(24) {
-		m := newModel(t, seed, []int{1 << 20, 6 << 10, 1}[seed%3])
+		m := newModel(t, seed, []int{1 << 20, 12, 1}[seed%3])
 		steps := []func(){m.add, m.add, m.add, m.add, m.remove, m.remove, m.endRound, m.tick}
 		for range 300 {
 			m.away = m.IntN(2) == 0
@@ -201,15 +224,15 @@ func TestRunsReadAsOneListWhereverTheyAre(t *testing.T) {
 }
 
 func TestAnErasedShardLeavesNoBlocks(t *testing.T) {
-	m := newModel(t, 1, 32<<10)
+	m := newModel(t, 1, evictStep)
 	for range 4 {
 		m.settle()
 		for range evictStep {
 			m.add()
 		}
 	}
-	if m.keys(host.TableRun) <= evictStep || m.boxes.shards[0].runs == 0 {
-		t.Fatal("the runs should be both in the index and under keys")
+	if m.boxes.catalog.sheets[0].live <= evictStep || m.boxes.shards[0].runs == 0 {
+		t.Fatal("the runs should be both in the index and in sheets")
 	}
 	m.boxes.evict(0)
 	m.endRound()
@@ -218,7 +241,7 @@ func TestAnErasedShardLeavesNoBlocks(t *testing.T) {
 		m.endRound()
 	}
 	m.settle()
-	if left := m.keys(host.TableBlock) + m.keys(host.TableSegment) + m.keys(host.TableContents); left > 0 {
+	if left := m.keys(host.TableBlock) + m.keys(host.TableSegment) + m.keys(host.TableSheet) + m.keys(host.TableTally); left > 0 {
 		t.Errorf("%d records are left", left)
 	}
 }
@@ -250,14 +273,14 @@ func TestConsumedRunsGiveTheirSpaceBack(t *testing.T) {
 }
 
 func TestTheIndexKeepsToItsLimitWhateverTheAddresses(t *testing.T) {
-	m := newModel(t, 1, 64<<10)
+	m := newModel(t, 1, 500)
 	for i := range 4000 {
 		m.addTo(0, format.Address{1, 1, 1, 1, byte(i), byte(i >> 8)})
 		if i%100 == 0 {
 			m.settle()
 		}
-		if held := max(m.boxes.indexBytes, m.boxes.listedBytes); held > 2*m.limits.IndexBytes {
-			t.Fatalf("after %d runs the index takes %d bytes", i, held)
+		if held := cap(m.boxes.shards[0].entries); held > 2*m.limits.IndexRuns {
+			t.Fatalf("after %d runs the index has room for %d", i, held)
 		}
 	}
 	m.endRound()
@@ -266,23 +289,6 @@ func TestTheIndexKeepsToItsLimitWhateverTheAddresses(t *testing.T) {
 		if u := m.boxes.Usage(r.Mailbox()); u.Notes != uint64(len(r.Notes)) {
 			t.Fatalf("a mailbox has the usage %+v, and %d notes", u, len(r.Notes))
 		}
-	}
-}
-
-func TestAShardWithMoreRunsThanItsIndexCanNumber(t *testing.T) {
-	m := newModel(t, 1, 1<<30)
-	for range maxIndexed + 100 {
-		m.addTo(0, format.Address{})
-	}
-	m.endRound()
-	m.crash()
-	next := 0
-	m.boxes.Scan(format.Address{}, 0, m.boxes.Arrived(), func(r *Stored) bool {
-		next++
-		return r.Position == m.runs[next-1].Position
-	})
-	if next != len(m.runs) || m.keys(host.TableRun) != 100 {
-		t.Errorf("%d of %d runs came in order, and %d have spilled", next, len(m.runs), m.keys(host.TableRun))
 	}
 }
 

@@ -43,7 +43,7 @@ func (b *Boxes) startQuota(limit uint64) {
 // roughUsage returns a mailbox's bytes, or more if that is too far from the quota to matter. So it seldom reads the disk.
 func (b *Boxes) roughUsage(mailbox format.Address) uint64 {
 	s := b.shardOf(mailbox)
-	bound := b.quota.most[s.id]
+	bound := b.quota.most[s.id] + b.catalog.most + s.tallied
 	if box := s.box(&mailbox); box != nil {
 		bound += box.bytes
 	}

@@ -29,9 +29,12 @@ func TestAStartKnowsAFullMailboxAmongMany(t *testing.T) {
 }
 
 func TestTheBoundCoversEveryMailbox(t *testing.T) {
-	m := newModel(t, 1, 2<<10)
+	m := newModel(t, 1, 20)
 	for range 200 {
 		m.addTo(0, format.Address{})
+		m.add()
+		m.tick()
+		m.endRound()
 		if used, bound := m.boxes.Usage(format.Address{}).Bytes, m.boxes.roughUsage(format.Address{}); bound < used {
 			t.Fatalf("the mailbox holds %d bytes, over its bound of %d", used, bound)
 		}

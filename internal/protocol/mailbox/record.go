@@ -34,6 +34,8 @@ type head struct {
 
 func headOf(r *format.Run) head { return head{*r, uint64(r.Size())} }
 
+func (h *head) ref(arrival uint64) Ref { return Ref{h.Position, arrival, uint64(len(h.Notes)), h.size} }
+
 func (h *head) Code(c *codec.Coder) {
 	codeRun(c, &h.Run, func(*codec.Coder, *format.Note) {})
 	codec.Uint(c, &h.size)

@@ -85,6 +85,11 @@ func (b *Boxes) loadSegments() {
 		g.all[s.number], g.last, lengths[s.number] = s, s.number, s.length
 		b.cleanIfWasteful(s)
 	})
+	for _, sh := range b.catalog.sheets {
+		for number, length := range sh.segments {
+			g.last, lengths[number] = max(g.last, number), length
+		}
+	}
 	b.h.Disk.Segments().Keep(lengths)
 	// No number may come twice, not even after a restore: a backup's file of that name would pass for the new one.
 	g.last += uint64(b.h.Rand.Uint32())
@@ -94,13 +99,25 @@ func (b *Boxes) loadSegments() {
 func (b *Boxes) write(k *block, begin func(segment uint64) kv.Writing) {
 	g := &b.segments
 	if g.newest == nil || g.newest.written >= b.h.Disk.Segments().FullAt() {
-		g.last++
-		g.newest = &segment{number: g.last}
-		g.all[g.last] = g.newest
+		b.endNewest()
+		g.newest = &segment{number: g.nextNumber()}
+		g.all[g.newest.number] = g.newest
 	}
 	g.newest.written += k.bytes
 	g.newest.writes++
-	g.writes = append(g.writes, write{k.number, k.fresh == nil, begin(g.last)})
+	g.writes = append(g.writes, write{k.number, k.fresh == nil, begin(g.newest.number)})
+}
+
+func (g *segments) nextNumber() uint64 {
+	g.last++
+	return g.last
+}
+
+func (b *Boxes) endNewest() {
+	if g := &b.segments; g.newest != nil {
+		b.h.Disk.Segments().End(g.newest.number)
+		g.newest = nil
+	}
 }
 
 // finishWrites points to the blocks that have become durable.
@@ -113,7 +130,8 @@ func (b *Boxes) finishWrites() {
 		s := b.segment(place.Segment)
 		s.writes--
 		s.length = place.Offset + place.Size
-		if k := b.block(g.writes[0].block); !k.empty() {
+		if !b.look(g.writes[0].block).empty() {
+			k := b.change(g.writes[0].block)
 			s.live += k.bytes
 			b.move(k, place)
 		}
@@ -123,7 +141,7 @@ func (b *Boxes) finishWrites() {
 func (b *Boxes) move(k *block, to kv.Place) {
 	from := k.place
 	k.place = to
-	b.touch(k)
+	b.shelve(k)
 	b.h.Disk.Insert(memberKey(to.Segment, k.number), new(host.Count))
 	if k.fresh != nil {
 		b.filed(k)
@@ -131,7 +149,6 @@ func (b *Boxes) move(k *block, to kv.Place) {
 	}
 	b.h.Disk.Delete(memberKey(from.Segment, k.number))
 	b.segment(from.Segment).live -= k.bytes
-	b.trimContents(k)
 }
 
 func (b *Boxes) saveSegments() {
@@ -179,7 +196,7 @@ func (b *Boxes) cleanIn(wait time.Duration, s *segment) {
 	s.cleanAt = b.h.Now + wait
 	b.segments.wasteful = append(b.segments.wasteful, s)
 	if b.segments.newest == s {
-		b.segments.newest = nil
+		b.endNewest()
 	}
 }
 
@@ -195,7 +212,7 @@ func (b *Boxes) clean() {
 			return
 		}
 		b.h.Disk.Scan(memberKey(s.number, s.cleaned), memberKey(s.number+1, 0), func(key, _ []byte) bool {
-			k := b.block(host.LastUint(key))
+			k := b.look(host.LastUint(key))
 			s.cleaned = k.number + 1
 			left -= int(k.bytes) + 2*host.KeyCost
 			if !k.empty() {
@@ -228,9 +245,13 @@ func (b *Boxes) wake() {
 		b.finishWrites()
 		b.fileDue()
 		b.clean()
+		b.plan()
+		b.shrinkSome()
 		g.ticking = b.busy()
 		return g.ticking
 	})
 }
 
-func (b *Boxes) busy() bool { return len(b.fresh)+len(b.segments.writes)+len(b.segments.wasteful) > 0 }
+func (b *Boxes) busy() bool {
+	return len(b.fresh)+len(b.segments.writes)+len(b.segments.wasteful) > 0 || b.catalog.stepping
+}

@@ -52,7 +52,7 @@ func TestCleaningSpeedsUpWithItsBacklog(t *testing.T) {
 		m.boxes.h.Advance(m.boxes.h.Now + tickEvery)
 		var copying uint64
 		for _, w := range m.boxes.segments.writes {
-			copying += m.boxes.block(w.block).bytes
+			copying += m.boxes.look(w.block).bytes
 		}
 		most = max(most, copying)
 	}

@@ -4,12 +4,22 @@ import "noterelay.example/noterelay/internal/protocol/host"
 
 // Formats 1 and 2 had no blocks. The runs that they filed stay under their keys until they are consumed.
 
+// dropContents deletes the lists from which format 3 rebuilt its index.
+func (b *Boxes) dropContents() {
+	for _, block := range b.numbersIn(host.TableContents) {
+		b.h.Disk.Delete(host.TableContents.Key(0).Uint(block))
+	}
+}
+
+func (b *Boxes) numbersIn(table host.Table) (numbers []uint64) {
+	b.h.Disk.ScanAll(table.Key(0), func(key, _ []byte) { numbers = append(numbers, host.LastUint(key)) })
+	return numbers
+}
+
 // fileEarlier gives keys to the runs that an earlier format had not filed yet. It is all in one
 // round, so a crash leaves it to the next start. It may bring back consumed runs, to be swept again.
 func (b *Boxes) fileEarlier() {
-	var firsts []uint64
-	b.h.Disk.ScanAll(host.TableUnfiled.Key(0), func(key, _ []byte) { firsts = append(firsts, host.LastUint(key)) })
-	for _, first := range firsts {
+	for _, first := range b.numbersIn(host.TableUnfiled) {
 		var runs arrivals
 		key := host.TableUnfiled.Key(0).Uint(first)
 		b.h.Disk.Load(key, &runs)

@@ -32,9 +32,10 @@ type warehouse struct {
 
 func (w *warehouse) open(dir string) {
 	w.store = try.Value(store.Open(dir))
-	w.Boxes = New(host.New(&format.Network{Shards: benchShards}, format.Key{}, wire.NodeID{}, w.store, rand.New(rand.NewPCG(1, 1))), LimitsFor(0))
+	w.Boxes = New(host.New(&format.Network{Shards: benchShards}, format.Key{}, wire.NodeID{}, w.store, rand.New(rand.NewPCG(1, 1))), LimitsFor(0), [16]byte{})
 	w.Attended = func(format.Address) bool { return false }
 	w.OnArrival, w.OnFiled = func(format.Address) {}, func(*format.Run) {}
+	w.OnUnfile = func(format.Shard, format.Position) {}
 	w.Resume()
 }
 
@@ -68,6 +69,22 @@ func (w *warehouse) round(sealed []byte) time.Duration {
 	return took
 }
 
+// clear does what a wallet's fetch and transition make a node do.
+func (w *warehouse) clear(mailbox format.Address) {
+	var runs []Stored
+	w.Scan(mailbox, 0, w.Arrived(), func(r *Stored) bool { runs = append(runs, *r); return true })
+	var refs []Ref
+	for _, r := range runs {
+		ref, found := w.FindWhole(mailbox, r.Position, idsOf(r))
+		if !found {
+			_, ref, _ = w.FindIDs(mailbox, r.Position)
+		}
+		refs = append(refs, ref)
+	}
+	w.Remove(mailbox, refs, 0)
+	w.Flush()
+}
+
 func (w *warehouse) report(unit string, count int, work func()) {
 	began := time.Now()
 	for range count {
@@ -89,11 +106,13 @@ func BenchmarkWaiting(b *testing.B) {
 		busy += w.round(sealed)
 	}
 	b.ReportMetric(float64(busy.Microseconds())/float64(*waiting), "add-µs")
+	b.ReportMetric(float64(len(w.catalog.sheets)), "sheets")
 	try.OK(b, w.store.Close())
 	w.report("start-µs", 1, func() { w.open(dir) })
-	b.ReportMetric(float64(w.indexBytes>>20), "index-MiB")
+	read := func() { w.ScanWarm(anyWallet(), 0, w.Arrived(), func(*Stored) bool { return true }) }
+	w.report("first-mailboxes-µs", 20_000, read)
 	w.report("usage-µs", 20_000, func() { w.Usage(anyWallet()) })
-	w.report("mailbox-µs", 20_000, func() { w.Scan(anyWallet(), 0, w.Arrived(), func(*Stored) bool { return true }) })
+	w.report("mailbox-µs", 20_000, read)
 	w.report("lane-of-100-µs", 1000, func() {
 		shard, left := rand.IntN(benchShards), 100
 		w.ScanLane(format.Shard(shard), format.Position{Seq: w.seqs[shard][0] - min(w.seqs[shard][0], 100)}, func(*Stored) bool {
@@ -101,5 +120,6 @@ func BenchmarkWaiting(b *testing.B) {
 			return left > 0
 		})
 	})
+	w.report("read-and-clear-µs", 20_000, func() { w.clear(anyWallet()) })
 	try.OK(b, w.store.Close())
 }

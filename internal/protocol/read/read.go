@@ -21,6 +21,8 @@ import (
 const (
 	maxParked    = 8 // fetches that wait on one mailbox
 	stableAfter  = 2 * time.Millisecond
+	worthSending = 256 // runs, while the disk reads the next
+	maxWarmings  = 4   // after which a fetch has the loop wait for the disk
 	historyPages = 4
 	historyBytes = wire.MaxPageBytes / 2 // of changes, after which a page takes no more
 )
@@ -94,6 +96,9 @@ type fetch struct {
 	pause   time.Duration
 	chain   *join // the chain's barrier, once a new pass has needed it
 	omission
+
+	cold     bool // the last page ended at a run that was not in memory
+	warmings int
 }
 
 // A join is a barrier that may pass before anything waits for it.
@@ -130,11 +135,17 @@ func (rs *Reads) Fetch(s *host.Replica, caller host.Caller, token format.TokenID
 	if f.MaxBytes == 0 || f.MaxBytes > wire.MaxPageBytes {
 		f.MaxBytes = wire.MaxPageBytes
 	}
-	if f.Cursor.Next < f.Cursor.End { // in the middle of a pass, whose barrier is behind it
-		f.serve()
-	} else {
-		f.survey()
-	}
+	session := f.sessionOf(s)
+	rs.boxes.WhenFound(mailbox, func() {
+		switch {
+		case !s.Current() || session != f.sessionOf(s):
+			rs.h.ReplyNow(caller, host.NotReady())
+		case f.Cursor.Next < f.Cursor.End: // in the middle of a pass, whose barrier is behind it
+			f.serve()
+		default:
+			f.survey()
+		}
+	})
 }
 
 // sessionOf names one numbering of the arrivals. A shard that moves away and back gets another.
@@ -210,15 +221,18 @@ func (f *fetch) emptyPage(committed uint64) *wire.Page {
 	return page
 }
 
-func (f *fetch) serve() {
-	f.boxes.WhenWarm(f.mailbox, f.Cursor.Next, func() { f.inTurn(f.shard, f.caller, f.build) })
-}
+func (f *fetch) serve() { f.inTurn(f.shard, f.caller, f.build) }
 
 func (f *fetch) build() {
 	if f.denied() {
 		return
 	}
 	page, blocked, unknown := f.page()
+	if f.cold && len(page.Runs) < worthSending {
+		f.warmings++
+		f.boxes.WhenWarm(f.mailbox, page.Cursor.Next, f.serve)
+		return
+	}
 	f.leftOut = f.leftOut || len(unknown) > 0 && f.failure != nil
 	switch {
 	case len(unknown) > 0 && f.failure == nil:
@@ -258,7 +272,7 @@ func (f *fetch) page() (page *wire.Page, blocked bool, unknown []format.NoteID) 
 		}
 		return spent || !known
 	}
-	f.boxes.Scan(f.mailbox, f.Cursor.Next, f.Cursor.End, func(r *mailbox.Stored) bool {
+	f.scan(page, func(r *mailbox.Stored) bool {
 		blocked = !f.lanes.Stable(f.shard, r.Position)
 		page.More = blocked || bytes >= int(f.MaxBytes) || runs == wire.MaxPageRuns || len(unknown) >= chain.MaxUnknown
 		if page.More {
@@ -283,6 +297,16 @@ func (f *fetch) page() (page *wire.Page, blocked bool, unknown []format.NoteID) 
 		f.chains.Sweep(f.mailbox)
 	}
 	return page, blocked, unknown
+}
+
+// scan ends a page at a run that is not in memory, unless the fetch has waited often enough.
+func (f *fetch) scan(page *wire.Page, visit func(*mailbox.Stored) bool) {
+	f.cold = false
+	if f.warmings == maxWarmings {
+		f.boxes.Scan(f.mailbox, f.Cursor.Next, f.Cursor.End, visit)
+	} else if stop, cold := f.boxes.ScanWarm(f.mailbox, f.Cursor.Next, f.Cursor.End, visit); cold {
+		f.cold, page.More, page.Cursor.Next = true, true, stop
+	}
 }
 
 // park holds an empty page until a note arrives, and reports whether it could.

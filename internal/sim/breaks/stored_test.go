@@ -1,12 +1,21 @@
 package breaks
 
-const filing = "TestWaitingNotesOutlastACrashAtEveryMomentOfTheirFiling"
+const (
+	filing  = "TestWaitingNotesOutlastACrashAtEveryMomentOfTheirFiling"
+	merging = "TestWaitingNotesOutlastACrashAtEveryMomentOfAMerge"
+)
 
 var stored = []breakage{
 	broken("a restart stores a kept run twice", "TestARestartKeepsARunOnceAndDropsItsCopies", "which is there",
-		edit{"protocol/mailbox/blocks.go", "k.bytes -= bytes\n\tb.touch(k)", "k.bytes -= bytes"}),
+		edit{"protocol/mailbox/blocks.go", "k := b.change(number)", "k := b.look(number)"}),
 	broken("a segment goes before the round that lets go of it", filing, "is missing or short",
 		edit{"protocol/mailbox/segments.go", "b.h.AfterSync(func() { b.h.Disk.Segments().Remove(s.number) })", "b.h.Disk.Segments().Remove(s.number)"}),
-	broken("a start indexes the runs that have spilled", filing, "a run that is gone",
-		edit{"protocol/mailbox/spill.go", "b.h.Disk.Save(host.TableSpilled.Key(s.id), &s.spilled)", ""}),
+	broken("a start indexes the runs that are in sheets", "mailbox.TestTheIndexKeepsToItsLimitWhateverTheAddresses", "has the usage",
+		edit{"protocol/mailbox/catalog.go", "codec.Uint(coder, &c.covered)", ""}),
+	broken("a sheet's digest leaves out the ids", "mailbox.TestAWalletsRunsAreCheckedWithoutReadingThem", "another id: true",
+		edit{"protocol/mailbox/catalog.go", "id(i)[:]...", "id(i)[:0]..."}),
+	broken("a sheet goes before the round that lets go of it", merging, "is missing or short",
+		edit{"protocol/mailbox/catalog.go", "b.h.AfterSync(", "func(now func()) { now() }("}),
+	broken("a lane's length is only in a sheet", merging, "notes that are spent",
+		edit{"protocol/mailbox/flush.go", "if len(rows) > start {", "if len(rows) < start {"}),
 }

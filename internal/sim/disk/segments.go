@@ -18,6 +18,7 @@ type block map[int]kv.Record
 type segments struct {
 	files   map[uint64][]block // a place counts in blocks
 	newest  uint64
+	growing map[uint64]bool
 	pending []*write // a crash loses these
 	asked   int
 	cold    map[kv.Place]bool
@@ -41,7 +42,7 @@ func (g *segments) clone() segments {
 func (g *segments) FullAt() uint64 { return segmentBytes }
 
 func (g *segments) Keep(lengths map[uint64]uint64) {
-	g.newest, g.pending, g.cold = 0, nil, map[kv.Place]bool{}
+	g.newest, g.growing, g.pending, g.cold = 0, map[uint64]bool{}, nil, map[kv.Place]bool{}
 	maps.DeleteFunc(g.files, func(number uint64, _ []block) bool { return lengths[number] == 0 })
 	for number, length := range lengths {
 		if uint64(len(g.files[number])) < length {
@@ -54,15 +55,15 @@ func (g *segments) Keep(lengths map[uint64]uint64) {
 }
 
 func (g *segments) Write(segment uint64, slots kv.Slots, _ uint64, record kv.Recorder) kv.Writing {
-	if segment != g.newest && (segment < g.newest || g.files[segment] != nil) {
+	if !g.growing[segment] && (segment <= g.newest || g.files[segment] != nil) {
 		panic(fmt.Sprintf("a write to segment %d, which is closed", segment))
 	}
 	g.asked++
 	w := &write{segment: segment, block: block{}, polls: g.asked % 3 / 2}
 	for slot := range slots.All() {
-		w.block[slot] = kv.Record{record(nil, slot, kv.Head), record(nil, slot, kv.Body)}
+		w.block[slot] = kv.Record{record([]byte{}, slot, kv.Head), record(nil, slot, kv.Body)}
 	}
-	g.newest, g.pending = segment, append(g.pending, w)
+	g.newest, g.growing[segment], g.pending = max(g.newest, segment), true, append(g.pending, w)
 	return func() (kv.Place, bool) {
 		if w.polls > 0 {
 			w.polls--
@@ -105,9 +106,19 @@ func (g *segments) Fetch(at kv.Place) bool {
 	return !cold
 }
 
+func (g *segments) Peek(at kv.Place, slot int) (kv.Record, bool) {
+	if !g.Fetch(at) {
+		return kv.Record{}, false
+	}
+	return g.Read(at, slot, kv.Body), true
+}
+
+func (g *segments) End(segment uint64) { delete(g.growing, segment) }
+
 func (g *segments) Remove(segment uint64) {
 	if g.files[segment] == nil || slices.ContainsFunc(g.pending, func(w *write) bool { return w.segment == segment }) {
 		panic(fmt.Sprintf("the removal of segment %d, which is gone or still being written", segment))
 	}
 	delete(g.files, segment)
+	g.End(segment)
 }

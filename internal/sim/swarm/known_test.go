@@ -11,28 +11,27 @@ import (
 // by just this much, and passes every other check. Any change to the protocol's timing draws all seeds anew, and so changes both lists.
 var (
 	knownMisses = map[string]string{
-		"ailing-majority/1 goal": "the notes saved a second: 63, which is under 64",
-		"ailing-majority/2 goal": "the notes saved a second: 53, which is under 64",
-		"one-slow-node/1 aim":    "the worst p99: 59.980665ms, which is over 30.608302ms",
-		"one-slow-node/1 goal":   "the worst p99: 36.709344ms, which is over 30.608302ms",
-		"one-slow-node/2 aim":    "the worst p99: 51.387382ms, which is over 30.543272ms",
-		"one-slow-node/4 aim":    "the worst p99: 49.721551ms, which is over 31.013556ms",
-		"one-slow-node/5 aim":    "the worst p99: 62.643779ms, which is over 29.23095ms",
-		"one-slow-node/6 aim":    "the worst p99: 228.515567ms, which is over 30.145054ms",
-		"one-slow-node/6 goal":   "the worst p99: 228.515567ms, which is over 30.145054ms",
-		"one-slow-node/7 aim":    "the worst p99: 60.923543ms, which is over 30.413702ms",
-		"one-slow-node/8 aim":    "the worst p99: 63.940333ms, which is over 31.06392ms",
-		"two-ailing/1 aim":       "the worst p99: 391.208639ms, which is over 300ms",
-		"two-ailing/3 aim":       "the worst p99: 686.851061ms, which is over 300ms",
-		"two-ailing/4 aim":       "the worst p99: 354.059114ms, which is over 300ms",
-		"two-ailing/6 aim":       "the worst p99: 375.314615ms, which is over 300ms",
-		"two-ailing/7 aim":       "the worst p99: 392.723071ms, which is over 300ms",
-		"two-ailing/8 aim":       "the worst p99: 927.926164ms, which is over 300ms",
+		"ailing-majority/1 goal": "the notes saved a second: 57, which is under 64",
+		"ailing-majority/2 goal": "the notes saved a second: 55, which is under 64",
+		"ailing-majority/3 goal": "the notes saved a second: 62, which is under 64",
+		"one-slow-node/1 aim":    "the worst p99: 473.831781ms, which is over 31.136138ms",
+		"one-slow-node/1 goal":   "the worst p99: 174.000401ms, which is over 31.136138ms",
+		"one-slow-node/2 aim":    "the worst p99: 60.433524ms, which is over 29.212438ms",
+		"one-slow-node/3 aim":    "the worst p99: 60.603684ms, which is over 32.496078ms",
+		"one-slow-node/4 aim":    "the worst p99: 47.356426ms, which is over 30.210436ms",
+		"one-slow-node/5 aim":    "the worst p99: 58.406539ms, which is over 30.223816ms",
+		"one-slow-node/6 aim":    "the worst p99: 725.37802ms, which is over 30.545202ms",
+		"one-slow-node/6 goal":   "the worst p99: 538.466143ms, which is over 30.545202ms",
+		"one-slow-node/8 aim":    "the worst p99: 61.401783ms, which is over 30.95113ms",
+		"two-ailing/1 aim":       "the worst p99: 358.471647ms, which is over 300ms",
+		"two-ailing/2 aim":       "the worst p99: 767.041875ms, which is over 300ms",
+		"two-ailing/3 aim":       "the worst p99: 355.24478ms, which is over 300ms",
+		"two-ailing/5 aim":       "the worst p99: 397.835179ms, which is over 300ms",
+		"two-ailing/6 aim":       "the worst p99: 327.619627ms, which is over 300ms",
+		"two-ailing/7 aim":       "the worst p99: 355.257492ms, which is over 300ms",
+		"two-ailing/8 aim":       "the worst p99: 764.776448ms, which is over 300ms",
 	}
-	unrecoveredSeeds = []uint64{
-		5280,  // a backlog drains too slowly over thin lines
-		65720, // forwarded notes swamp their holder
-	}
+	unrecoveredSeeds = []uint64{}
 )
 
 // judge fails a test for a miss that is not the known one, and for a known one that does not show.

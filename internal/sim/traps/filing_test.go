@@ -19,7 +19,7 @@ func TestWaitingNotesOutlastACrashAtEveryMomentOfTheirFiling(t *testing.T) {
 			waiting = append(waiting, s.NewNote(absent.Address, 100))
 			s.saved(s.Offer(n[0], waiting[len(waiting)-1], s.NewNote(present.Address, 1000)))
 		}
-		for _, node := range n[2:4] { // one always spills, and one never
+		for _, node := range n[2:4] { // one always writes sheets, and one never
 			s.After(after, func() { node.CrashAt(sim.BeforeFsync, node.Start) })
 		}
 		s.Run(time.Second)
@@ -30,6 +30,29 @@ func TestWaitingNotesOutlastACrashAtEveryMomentOfTheirFiling(t *testing.T) {
 			s.waiting(node, absent, waiting...)
 		}
 		s.consumeAll(n[1], absent)
+		s.Converge()
+	}
+}
+
+func TestWaitingNotesOutlastACrashAtEveryMomentOfAMerge(t *testing.T) {
+	for after := 500 * time.Millisecond; after < time.Second; after += 4 * time.Millisecond {
+		s, n := five(t)
+		absent, node := s.Writer(), n[2] // which always writes sheets
+		var waiting []format.Note
+		for i := range 4 {
+			waiting = append(waiting, s.NewNote(absent.Address, 100))
+			s.saved(s.Offer(n[0], waiting[i]))
+			if i == 3 {
+				s.After(after, func() { node.CrashAt(sim.BeforeFsync, node.Start) })
+			}
+			s.Run(2 * time.Second)
+		}
+		node.Disarm()
+		node.Crash()
+		node.Start()
+		s.Converge()
+		s.waiting(node, absent, waiting...)
+		s.consumeAll(node, absent)
 		s.Converge()
 	}
 }

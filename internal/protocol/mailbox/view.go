@@ -1,0 +1,119 @@
+package mailbox
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"noterelay.example/noterelay/internal/format"
+)
+
+// cachedViews is enough for the mailboxes whose fetches or transitions are under way.
+const cachedViews = 512
+
+// A view is what the sheets say of one mailbox. Making it reads a page of each, so only a mailbox that is read has one.
+type view struct {
+	mailbox format.Address
+	group   group
+	sheets  []*sheet
+	tallies []*tally // by sheet
+	rows    []row    // of the sheets without a tally, in order; some may have died since
+	found   int      // the row after the last that FindWhole found
+}
+
+var noView = new(view)
+
+// view returns a mailbox's view, valid until the next call, or nil if it gave up.
+func (b *Boxes) view(s *shard, mailbox *format.Address, p patience) *view {
+	c, sheets := &b.catalog, b.sheetsOf(s)
+	if len(sheets) == 0 {
+		return noView
+	}
+	if c.views == nil {
+		c.views = make([]view, cachedViews)
+	}
+	v := &c.views[maphash.Bytes(hashSeed, mailbox[:])%cachedViews]
+	if len(v.sheets) == len(sheets) && v.mailbox == *mailbox {
+		return v
+	}
+	*v = view{mailbox: *mailbox, group: b.groupOf(mailbox), tallies: v.tallies[:0], rows: v.rows[:0]}
+	whole, scan := true, sheetScan{Boxes: b, from: rowKey{v.group, 0}, to: rowKey{v.group, noEnd}, patience: p, visit: func(r row) bool {
+		v.rows = append(v.rows, r)
+		return true
+	}}
+	for _, sh := range sheets { // each of them even if one is not in memory, so that the disk reads all at once
+		t := sh.tally(v.group)
+		v.tallies = append(v.tallies, t)
+		whole = (t != nil || sh.filter.excludes(v.group) || scan.through(sh)) && whole
+	}
+	if !whole {
+		return nil
+	}
+	v.sheets = sheets
+	return v
+}
+
+// addSheets adds a mailbox's runs in the sheets to a usage.
+func (b *Boxes) addSheets(u *Usage, v *view) {
+	for _, t := range v.tallies {
+		if t != nil {
+			u.add(t.Usage)
+		}
+	}
+	for i := range v.rows {
+		if r := &v.rows[i]; b.lives(r.arrival) {
+			u.add(r.usage())
+		}
+	}
+}
+
+func (r *row) usage() Usage { return Usage{r.arrival, r.arrival + 1, uint64(r.notes), uint64(r.bytes)} }
+
+// scanMailboxRows visits the arrivals in [from, to) of a mailbox's runs that have no keys. The visit must ask for no other view.
+func (b *Boxes) scanMailboxRows(s *shard, mailbox *format.Address, from, to uint64, visit func(arrival uint64) bool) {
+	if from < s.covered && !b.scanView(b.view(s, mailbox, patient), from, to, visit) {
+		return
+	}
+	if box := s.box(mailbox); box != nil {
+		for i := s.seek(box, from); i != 0 && s.entries[i].arrival < to && visit(s.entries[i].arrival); {
+			i = s.entries[i].next
+		}
+	}
+}
+
+func (b *Boxes) scanView(v *view, from, to uint64, visit func(arrival uint64) bool) bool {
+	rows := v.rows
+	scan := sheetScan{Boxes: b, from: rowKey{v.group, from}, to: rowKey{v.group, to}, patience: patient, visit: func(r row) bool { return visit(r.arrival) }}
+	for i, sh := range v.sheets {
+		if t := v.tallies[i]; t != nil && t.Notes > 0 && from < t.End && t.Front < to && !scan.through(sh) {
+			return false
+		}
+		for ; len(rows) > 0 && rows[0].arrival < sh.to; rows = rows[1:] {
+			if arrival := rows[0].arrival; from <= arrival && arrival < to && b.lives(arrival) && !visit(arrival) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// FindWhole finds a mailbox's run at a position without reading it, if its notes have exactly these ids. It
+// looks only among a wallet's older runs, which are each in another part of the disk. FindIDs finds all runs.
+func (b *Boxes) FindWhole(mailbox format.Address, p format.Position, ids []format.NoteID) (ref Ref, found bool) {
+	s := b.shardOf(mailbox)
+	if s.find(p) != 0 {
+		return ref, false
+	}
+	v := b.view(s, &mailbox, patient)
+	if len(v.rows) == 0 {
+		return ref, false
+	}
+	digest := b.catalog.digest(&mailbox, p, len(ids), func(i int) *format.NoteID { return &ids[i] })
+	for _, start := range [...]int{v.found, 0} { // sources mostly come in order
+		if i := slices.IndexFunc(v.rows[start:], func(r row) bool { return r.digest == digest && b.lives(r.arrival) }); i >= 0 {
+			r := &v.rows[start+i]
+			v.found = start + i + 1
+			return Ref{p, r.arrival, uint64(r.notes), uint64(r.bytes)}, true
+		}
+	}
+	return ref, false
+}
