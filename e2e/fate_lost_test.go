@@ -128,7 +128,7 @@ func TestAFolderWithALostTransitionStopsHoweverLongTheChainGrows(t *testing.T) {
 func TestTheBrowserClientDoesNotCallALostPaymentWaiting(t *testing.T) {
 	n, b := walletPage(t)
 	friend := n.newWallet("friend.key")
-	n.receive(n.wallet, n.payWallet(0, 70))
+	n.mint(n.wallet, 70)
 	fate := func() string { return script[string](n, b, "fateOfStored", n.wallet, friend, "lost") }
 	n.losing(func() {
 		equal(t, "before the loss", script[string](n, b, "fate", n.wallet, friend, "pay", "lost"), "waiting")

@@ -56,13 +56,6 @@ func (n *network) bankTurnsDown() {
 	n.client("receive", "--key", n.bankKey(), "--network", n.distrustful(), "--credit-from", "none").exits(0, "goes back")
 }
 
-// passOn has a desk consume the one note that comes for it.
-func (n *network) passOn(desk int, what string) {
-	n.Helper()
-	eventually(n.T, what+" waits at the desk", func() bool { return len(n.inbox(n.desk(desk))) == 1 })
-	n.client("receive", "--key", n.desk(desk)).exits(0, "passed on")
-}
-
 func TestADepositFromAnUnlistedSenderGoesBack(t *testing.T) {
 	n := newNetwork(t)
 	desk, bank := n.desk(0), n.newWallet("bank.key")
@@ -116,23 +109,19 @@ func TestCarryingOverNeedsEveryDesksTally(t *testing.T) {
 	equal(t, "debts that were on record, and were carried over too", object[map[string]int](done)["carried_over"], 0)
 }
 
-func TestTheBrowserClientFollowsAPaymentThroughADeskAndBack(t *testing.T) {
+func TestTheBrowserClientFollowsAPaymentThroughATellerAndBack(t *testing.T) {
 	n, b := walletPage(t)
-	friend := n.newWallet("friend.key")
-	n.receive(n.wallet, n.payWallet(0, 70))
-	fate := func(method string) string { return script[string](n, b, "fate", n.wallet, friend, method, method) }
-	equal(t, "at the desk", fate("pay"), "waiting")
-	n.passOn(0, "the payment")
-	equal(t, "passed on", fate("pay"), "arrived")
-	equal(t, "a direct note", fate("send"), "waiting")
+	friend, shop := n.newWallet("friend.key"), n.desk(1)
+	n.payWallet(0, 70)
+	fate := func(method, to string) string { return script[string](n, b, "fate", n.wallet, to, method, method) }
+	equal(t, "a payment", fate("pay", shop), "arrived")
+	equal(t, "a direct note", fate("send", friend), "waiting")
 
-	eventually(t, "both have arrived", func() bool { return len(n.inbox(friend)) == 2 })
-	n.client("receive", "--key", friend, "--network", n.distrustful(), "--credit-from", "none").exits(0)
-	n.passOn(0, "its return")
-	eventually(t, "both have come back", func() bool { return len(n.inbox(n.wallet)) == 2 })
-	const reason = "the recipient does not credit this sender"
-	equal(t, "the direct note", fate("send"), "returned "+reason)
-	equal(t, "the payment", fate("pay"), "returned the address that was paid sent it back: "+reason)
+	n.turnsDown(1, "sold out")
+	n.client("receive", "--key", friend).exits(0)
+	eventually(t, "both have come back, behind the credit", func() bool { return len(n.inbox(n.wallet)) == 3 })
+	equal(t, "the direct note", fate("send", friend), "returned the recipient does not credit this sender")
+	equal(t, "the payment", fate("pay", shop), "returned sold out")
 	n.collects(n.wallet, 70)
-	equal(t, "once another device has collected it", fate("pay"), "returned")
+	equal(t, "once another device has collected it", fate("pay", shop), "returned sold out")
 }

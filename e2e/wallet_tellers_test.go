@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
@@ -180,4 +182,57 @@ func TestTheWalletPageSpendsTheMoneyOfTwoTreasuries(t *testing.T) {
 	n.holds(n.wallet, 0)
 	n.holds(n.desk(0), 0)
 	n.holds(far, 1_000)
+}
+
+// doubtsOfARelease turns the one payment of a release's store into two in doubt: that one, and another that never left.
+const doubtsOfARelease = `async (address) => {
+	const relay = await import("/wallet/noterelay.js"), store = await relay.browserStore();
+	const folder = [(await (await fetch("/network.json")).json()).id, address, "sent/"].join("/");
+	const [{ sent }] = await store.list(folder);
+	const { noteID, parts, number, ...terms } = sent;
+	for (const doubt of [sent, { ...terms, id: relay.newPayID(), amount: 200n, time: sent.time + 1 }]) {
+		await store.put(folder + doubt.id, { sent: { ...doubt, outcome: "in_doubt" } });
+	}
+}`
+
+func TestTheWalletPageShowsMoneyOnItsWayUntilItsDeskHasSwept(t *testing.T) {
+	c := unpack(t, "871c664")
+	c.up("--tellers", "2")
+	c.visit("/network.json")
+	inPage[chromedp.Void](c, "restore", readText(t, c.path("browser.json")))
+	b := c.page
+	eval[chromedp.Void](b, fmt.Sprintf("(%s)(%q)", doubtsOfARelease, c.address(onPage)))
+	c.visit("/wallet/")
+	b.phone()
+	b.unlocks()
+	b.shows("#on-its-way", "7.00 USD more is on its way")
+	equal(t, "the balance", b.text("#balances"), "0.00 USD")
+	b.enters("#pay", c.address(shop), "3", "")
+	b.shows("#payment .notice", "cannot be spent yet")
+	b.screenshot("on-its-way")
+
+	c.collect(payroll)
+	b.shows("#balances", "7.00 USD")
+	b.hides("#on-its-way")
+	b.shows("#activity .state", "Arrived")
+	b.shows("#question", "2.00 USD")
+	b.click("#question-yes")
+	b.shows("#balances", "5.00 USD")
+	b.hides("#question")
+	b.screenshot("swept")
+	c.holds(onPage, 500)
+}
+
+func TestTheBrowserClientPaysFromBehindAStuffedMailbox(t *testing.T) {
+	n := newNetwork(t)
+	c, junk := n.library(), client.Payment{To: try.Value(client.LoadKey(n.wallet)).Address(), Memo: make([]byte, client.MaxMemo)}
+	for range 40 {
+		try.OK(t, c.SendNotes(t.Context(), try.Value(client.Seal(c.Network(), client.GenerateKey(), junk)))[0].Err)
+	}
+	n.fund(n.desk(0), 100)
+	n.transfer("pay", n.desk(0), n.wallet, 100)
+	n.awaitBalance(n.wallet, 100)
+	got := script[struct{ Balance, Bytes int }](n, n.openWalletPage(), "payAndCount", n.wallet, n.desk(1))
+	equal(t, "its balance", got.Balance, 99)
+	equal(t, "it has left most of the junk unread", got.Bytes < 10*client.MaxMemo, true)
 }

@@ -199,6 +199,19 @@
     return `${(await wallet.balance()).number}, ${summary(await wallet.collect())}, ${summary(await wallet.collect())}`;
   }
 
+  // Pays 1 as the page does, and returns the balance, and how many bytes all that has fetched.
+  async function payAndCount(login) {
+    let Bytes = 0;
+    const dial = (url) => {
+      const socket = new WebSocket(url);
+      socket.addEventListener("message", ({ data }) => (Bytes += data.byteLength));
+      return socket;
+    };
+    const wallet = await open(login, { dial });
+    await wallet.pay(undefined, { to: login.to, asset: "USD", amount: 1n }, (await wallet.balance()).number);
+    return { Balance: Number((await wallet.balance()).balances.get("USD")), Bytes };
+  }
+
   // Recalls a payment, as a device that has nothing but the key.
   async function recall(login, id) {
     const wallet = await open(login, { store: relay.memoryStore() });
@@ -229,5 +242,5 @@
     return { Took: took, Latencies: latencies };
   }
 
-  window.scripts = { doubts, sendUnmarked, writeByDefault, collectAndPay, fresh, race, resume, fate, fateOfStored, payEach, fateElsewhere, leaveInDoubt, settle, crowdReturns, statement, payAndClose, collectAfterClearing, recall, measure };
+  window.scripts = { doubts, sendUnmarked, writeByDefault, collectAndPay, fresh, race, resume, fate, fateOfStored, payEach, fateElsewhere, leaveInDoubt, settle, crowdReturns, statement, payAndClose, collectAfterClearing, payAndCount, recall, measure };
 })();

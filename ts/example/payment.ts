@@ -98,6 +98,7 @@ async function inTurn<T>(session: Session, task: () => Promise<T>): Promise<T> {
 /** Returns the payment as it was sent, or undefined if the user went back. */
 async function reviewAndSend(session: Session, payment: Required<Payment>, direct: boolean): Promise<Sent | undefined> {
   for (;;) {
+    if (!direct && !session.balances.current && !session.balances.error) await session.balances.renew();
     await session.readActivity();
     const told = repeatsOf(session, payment, direct);
     if (!direct) checkFunds(session, payment);

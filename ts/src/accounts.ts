@@ -1,6 +1,7 @@
 // What a wallet has: its own balance, and its account in each trusted treasury. To read those takes no transition.
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
+import { post } from "./direct.js";
 import { convert, duesIn, followDues } from "./earlier/shares.js";
 import { isOfAccount, zeroHash } from "./format.js";
 import { lineOf, standingsAt } from "./heirs.js";
@@ -10,11 +11,12 @@ import type { Balances, Head } from "./ledger.js";
 import type { Waiting } from "./opening.js";
 import type { Pool } from "./pool.js";
 import { Edits, emptyRegister } from "./register.js";
-import { Unanswered } from "./request.js";
+import { TellerSilent, Unanswered } from "./request.js";
 import { Books, factsOf } from "./slips/book.js";
+import { sealSlip } from "./slips/sealing.js";
 import { events, type Slip } from "./slips/slip.js";
 import { newRef } from "./slips/source.js";
-import type { Tellers } from "./teller.js";
+import { earlyMs, type Tellers } from "./teller.js";
 import type { Writer } from "./writer.js";
 
 /** How long a balance waits for the answer to an inquiry. */
@@ -37,6 +39,8 @@ export interface Holdings {
 export interface Look {
   head: Head;
   waiting: Waiting[];
+  /** It has read all of the mailbox. */
+  whole: boolean;
 }
 
 export class Accounts {
@@ -50,22 +54,20 @@ export class Accounts {
   ) {}
 
   /** An advice moves from the mailbox into the chain, so it reads them in that order. */
-  async look(): Promise<Look> {
-    const { notes, number } = await this.tellers.waiting();
+  async look(hasty: boolean): Promise<Look> {
+    const { notes, number, whole } = await this.tellers.waiting(hasty);
     const last = await this.chain.head();
     const head = last.number < number ? await this.chain.head(number) : last;
     // An advice says the same however often it is heard. Any other note must not count if the chain may have it too.
-    return { head, waiting: head.number === number ? notes : notes.filter(({ slip }) => slip?.type === "advice") };
+    return { head, whole, waiting: head.number === number ? notes : notes.filter(({ slip }) => slip?.type === "advice") };
   }
 
   /** Also opens an account that has had money, and asks after one whose view lacks something. */
   async holdings(): Promise<Holdings> {
-    const look = await this.look();
+    const look = await this.look(true);
     const { number, bound } = look.head;
     if (bound || this.pool.login.key.forDesk) return { number, balances: look.head.balances, accounts: [], onItsWay: [] };
-    const { books, edits } = await this.#booksAt(look);
-    await Promise.all(this.pool.login.network.trustedAccounts.map((treasury) => this.#inquire(hexToBytes(treasury), books, edits, look)));
-
+    const { books, edits } = await this.#statedAt(look);
     const views = this.pool.login.network.trustedAccounts.map((treasury) => ({ treasury, ...books.view(hexToBytes(treasury)) }));
     const accounts = views
       .filter((view) => view.number > 0n)
@@ -81,11 +83,23 @@ export class Accounts {
     const [first, second] = [...this.pool.login.network.tellers].filter(([, tellers]) => tellers.length > 0);
     if (!first || amount === 0n) return zeroHash;
     if (!second && !head.balances.get(asset)) return hexToBytes(first[0]);
-    const [{ books, edits }, payee] = await Promise.all([this.look().then((look) => this.#booksAt(look)), standingsAt(this.pool)(to)]);
+    const [{ books, edits }, payee] = await Promise.all([
+      this.look(true).then((look) => (look.whole ? this.#booksAt(look) : this.#statedAt(look))),
+      standingsAt(this.pool)(to),
+    ]);
     const treasury = books.choose(payee.account, asset, amount);
     // A bank's overdraft must not depend on a teller.
     const hasOnlyItsOwn = books.balances.get(asset) && !books.view(treasury).balances.get(asset) && duesIn(edits).length === 0;
     return hasOnlyItsOwn ? zeroHash : treasury;
+  }
+
+  /** A teller omits its advices while the mailbox is full. Once there is room, this has it state the account, and does not wait for that. */
+  async askAfterOmitted(): Promise<void> {
+    const { network, key } = this.pool.login;
+    const homes = network.trustedAccounts.flatMap((treasury) => network.homeOf(key.address, hexToBytes(treasury)) ?? []);
+    const inquire = async (home: Uint8Array) =>
+      post(this.pool, await sealSlip(network, key, home, { type: "inquiry", ref: newRef(), desks: [] }));
+    await Promise.allSettled(homes.map(inquire));
   }
 
   /** Returns the number of the last advice that the chain has taken in. */
@@ -110,20 +124,33 @@ export class Accounts {
     return { books, edits };
   }
 
-  /** A key with no sign of money asks nothing, since tellers pace strangers. With no answer, the view stays as it is. */
-  async #inquire(treasury: Uint8Array, books: Books, edits: Edits, { head, waiting }: Look): Promise<void> {
+  /** The same, with what the tellers add when they are asked. */
+  async #statedAt(look: Look): Promise<{ books: Books; edits: Edits }> {
+    const { books, edits } = await this.#booksAt(look);
+    await Promise.all(this.pool.login.network.trustedAccounts.map((treasury) => this.#inquire(hexToBytes(treasury), books, edits, look)));
+    return { books, edits };
+  }
+
+  /** A key with no sign of money asks nothing, since tellers pace strangers. With no answer, the view must do, unless part of the mailbox is unread. */
+  async #inquire(treasury: Uint8Array, books: Books, edits: Edits, { head, waiting, whole }: Look): Promise<void> {
     const [name, teller] = [bytesToHex(treasury), this.pool.login.network.homeOf(this.pool.login.key.address, treasury)];
     const [view, desks] = [books.view(treasury), duesIn(edits).map(({ desk }) => desk)];
     const isEarlierPayment = ({ stamp, plain }: Waiting) => plain && stamp && isOfAccount(stamp) && bytesToHex(stamp.account) === name;
     const mayHaveMoney = view.number > 0n || head.number > 0n || waiting.some(isEarlierPayment);
-    if (!teller || !(view.stale || desks.length > 0 || (!view.open && mayHaveMoney))) return;
+    if (!teller || !(!whole || view.stale || desks.length > 0 || (!view.open && mayHaveMoney))) return;
 
-    const question = `${name} ${view.open && !view.stale ? "dues" : view.number}`;
+    const question = `${name} ${whole} ${view.open && !view.stale ? "dues" : view.number}`;
     let inquiry = this.#inquiries.get(question);
-    if (!inquiry || performance.now() - inquiry.at > askAgainMs) {
+    if (!inquiry || performance.now() - inquiry.at > (whole ? askAgainMs : earlyMs)) {
       const ref = newRef();
       const isAnswer = (slip: Slip) => slip.type === "advice" && slip.event === events.stated;
-      const asking = this.tellers.ask({ teller, slip: { type: "inquiry", ref, desks }, ref, isAnswer, patienceMs: inquiryMs });
+      const asking = this.tellers.ask({
+        teller,
+        slip: { type: "inquiry", ref, desks },
+        ref,
+        isAnswer,
+        patienceMs: whole ? inquiryMs : this.pool.timeoutMs,
+      });
       const answer = asking.catch((error: unknown) => {
         if (!(error instanceof Unanswered)) throw error;
         if (!error.doubt) this.#inquiries.delete(question);
@@ -133,5 +160,6 @@ export class Accounts {
     }
     const answer = await inquiry.answer;
     if (answer) books.book(answer);
+    else if (!whole) throw new TellerSilent();
   }
 }

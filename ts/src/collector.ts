@@ -130,7 +130,7 @@ export class Collector {
   }
 
   async hasToClear(atLeast: number): Promise<boolean> {
-    return (await this.#clearable((await this.inbox.ofBalance()).notes)).length >= atLeast;
+    return (await this.#clearable((await this.inbox.ofBalance(true)).notes)).length >= atLeast;
   }
 
   async #keepUntold(notes: Incoming[]): Promise<void> {

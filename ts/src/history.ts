@@ -69,9 +69,9 @@ export class History {
     return movements;
   }
 
-  /** Lists all that the chain records, and then what the waiting advices add. It reads each transition only once. */
-  async statement(): Promise<Statement> {
-    const { head, waiting } = await this.accounts.look();
+  /** Lists all that the chain records, and then what the waiting advices add. It reads each transition only once. A `hasty` one may miss advices behind large notes. */
+  async statement(hasty = false): Promise<Statement> {
+    const { head, waiting } = await this.accounts.look(hasty);
     if (head.bound) return { number: head.number, entries: [] }; // a desk's own program has its statement
     const movements = await this.#reading.exclusive("", () => this.#upTo(head));
     const guesses = guessEntries(movements);

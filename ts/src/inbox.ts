@@ -6,6 +6,9 @@ import { front, type Cursor, type Page, type Sealed } from "./mailbox.js";
 /** How many sealed bytes are remembered. Of later notes only those are kept that bear on the balance. */
 const mostBytes = 4 * 2 ** 20;
 
+/** A hasty look goes no further into one pass. Anyone can fill a mailbox, and that must not stop its owner's payments. */
+const hastyBytes = 128 * 1024;
+
 export interface InboxSource {
   pagesFrom(floor: bigint, cursor: Cursor, seen: Set<string>): AsyncGenerator<Page>;
   /** Returns the chain's last number, if no transition after this one has consumed a note. */
@@ -29,11 +32,16 @@ class Scan {
   #fetching: Promise<void> | undefined;
   #cursor = front;
   #bytes = 0;
+  #bytesBeforePass = 0;
 
   constructor(private readonly source: InboxSource) {}
 
   get isEmpty(): boolean {
     return this.#seen.size === 0 && this.#passes.begun > 0 && !this.#pass;
+  }
+
+  get isFarBehind(): boolean {
+    return this.#bytes - this.#bytesBeforePass > hastyBytes;
   }
 
   /** Yields after each page, until a pass has ended that began after this call. */
@@ -55,7 +63,8 @@ class Scan {
       throw error;
     });
     if (!next.done) this.#add(next.value);
-    if (next.done || !next.value.more) [this.#pass, this.#passes.ended] = [undefined, this.#passes.begun];
+    if (next.done || !next.value.more)
+      [this.#pass, this.#passes.ended, this.#bytesBeforePass] = [undefined, this.#passes.begun, this.#bytes];
   }
 
   #add({ notes, cursor, number }: Page): void {
@@ -89,11 +98,15 @@ export class Inbox {
     for await (const { notes } of this.source.pagesFrom(scan.number ?? 0n, scan.rest, seen)) if (notes.length > 0) yield notes;
   }
 
-  /** Returns all the waiting notes that bear on the balance. Transition `number` had consumed none, and all that are gone, unless the chain is now past it. */
-  async ofBalance(mayLookAgain = true): Promise<{ notes: Sealed[]; number: bigint }> {
+  /**
+   * Returns the waiting notes that bear on the balance, and whether those are all. Only a `hasty` look may leave some out.
+   * Transition `number` had consumed none of them, and all that are gone, unless the chain is now past it.
+   */
+  async ofBalance(hasty = false, mayLookAgain = true): Promise<{ notes: Sealed[]; number: bigint; whole: boolean }> {
     const scan = await this.#current();
-    for (const pages = scan.pages(); !(await pages.next()).done;);
-    return scan.spoilt && mayLookAgain ? this.ofBalance(false) : { notes: [...scan.ofBalance], number: scan.number ?? 0n };
+    let whole = false;
+    for (const pages = scan.pages(); !whole && !(hasty && scan.isFarBehind);) whole = (await pages.next()).done === true;
+    return scan.spoilt && mayLookAgain ? this.ofBalance(hasty, false) : { notes: [...scan.ofBalance], number: scan.number ?? 0n, whole };
   }
 
   async #current(): Promise<Scan> {

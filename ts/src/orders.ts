@@ -40,6 +40,8 @@ export const refusalFor = (reason: number): Verdict => ({
 });
 
 export class Orders {
+  #clearing: "never" | "now" | "before" = "never";
+
   constructor(
     private readonly pool: Pool,
     private readonly chain: Chain,
@@ -53,10 +55,10 @@ export class Orders {
   async pay(paying: Paying): Promise<Result> {
     let head, source, replaced;
     try {
-      // An earlier release signed for such an id with no record, and only a claim decides that transition.
       head = await this.chain.head();
       check(!head.bound && !(head.number === 0n && this.pool.login.key.forDesk), "desk_key", deskKey);
       if (!namesSource(paying.id)) {
+        // An earlier release signed for a drawn id with no record, and only a claim decides that transition.
         const known = await this.payer.lookUp(paying, paying.header || (isPayID(paying.id) && head.number > 0n) ? undefined : head);
         if (known) return known;
       }
@@ -73,7 +75,7 @@ export class Orders {
 
   /** Reports whether the chain or the mailbox has the verdict that a store remembers. Operators that resume from old disks can lose one. */
   async isOnRecord({ treasury, ref, outcome }: Pick<Result, "outcome"> & { treasury?: string; ref?: string }): Promise<boolean> {
-    const { entries } = await this.history.statement();
+    const { entries } = await this.history.statement(true);
     return entries.some(
       (entry) => entry.treasury === treasury && entry.ref === ref && entry.kind === (outcome === "saved" ? "paid" : "refused"),
     );
@@ -99,7 +101,7 @@ export class Orders {
   /** Reports whether another store has paid from an account since the caller last looked, unless this payment has its verdict. */
   async #isReplaced({ seen, madeHere }: Paying, { ref }: Source): Promise<boolean> {
     if (seen === undefined) return false;
-    const verdicts = (await this.history.statement()).entries.filter(
+    const verdicts = (await this.history.statement(true)).entries.filter(
       ({ treasury, kind }) => treasury && ["paid", "refused"].includes(kind),
     );
     if (verdicts.some((verdict) => verdict.ref === bytesToHex(ref))) return false;
@@ -143,7 +145,10 @@ export class Orders {
   async #clearIfDue(advised: bigint, treasury: Uint8Array, head: Head): Promise<void> {
     // The verdict stands, whatever becomes of this. The next payment tries again.
     const waiting = advised - (await this.accounts.cleared(treasury, head).catch(() => advised));
-    const clearing = waiting >= clearAt && this.collector.clear(clearAt).catch(() => {});
-    if (waiting >= 4 * clearAt) await clearing;
+    if (waiting < clearAt || this.#clearing === "now") return;
+    const isOverdue = this.#clearing === "never" && waiting >= 4 * clearAt;
+    this.#clearing = "now";
+    const clearing = Promise.allSettled([this.collector.clear(clearAt)]).then(() => (this.#clearing = "before"));
+    if (isOverdue) await clearing;
   }
 }

@@ -21,7 +21,7 @@ export interface Errand {
 }
 
 /** An answer can come this long before a fetch shows it. */
-const earlyMs = 5000;
+export const earlyMs = 5000;
 
 export class Tellers {
   #early: { answer: Waiting; at: number }[] = [];
@@ -57,7 +57,7 @@ export class Tellers {
     try {
       for (let waits = 1; performance.now() < deadline; waits++) {
         // That operator may have missed the answer. Or another device has cleared it, and only a fresh try brings another.
-        const missed = await among((await this.inbox.ofBalance()).notes);
+        const missed = await among((await this.inbox.ofBalance(true)).notes);
         if (missed) return missed;
         if (waits % 2 === 0 && (await isConsumed(this.pool, teller, note.id))) {
           note = await sealSlip(network, key, teller, slip);
@@ -73,10 +73,10 @@ export class Tellers {
   }
 
   /** Opens the waiting notes that bear on the balance, and adds the answers that no fetch has shown yet. */
-  async waiting(): Promise<{ notes: Waiting[]; number: bigint }> {
-    const { notes, number } = await this.inbox.ofBalance();
+  async waiting(hasty = false): Promise<{ notes: Waiting[]; number: bigint; whole: boolean }> {
+    const { notes, ...look } = await this.inbox.ofBalance(hasty);
     this.#early = this.#stillEarly().filter(({ answer }) => !notes.some(({ note }) => equalBytes(note.id, answer.id)));
-    return { notes: [...this.#early.map(({ answer }) => answer), ...(await this.opener.open(notes))], number };
+    return { notes: [...this.#early.map(({ answer }) => answer), ...(await this.opener.open(notes))], ...look };
   }
 
   #stillEarly() {

@@ -163,9 +163,11 @@ export class Wallet {
     return this.#collector.preview();
   }
 
-  /** Consumes the waiting notes. It credits those that it trusts, and sends the other payments back. It also returns what `clear` has consumed. */
-  collect(): Promise<Collected> {
-    return this.#collector.collect();
+  /** Consumes the waiting notes. It credits those that it trusts, and sends the other payments back. It also returns what `clear` has consumed, and opens the wallet's accounts. */
+  async collect(): Promise<Collected> {
+    const collected = await this.#collector.collect();
+    if (collected.notes.length > 0) await this.#accounts.askAfterOmitted();
+    return collected;
   }
 
   /** Moves the tellers' advices into the chain, if 16 or more wait, so that the mailbox stays short. `pay` does that by itself. */
