@@ -20,6 +20,7 @@ func (n *network) losing(writes func()) {
 	}
 	n.restart(all...)
 	n.awaitVoters(all...)
+	n.startTellers()
 	writes()
 	n.down()
 	for _, operator := range all {
@@ -32,6 +33,8 @@ func (n *network) losing(writes func()) {
 	try.OK(n.T, os.RemoveAll(filepath.Join(n.tellers(), "state"))) // which is ahead of their chains
 	n.restart(all...)
 	n.awaitVoters(all...)
+	try.OK(n.T, os.RemoveAll(filepath.Join(n.tellers(), "state"))) // which is ahead of the operators
+	n.startTellers()
 }
 
 func TestALostPaymentIsNeitherWaitingNorSaved(t *testing.T) {

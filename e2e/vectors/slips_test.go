@@ -149,3 +149,34 @@ func readSource(_ *testing.T, input string) (fields, error) {
 	source, err := keyed.SourceOf(home, alice, string(id), terms, []format.Hash{treasury})
 	return fields{"treasury": source.Treasury.String(), "ref": source.Ref.String()}, err
 }
+
+// reasons goes as far as the first number that has no words.
+func reasons() []vector {
+	all := []vector{bad("past a byte", "8002", "malformed")}
+	for reason, known := slip.None, true; known; reason++ {
+		all = append(all, good(fmt.Sprint(uint8(reason)), encode(&reason), fields{"words": reason.String()}))
+		known = !strings.HasPrefix(reason.String(), "reason ")
+	}
+	return all
+}
+
+func readReason(_ *testing.T, input string) (fields, error) {
+	var reason slip.Reason
+	err := decode(input, &reason)
+	return fields{"words": reason.String()}, err
+}
+
+func bindings() []vector {
+	to := func(name string, treasury format.Hash) vector {
+		binding := keyed.Source{Treasury: treasury, Ref: sliptest.Ref}.Bind(bob.Address(), someTerms)
+		return good(name, encode(binding), fields{"treasury": treasury.String(), "ref": sliptest.Ref.String()})
+	}
+	own := to("to the own balance", format.Hash{})
+	return []vector{to("to a treasury", trustedTreasury), own, bad("with a treasury of zeros", own.Input+format.Hash{}.String(), "malformed")}
+}
+
+func readBinding(_ *testing.T, input string) (fields, error) {
+	var binding keyed.Binding
+	err := decode(input, &binding)
+	return fields{"treasury": binding.Treasury.String(), "ref": slip.Ref(binding.Note[:]).String()}, err
+}

@@ -66,6 +66,8 @@ var kinds = map[string]kind{
 	"slips/slip":      {slips, readSlip},
 	"slips/enclosure": {enclosures, readEnclosure},
 	"slips/source":    {sources, readSource},
+	"slips/reason":    {reasons, readReason},
+	"slips/binding":   {bindings, readBinding},
 }
 
 // classes tells the Go errors apart by their words.

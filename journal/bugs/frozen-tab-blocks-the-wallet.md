@@ -11,4 +11,8 @@ The frozen tab's own payment is left to it, and stays in doubt. Stealing the loc
 
 **Tests.** `TestAFrozenTabHoldsUpNoOther`, and in `ts/test/outcomes.test.ts`, "a tab that never gives up its turn holds up nothing".
 
+**The store too.** A tab that froze inside an IndexedDB transaction still blocked the others, since a transaction that commits by itself first waits for its tab to take the results.
+The store now calls `commit()` in the task that begins each one. `TestATabThatStopsInTheMiddleOfAStoreCallHoldsUpNoOther` first passed without that, since Chromium aborts the blocker after a minute.
+So it also checks that the stopped tab's call succeeds.
+
 **Cost.** Beside such a tab, each payment waits 7 s.

@@ -11,7 +11,7 @@ import type { Balances, Head } from "./ledger.js";
 import type { Waiting } from "./opening.js";
 import type { Pool } from "./pool.js";
 import { Edits, emptyRegister } from "./register.js";
-import { TellerSilent, Unanswered } from "./request.js";
+import { Unanswered } from "./request.js";
 import { Books, factsOf } from "./slips/book.js";
 import { sealSlip } from "./slips/sealing.js";
 import { events, type Slip } from "./slips/slip.js";
@@ -124,20 +124,21 @@ export class Accounts {
     return { books, edits };
   }
 
-  /** The same, with what the tellers add when they are asked. */
+  /** The same, with what the tellers add when they are asked. If one cannot make up for an unread mailbox, it reads that after all. */
   async #statedAt(look: Look): Promise<{ books: Books; edits: Edits }> {
     const { books, edits } = await this.#booksAt(look);
-    await Promise.all(this.pool.login.network.trustedAccounts.map((treasury) => this.#inquire(hexToBytes(treasury), books, edits, look)));
-    return { books, edits };
+    const inquire = (treasury: string) => this.#inquire(hexToBytes(treasury), books, edits, look);
+    const known = await Promise.all(this.pool.login.network.trustedAccounts.map(inquire));
+    return look.whole || known.every(Boolean) ? { books, edits } : this.#booksAt(await this.look(false));
   }
 
-  /** A key with no sign of money asks nothing, since tellers pace strangers. With no answer, the view must do, unless part of the mailbox is unread. */
-  async #inquire(treasury: Uint8Array, books: Books, edits: Edits, { head, waiting, whole }: Look): Promise<void> {
+  /** Reports whether all is known that the teller could add. A key with no sign of money asks nothing, since tellers pace strangers. */
+  async #inquire(treasury: Uint8Array, books: Books, edits: Edits, { head, waiting, whole }: Look): Promise<boolean> {
     const [name, teller] = [bytesToHex(treasury), this.pool.login.network.homeOf(this.pool.login.key.address, treasury)];
     const [view, desks] = [books.view(treasury), duesIn(edits).map(({ desk }) => desk)];
     const isEarlierPayment = ({ stamp, plain }: Waiting) => plain && stamp && isOfAccount(stamp) && bytesToHex(stamp.account) === name;
     const mayHaveMoney = view.number > 0n || head.number > 0n || waiting.some(isEarlierPayment);
-    if (!teller || !(!whole || view.stale || desks.length > 0 || (!view.open && mayHaveMoney))) return;
+    if (!teller || !(!whole || view.stale || desks.length > 0 || (!view.open && mayHaveMoney))) return true;
 
     const question = `${name} ${whole} ${view.open && !view.stale ? "dues" : view.number}`;
     let inquiry = this.#inquiries.get(question);
@@ -149,7 +150,7 @@ export class Accounts {
         slip: { type: "inquiry", ref, desks },
         ref,
         isAnswer,
-        patienceMs: whole ? inquiryMs : this.pool.timeoutMs,
+        patienceMs: inquiryMs,
       });
       const answer = asking.catch((error: unknown) => {
         if (!(error instanceof Unanswered)) throw error;
@@ -160,6 +161,6 @@ export class Accounts {
     }
     const answer = await inquiry.answer;
     if (answer) books.book(answer);
-    else if (!whole) throw new TellerSilent();
+    return answer !== undefined;
   }
 }

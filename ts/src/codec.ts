@@ -63,6 +63,15 @@ export function mapped<A, B>(codec: Codec<A>, from: (a: A) => B, to: (b: B) => A
   return { write: (out, value) => codec.write(out, to(value)), read: (input) => from(codec.read(input)) };
 }
 
+/** A codec that reads only values for which a rule holds. */
+export function where<T>(codec: Codec<T>, holds: (value: T) => boolean): Codec<T> {
+  const checked = (value: T) => {
+    check(holds(value), "malformed", "a value breaks a rule of its kind");
+    return value;
+  };
+  return mapped(codec, checked, (value) => value);
+}
+
 function uint(limit: bigint): Codec<bigint> {
   const within = (value: bigint) => {
     if (value < 0n || value > limit) check(false, "malformed", `${value} is not from 0 to ${limit}`);

@@ -7,7 +7,7 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { Chain } from "./chain.js";
-import { bool, bytes, decode, encode, fromText, struct, text, trailing, u64, type Of } from "./codec.js";
+import { bool, bytes, decode, encode, fromText, struct, text, trailing, u64, where, type Of } from "./codec.js";
 import { check } from "./errors.js";
 import { Address, Hash, NoteID, zeroHash, type Header } from "./format.js";
 import { Key } from "./keys.js";
@@ -68,8 +68,10 @@ export function payoutOf(net: Network, id: string, order: Order): { key: Uint8Ar
   return { key: net.digest("idempotency key", encode(text(256), id)).slice(0, 16), terms: termsOf(net, order).slice(0, 16) };
 }
 
+const Treasury = where(Hash, (id) => !equalBytes(id, zeroHash));
+
 /** What an id was first used for. `saved` marks a note that was saved before its id was recorded. */
-const IDRecord = struct<IDRecord>({ paid: bool, terms: Hash, to: Address, note: NoteID, saved: bool, treasury: trailing(Hash) });
+export const IDRecord = struct<IDRecord>({ paid: bool, terms: Hash, to: Address, note: NoteID, saved: bool, treasury: trailing(Treasury) });
 export interface IDRecord {
   paid: boolean;
   terms: Uint8Array;

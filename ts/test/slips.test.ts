@@ -3,15 +3,17 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { bytes, decode, encode, fromText, struct, text, u64, type Codec } from "../src/codec.js";
+import { bytes, decode, encode, fromText, struct, text, u64, u8, type Codec } from "../src/codec.js";
 import { convert } from "../src/earlier/shares.js";
 import { Address, Hash, Note, Stamp, zeroHash } from "../src/format.js";
+import { IDRecord } from "../src/keyed.js";
 import { formatAddress, parseAddress } from "../src/keys.js";
 import { Balances } from "../src/ledger.js";
 import { Edits, emptyRegister } from "../src/register.js";
 import { Route } from "../src/route.js";
 import { checkNoteID } from "../src/seal.js";
 import { Books, Output, type Arrival } from "../src/slips/book.js";
+import { reasonText } from "../src/slips/reasons.js";
 import { enclose, openOwnEnclosure, openOwnSlip, sealSlip, slipOpener } from "../src/slips/sealing.js";
 import { Payment, Slip, termsOf, Why } from "../src/slips/slip.js";
 import { idOf, newRef, sourceOf } from "../src/slips/source.js";
@@ -45,6 +47,11 @@ const kinds: Record<string, (input: string) => Fields | Promise<Fields>> = {
     assert.deepEqual(await openOwnEnclosure(home, alice, payment, enclosure), memo);
     assert.deepEqual(await enclose(home, alice, payment, memo), enclosure);
     return { memo: bytesToHex(memo) };
+  },
+  reason: (input) => ({ words: reasonText(read(u8, input)) }),
+  binding(input) {
+    const { treasury = zeroHash, note } = read(IDRecord, input);
+    return { treasury: bytesToHex(treasury), ref: bytesToHex(note.subarray(0, 16)) };
   },
   source(input) {
     const { id, terms, trusted } = read(struct({ id: text(256), terms: Hash, trusted: Hash }), input);

@@ -1,7 +1,7 @@
 // The typed notes of docs/slips.md.
 import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bool, bytes, encode, fixed, list, mapped, maxU64, struct, text, u64, u8, union, type Codec, type Of } from "../codec.js";
+import { bool, bytes, encode, fixed, list, mapped, maxU64, struct, text, u64, u8, union, where, type Codec, type Of } from "../codec.js";
 import { check } from "../errors.js";
 import { Address, Hash, NoteID } from "../format.js";
 import { usable } from "../keys.js";
@@ -9,15 +9,6 @@ import { Balances } from "../ledger.js";
 import { maxMemo, validAsset } from "../seal.js";
 
 export const events = { stated: 0, paid: 1, refused: 2, credited: 3, returned: 4, takenBack: 5, notRecalled: 6, swept: 7 } as const;
-
-/** A codec that reads only values for which a rule holds. */
-function where<T>(codec: Codec<T>, holds: (value: T) => boolean): Codec<T> {
-  const checked = (value: T) => {
-    check(holds(value), "malformed", "a slip breaks a rule of its kind");
-    return value;
-  };
-  return mapped(codec, checked, (value) => value);
-}
 
 export const Ref = fixed(16);
 const Half = fixed(16);
