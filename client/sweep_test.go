@@ -253,3 +253,18 @@ func TestTheReturnsThatAnEarlierReleaseHeldStillGoBack(t *testing.T) {
 	tr.expectNoDebts(wallet)
 	tr.expectAccount(wallet, 9, desk)
 }
+
+func TestAnyFolderOfALoneKeyTakesBackAnEarlierPaymentOnce(t *testing.T) {
+	w, friend := newWorld(t), client.GenerateKey()
+	payer := w.funded(70)
+	x := w.extendAsEarlier(payer, func(x *format.Transition, change *ledger.Change) {
+		tag, salt := w.addEarlierOutput(x, change, payer, payer.Seed(), friend, 70, client.Route{}), x.Public().Salt
+		change.Edits = []ledger.Edit{{Key: ledger.TagsKey(x.Number), Value: append(tag[:], salt[:]...)}}
+		change.Payouts = []ledger.Payout{{Key: [16]byte{1}, Note: x.Outputs[0].ID}}
+	})
+	w.receiveWith(friend, client.WriterOptions{Credit: &client.Policy{}}, 1)
+	w.receiveWith(payer, client.WriterOptions{Credit: &client.Policy{}}, 1)
+	w.expectBalance(payer, 70)
+	w.returnTo(payer, friend, returnOfOutput(x, 70, client.Route{}))
+	w.expectBalance(payer, 70)
+}

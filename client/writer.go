@@ -42,8 +42,8 @@ import (
 //	custody.go   the recovery key that the chain names
 //	colleagues.go  keeping up with the account's amendments
 //	handover.go  leaving the account; bounces.go and departures.go are the payers' side of that
-//	convert.go   converting a chain of an earlier release; suspense.go has the money that this cannot prove
-//	book.go      what is stored; event.go reads it back, and recheck.go compares an earlier release's with the chain
+//	upgrade_*.go what earlier releases left; suspense.go has the money that waits for a person
+//	book.go      what is stored; event.go reads it back, and upgrade_recheck.go compares an earlier release's with the chain
 
 // WriterOptions adjust a Writer. Callbacks must not wait for the Writer's methods.
 type WriterOptions struct {

@@ -1,5 +1,7 @@
 # The money of earlier releases
 
+[The sweep](sweep.md) has since replaced what this says of wallets' conversions and of their returns that wait.
+
 ## The problem
 
 Ten of the 36 known issues of `871c664` were about money or ids that an earlier release had left. Each had been met with a patch: when a return arrived, four `recall` functions

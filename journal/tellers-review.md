@@ -29,7 +29,7 @@ A throwaway test showed each of the first four. The rest come from reading.
 
 - **A bank's uncollected earlier payment is in nobody's books.** If the desk recorded a debt for it, the bank reads that its money is at a teller, while the sweep enters the debt as paid out and sends nothing.
   A lone key cannot know that it is a bank. Sweeping the debt to the bank's account would mend that, but revives money that [the total counts as gone](banks.md). A fresh payout could be settled outside twice.
-  The upgrade must choose. Until it does, a bank must collect all before it upgrades.
+  [The sweep](sweep.md) now puts that debt in suspense.
 - **One cent makes any number of accounts.** It passed through 100 new keys with the pace at 0, and left 302 records. Such a key is never paced again, even when it is empty.
   Keys that were never credited also leave an account each, at the pace. No account is ever deleted. Only a fee, or a least first credit, would bound that.
 - A recall of a payment that was never made says "claimed", if the payee's account is open and was ever credited. So any wallet can learn that of any address.

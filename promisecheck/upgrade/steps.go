@@ -124,7 +124,7 @@ func (t *trial) addTellers() (err error) {
 	commands := [][]string{
 		{"account", "card", "--role", "teller", "--name", "tellers", "--key", "tellers", "--out", "tellers.card"},
 		{"account", "card", "--role", "bank", "--name", "bank", "--key", t.bank.key(), "--out", "bank.card"},
-		as(t.desks[0], "account", "propose", "--add", "tellers.card", "--add", "bank.card", "--out", "tellers.change"),
+		as(t.desks[0], "account", "propose", "--add", "tellers.card", "--add", "bank.card", "--threshold", "2", "--out", "tellers.change"),
 	}
 	apply := as(t.desks[0], "account", "apply", "--change", "tellers.change")
 	for _, desk := range t.desks {

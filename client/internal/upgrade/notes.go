@@ -15,7 +15,7 @@ type Chain struct {
 	Net      *format.Network
 	Key      format.Key
 	Treasury format.Hash // zero for a lone key
-	// Shown finds an earlier release's output in the state folder, by the start of its id.
+	// Shown finds an earlier release's output in the state folder, by the start of its id. Of another folder's, it knows only the place.
 	Shown func(slip.Ref) (Output, seal.Origin, bool)
 }
 
@@ -106,12 +106,14 @@ func (c Chain) returnIn(note *money.Note) (r Return, returns bool) {
 func (c Chain) bookReturn(d *money.Draft, facts *money.Facts, note money.Note, r Return) money.Verdict {
 	payer := r.Returns.Partition
 	own := payer == c.Key.Address()
-	tags := d.Get(ledger.TagsKey(r.Returns.Number))
-	paid := own && (r.Bounce || IsTagged(c.Net, c.Key, tags, r))
-	if out, origin, shown := c.Shown(slip.Ref(r.Returns.Note[:])); facts.Account == nil && own && shown && out == (Output{out.Note, note.From, r.Asset, r.Amount, seal.Route{}}) {
-		// A lone key kept no sums of what it paid, and at first no tags.
-		paid, r.Returns, note.Plain = true, &origin, &seal.Content{Asset: r.Asset, Amount: r.Amount, Route: seal.Route{Returns: &origin}}
+	paid := own && r.Bounce
+	if out, origin, shown := c.Shown(slip.Ref(r.Returns.Note[:])); shown && own && !r.Bounce && facts.Account == nil {
+		// A lone key kept no sums of what it paid, so a slip is read as the earlier return. At first it kept no tags either.
+		paid, r.Route = out == Output{origin.Note, note.From, r.Asset, r.Amount, seal.Route{}}, seal.Route{Returns: &origin}
+		note.Plain = &seal.Content{Asset: r.Asset, Amount: r.Amount, Route: r.Route}
 	}
+	tags := d.Get(ledger.TagsKey(r.Returns.Number))
+	paid = paid || own && IsTagged(c.Net, c.Key, tags, r)
 	cameBack := ledger.ReturnedKey(r.Returns.Number, r.Returns.Index)
 	r.Proved = paid && d.Get(cameBack) == nil && (facts.Account != nil || r.From == note.From)
 	r.Own = own && note.Plain != nil // a slip names no transition, so only sums can show it

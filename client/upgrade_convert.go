@@ -17,7 +17,7 @@ import (
 	"noterelay.example/noterelay/internal/money"
 )
 
-// This file, sweep.go, suspense.go, carry.go and tally.go do the I/O of the package upgrade, which has the rules.
+// The files upgrade_*.go and suspense.go do the I/O of the package upgrade, which has the rules.
 // The first claim of a chain with no ledger version reads all of it, and the next transitions record what that showed.
 
 // conversion is how far that has come. It is the loop's own.
@@ -316,6 +316,11 @@ func (w *Writer) readShownOutputs() error {
 		return nil
 	}
 	shown := map[Ref]shownOutput{}
+	if w.account.Load() == nil {
+		if err := w.placeInherited(shown); err != nil {
+			return err
+		}
+	}
 	for e, err := range w.Events(w.Trimmed()) {
 		if err != nil {
 			return err
@@ -335,6 +340,19 @@ func (w *Writer) readShownOutputs() error {
 	}
 	w.duties.conversion.shown.Store(&shown)
 	return nil
+}
+
+// placeInherited adds the places of the payments that a lone key made from other folders. The chain lists those that had an id.
+// One that shared its transition may not be the first output there, and then matches no tag.
+func (w *Writer) placeInherited(shown map[Ref]shownOutput) error {
+	return scan(w.book.store, payoutPrefix, func(_ string, value []byte) error {
+		var paid ledger.PastPayout
+		err := decodeRecord(value, paid.Code)
+		if err == nil && !paid.Refuses() {
+			shown[Ref(paid.Note[:])] = shownOutput{origin: Origin{Partition: w.key.Address(), Number: paid.Number, Note: paid.Note}}
+		}
+		return err
+	})
 }
 
 func (out *output) earlier() upgrade.Output {
