@@ -76,7 +76,7 @@ func TestAnIDKeepsItsFirstUseOnEveryMachine(t *testing.T) {
 }
 
 func TestADeskThatPaysUnderIDsSendsNoMoneyUnderThem(t *testing.T) {
-	w, ctx, bob := newWorld(t), t.Context(), client.GenerateKey()
+	w, ctx, bob := newWorld(t), t.Context(), soleBank
 	key := w.desk(100)
 	outbox, running := w.outbox(w.client, key), w.writer(w.client, key, client.WriterOptions{})
 	try.OK(t, running.Claim(ctx))
@@ -92,7 +92,7 @@ func TestADeskDoesNotPayWhatItsKeySentBeforeItJoined(t *testing.T) {
 	w, ctx, key, bob := newWorld(t), t.Context(), client.GenerateKey(), client.GenerateKey()
 	expect(t, result(w.outbox(w.client, key).Send(ctx, "a", usd(bob, 7))), client.Saved)
 	w.send(usd(key, 100))
-	running := w.writer(w.client, key, client.WriterOptions{Account: &client.Account{Partitions: []client.Address{key.Address()}}})
+	running := w.writer(w.client, key, client.WriterOptions{Account: soleDesk(key)})
 	try.OK(t, running.Receive(ctx))
 
 	expect(t, result(running.Pay(ctx, "a", usd(bob, 7))), client.Refused, client.ErrKeyReused)

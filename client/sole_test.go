@@ -20,7 +20,7 @@ func TestASoleWriterWithDefaultOptionsGetsTrueOutcomes(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, ctx := newWorld(t), t.Context()
-			key, payee, options := c.fund(w, 50), client.GenerateKey(), client.WriterOptions{State: t.TempDir(), PrivateIDs: c.private}
+			key, payee, options := c.fund(w, 50), soleBank, client.WriterOptions{State: t.TempDir(), PrivateIDs: c.private}
 			writer := w.writer(w.client, key, options)
 			expect(t, result(writer.Pay(ctx, "first", usd(payee, 51))), client.Refused, client.ErrOverdraft)
 
