@@ -150,7 +150,7 @@ func (d *draft) consume(note *Incoming) money.Verdict {
 	}
 	note.conclude(verdict, passedOn)
 	d.recordFate(note, verdict)
-	d.listOutputs(d.teller && (note.Kind == KindOrder || note.Kind == KindRecall))
+	d.listOutputs(d.teller && (note.Kind == KindOrder || note.Kind == KindRecall || note.Stamp.IsBounce() && note.Amount == 0))
 	d.list(note)
 	return verdict
 }

@@ -21,7 +21,7 @@ func (w *world) expectPaid(payee client.Key, want int) {
 func (w *world) raceSendAndPay(outbox *client.Outbox, writer *client.Writer) {
 	w.t.Helper()
 	const count = 10
-	payee := client.GenerateKey()
+	payee, before := soleBank, len(try.All(w.client.Inbox(w.t.Context(), soleBank)))
 	var group sync.WaitGroup
 	var sent, paid [count]client.Result
 	for i := range count {
@@ -38,7 +38,7 @@ func (w *world) raceSendAndPay(outbox *client.Outbox, writer *client.Writer) {
 		expect(w.t, winner, client.Saved)
 		expect(w.t, loser, client.Refused)
 	}
-	w.expectPaid(payee, count)
+	w.expectPaid(payee, before+count)
 }
 
 func TestAnIDKeepsItsFirstUseOnEveryMachine(t *testing.T) {

@@ -21,7 +21,7 @@ var moneyRules = []breakage{
 	inEconomy("a teller credits a stranger's transfer", "forgery credited", "book.go", "d.facts.isColleague(note.Stamp) && d.facts.keeps(", "d.facts.keeps("),
 	inEconomy("a teller takes a deposit", "credited against its will", "book.go", "case d.facts.isTeller(), d.facts.Account.IsFormerBank", "case d.facts.Account.IsFormerBank"),
 	inEconomy("a desk believes anyone", "forgery credited", "book.go", "!named && !note.Accepted &&", "false &&"),
-	inEconomy("a desk believes no bank", "wrong verdict", "book.go", " || deposits && f.Account.IsBank(note.From)", ""),
+	inEconomy("a desk believes no bank", "wrong verdict", "book.go", "deposits && f.Account.IsBank(note.From)", "deposits && false"),
 
 	// Spend
 	inEconomy("an order may overdraw", "overdrawn", "teller.go", "case !d.debitAccount(payer, o.Asset, amountOf(&t.Payment)):", "case !d.debitAccount(payer, o.Asset, amountOf(&t.Payment)) && false:"),
@@ -67,6 +67,7 @@ var moneyRules = []breakage{
 	inEconomy("a desk keeps another treasury's advice", "a desk keeps a wallet's credit", "wallet.go", "if a.Event != slip.Credited || a.Open ||", "if true ||"),
 
 	// Heirs
+	inEconomy("a credit to a desk that has left stands", "false verdict", "returns.go", "if s.Event == slip.Credited && ", "if false && "),
 	inEconomy("a bounced return is dropped", "return dropped", "returns.go", "return d.sendToHeir(note, s)", "return Verdict{}"),
 	inEconomy("money with no heir is dropped", "money made or lost", "returns.go", "case d.facts.Account != nil && r.Treasury == d.facts.Treasury:", "case false:"),
 	inEconomy("an heir does not wait for an estate", "return dropped", "returns.go", "if desk != d.facts.Self {", "if false {"),

@@ -226,7 +226,7 @@ func (j judge) recall(r *slip.Recall) {
 		asker = j.p
 	}
 	a := j.account(j.p, r.Payee)
-	c, turnedDown := a.credits[*r], from == a.holder && j.arrival.stamp != nil
+	c, turnedDown := a.credits[*r], from == a.holder && j.arrival.stamp != nil || j.arrival.note.Stamp.IsBounce()
 	due := c != nil && j.facts.Now >= c.at+slip.Time(claimPeriod.Milliseconds())
 	entitled := c != nil && (j.arrival.stamp != nil || r.Payer == from.address) && c.by == asker
 	allowed := c != nil && !c.undone && !a.open && (turnedDown || due && entitled)

@@ -139,6 +139,8 @@ func (j judge) booked() {
 	default:
 		if j.p.isTeller() && !a.note.Stamp.IsBounce() {
 			j.bookedAtTeller()
+		} else if advice, is := s.(*slip.Advice); is && a.from == j.p && a.note.Stamp.IsBounce() && advice.Event == slip.Credited {
+			j.recall(&slip.Recall{Payer: advice.Party, Payee: a.to.address, Ref: advice.Ref})
 		}
 	}
 	j.checkTurnedDown()
