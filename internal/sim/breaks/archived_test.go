@@ -4,7 +4,7 @@ var archived = []breakage{
 	broken("an id is paid before the archive is searched", inClient+"TestAnIDInTheArchivePaysOnceAfterANewOne", "paid twice",
 		edit{"clientcore/writer/build.go", "if !m.host.Checked(p)", "if false"}),
 	broken("a folder forgets its gap", inClient+"TestAnIDInTheArchivePaysOnce", "paid twice",
-		edit{"../client/skip.go", "putGap(0, number), ", ""}),
+		edit{"../client/skip.go", "putGap(0, number, horizon), ", ""}),
 	broken("an id is refused before the archive is searched", inClient+"TestAnIDIsInDoubtWhileTheArchiveCannotBeSearched", "want in_doubt",
 		edit{"clientcore/writer/refusal.go", `p.ID == "" || m.PrivateIDs`, "true || m.PrivateIDs"}),
 	broken("a return is judged without its archived tag", inClient+"TestAReturnOfAnArchivedPaymentIsCreditedOnce", "misjudged",

@@ -80,7 +80,7 @@ var moneyRules = []breakage{
 	inEconomy("an order does not open the account", "false advice", "teller.go", "a.Holder, a.Latest = &from, max(a.Latest, o.Ref.Time())\n\t\td.enter(a, nil, advice)", "a.Latest = max(a.Latest, o.Ref.Time())\nd.enter(a, &from, advice)"),
 	inEconomy("a credit is recalled twice", "false verdict", "recall.go", "\td.put(undoneKey, &back.Reason)\n", ""),
 	inEconomy("a recall waits for no period", "wrongly recalled", "recall.go", "case asker != nil && d.facts.Now < credit.until:", "case false:"),
-	inEconomy("any member recalls a payment", "wrongly recalled", "recall.go", " || asker != nil && *asker != credit.by", ""),
+	inEconomy("any member recalls a payment", "wrongly recalled", "recall.go", "asker != nil && *asker != credit.by", "false"),
 	inEconomy("any wallet recalls a payment", "recalled by another", "recall.go", "if r.Payer != note.From {", "if false {"),
 
 	// Sweep
