@@ -14,7 +14,8 @@ const (
 	retryPause    = 5 * time.Millisecond   // before asking again for entries that could not be followed
 	firstPatience = 300 * time.Millisecond // before an owner repeats itself
 	maxPatience   = 2 * time.Second
-	strandedAfter = time.Second // before a follower finishes a tail that nobody else does
+	orphanedAfter = 100 * time.Millisecond // before a follower finishes a tail that a reader waits for, if its owner is gone
+	strandedAfter = time.Second            // before a follower finishes a tail that nobody else does
 )
 
 // A lead is this replica's own term.
@@ -186,6 +187,9 @@ func (c *chain) stepDown() {
 // nudge acts on a log that has stood still with work unfinished.
 func (c *chain) nudge() {
 	switch still := c.h.Now - c.progress; {
+	case c.orphaned(still):
+		c.asked = true // by the reader's barrier
+		c.rescue(still)
 	case !c.hasWork() || still < c.patience:
 	case c.lead != nil:
 		sent := c.progress
@@ -199,6 +203,12 @@ func (c *chain) nudge() {
 	case len(c.tail) > 0 && still >= strandedAfter && c.stranded(still):
 		c.rescue(still)
 	}
+}
+
+// orphaned reports whether a reader waits for a tail whose owner is gone. A writer with more to write has by then turned to another operator.
+func (c *chain) orphaned(still time.Duration) bool {
+	waits := len(c.barriers) > 0 && len(c.tail) > 0 && c.lead == nil && c.patience == firstPatience && still >= orphanedAfter
+	return waits && c.h.Others(c.Promise.Operator) && c.h.Gone(c.h.Home(c.Promise.Operator, c.shard.ID)) && !c.h.Lagging()
 }
 
 // stranded reports whether the news of a tail is not merely on its way. An owner that lives and is late

@@ -80,6 +80,9 @@ func (h *Host) wasStuck() bool {
 
 func (h *Host) syncIsSlow() bool { return h.syncing && h.Now-h.closed > aliveFor*2/3 }
 
+// Gone reports whether a node's connection has closed, and it has given no sign of life since.
+func (h *Host) Gone(id wire.NodeID) bool { return !h.peer(id).connected }
+
 // Beat takes a sign, from outside the protocol's mail, that a node runs and hears this one.
 func (h *Host) Beat(id wire.NodeID) { h.peer(id).showLife(h.Now) }
 

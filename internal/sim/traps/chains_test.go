@@ -6,6 +6,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/sim"
 	"noterelay.example/noterelay/internal/sim/scene"
 )
@@ -194,6 +195,20 @@ func TestADroppedTailDeletesNoLateCopyOfItsNotes(t *testing.T) {
 	s.saved(s.Offer(n[1], note)) // a copy that comes now is checked against the spent ids
 	s.Run(ages)
 	s.waiting(n[0], w, note)
+}
+
+// A teller or a shop has nothing to write until its fetch returns, so no writer opens the next term.
+func TestAFetchDoesNotWaitOutAnOwnerThatIsGone(t *testing.T) {
+	s, n := five(t)
+	w := s.Writer()
+	s.Save(n[1], w.Address)
+	s.Hold(sim.Is[*wire.Commit], sim.From(n[0]))
+	s.Commit(n[0], w, w.Next(nil))
+	n[0].Crash()
+	n[1].Steer(func(core *protocol.Core) { core.Lose(n[0].ID) })
+	began := s.Now
+	s.want(len(s.Fetch(n[1], w.Client)) == 1, "the note is fetched")
+	s.want(s.Now-began < 300*time.Millisecond, "the tail is finished long before it counts as stranded")
 }
 
 func TestAStrandedTailFinishesWithoutItsWriterOrOwner(t *testing.T) {
