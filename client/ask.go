@@ -35,6 +35,8 @@ type request struct {
 	ref    Ref
 	slip   func() slip.Slip     // for each try
 	isDone func(*Incoming) bool // reports the answer, among the teller's notes with this ref
+
+	enclosure, memo []byte // of an order
 }
 
 // postRequest sends one try, and calls done once.
@@ -81,6 +83,7 @@ func (c *Client) ask(ctx context.Context, r *request) reply {
 	waiting, end := context.WithTimeout(ctx, c.pool.Timeout)
 	defer end()
 	p := &petition{request: r, client: c, opener: lazyOpener(c.net, r.key), end: end}
+	p.opener.enclosure, p.opener.memo = r.enclosure, r.memo
 	p.try()
 	err := p.await(waiting)
 	if p.result().answer == nil { // so it matters whether any try has left

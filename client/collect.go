@@ -75,7 +75,7 @@ func (w *wallet) look(ctx context.Context, limit int, atLeast uint64) (g glance,
 	var notes, fromDesks []*Note
 	last, err := c.skim(ctx, w.key, limit, func(page *wire.Page) {
 		for _, n := range notesOf(page, func(n *Note) bool { return n.Stamp != nil }) {
-			if slices.Contains(c.net.Tellers[n.Stamp.Account], n.Stamp.Partition) && !waiting[markOf(n.ID)] {
+			if isFromTeller(c.net, n) && !waiting[markOf(n.ID)] {
 				notes, waiting[markOf(n.ID)] = append(notes, n), true
 			} else if slices.Contains(c.net.Trusted, n.Stamp.Account) && !waiting[markOf(n.ID)] {
 				fromDesks, waiting[markOf(n.ID)] = append(fromDesks, n), true
@@ -100,7 +100,9 @@ func (w *wallet) look(ctx context.Context, limit int, atLeast uint64) (g glance,
 			return g, err
 		}
 	}
-	opened := openAll(lazyOpener(c.net, w.key), slices.DeleteFunc(notes, func(n *Note) bool { return !moved && isSeen(n.ID) }))
+	opener := lazyOpener(c.net, w.key)
+	opener.known = before.seen
+	opened := openAll(opener, slices.DeleteFunc(notes, func(n *Note) bool { return !moved && isSeen(n.ID) }))
 	var carried []Incoming
 	if len(before.own)+len(chain.own) > 0 && !before.desk && !chain.desk {
 		carried = c.carryOversIn(w.key, fromDesks)
@@ -217,28 +219,29 @@ func (w *Writer) Collect(ctx context.Context) (Collected, error) {
 
 // clear consumes the advices that the application has had, if there are enough. The caller holds w.wallet.reading.
 func (w *Writer) clear(ctx context.Context) {
-	p := w.wallet.copy()
-	marks := p.clearable()
-	if len(marks) < ClearAt || !w.mayClear() || p.desk {
+	if !w.isClearingDue() {
 		return
 	}
-	if w.receiveOnly(ctx, func(n *Note) bool { return marks[markOf(n.ID)] }) == nil { // or else they wait for the next time
-		w.wallet.with(func(p *purse) { maps.DeleteFunc(p.seen, func(m mark, _ bool) bool { return marks[m] }) })
+	seen := w.wallet.copy().seen
+	clears := func(m mark, _ gist) bool { return len(seen[m]) > 0 }
+	if w.receiveOnly(ctx, func(n *Note) bool { return isFromTeller(w.client.net, n) && clears(markOf(n.ID), nil) }) == nil { // or else they wait for the next time
+		w.wallet.with(func(p *purse) { maps.DeleteFunc(p.seen, clears) })
 	}
+}
+
+func (w *Writer) isClearingDue() (due bool) {
+	w.wallet.with(func(p *purse) { due = w.mayClear() && !p.desk && len(p.seen) >= ClearAt && p.clearable() >= ClearAt })
+	return due
 }
 
 func (w *Writer) mayClear() bool { return w.Err() == nil && !w.turns.following.Load() }
 
 // clearIfDue is clear for a wallet that has not looked lately. Another device may have consumed its advices, and must not be fenced for nothing.
 func (w *Writer) clearIfDue(ctx context.Context) {
-	var due bool
-	w.wallet.with(func(p *purse) {
-		if !w.mayClear() {
-			clear(p.seen) // or it would grow for ever
-		}
-		due = len(p.seen) >= ClearAt && len(p.clearable()) >= ClearAt
-	})
-	if !due || !w.wallet.reading.TryLock() {
+	if !w.mayClear() {
+		w.wallet.with(func(p *purse) { clear(p.seen) }) // or it would grow for ever
+	}
+	if !w.isClearingDue() || !w.wallet.reading.TryLock() {
 		return
 	}
 	defer w.wallet.reading.Unlock()

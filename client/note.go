@@ -200,11 +200,15 @@ type noteOpener struct {
 	net    *Network
 	key    Key
 	opener func() *seal.Opener
+
+	// A wallet opens nothing twice.
+	known           map[mark]gist // notes from tellers
+	enclosure, memo []byte        // of the order that it has just sealed
 }
 
 // lazyOpener puts off the key conversion, because most polls find nothing.
 func lazyOpener(net *Network, key Key) *noteOpener {
-	return &noteOpener{net, key, sync.OnceValue(func() *seal.Opener { return seal.NewOpener(net, key) })}
+	return &noteOpener{net: net, key: key, opener: sync.OnceValue(func() *seal.Opener { return seal.NewOpener(net, key) })}
 }
 
 // Notes are opened in chunks, whose signatures are checked together. A larger chunk is cheaper, and a smaller is done sooner.
@@ -221,6 +225,9 @@ var openers = sync.OnceValues(func() (*semaphore.Weighted, int) {
 
 // openAll opens notes on most of the cores.
 func openAll(o *noteOpener, notes []*Note) []Incoming {
+	if len(o.known) > 0 {
+		return o.openUnknown(notes)
+	}
 	incoming := make([]Incoming, len(notes))
 	places, count := openers()
 	inParallel(len(notes), min(max(len(notes)/count, minOpenChunk), maxOpenChunk), func(from, to int) {

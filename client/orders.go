@@ -125,7 +125,7 @@ func (w *Writer) order(ctx context.Context, source keyed.Source, p *Payment) (re
 		return result, false
 	}
 	reply := w.wallet.ask(ctx, &request{
-		key: w.key, teller: c.homeOf(source.Treasury, self), kind: KindOrder, ref: order.Ref,
+		key: w.key, teller: c.homeOf(source.Treasury, self), kind: KindOrder, ref: order.Ref, enclosure: order.Enclosure, memo: p.Memo,
 		slip: func() slip.Slip {
 			try := order
 			try.Deadline = slip.At(c.now().Add(orderLife))

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -11,7 +10,6 @@ import (
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
-	"noterelay.example/noterelay/internal/format/movement"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/money"
 )
@@ -23,8 +21,8 @@ type purse struct {
 	desk    bool   // the chain is bound to an account, so the key has none at a teller
 	own     Balances
 	records records // of the register, only the views and the dues, as the advices in seen leave them
-	// seen has the waiting notes from tellers that the application has been given. It says which of them the chain can keep whole.
-	seen map[mark]bool
+	// seen has the waiting notes from tellers that the application has been given.
+	seen map[mark]gist
 	// carried has the messages of carry-overs that waited at the last look.
 	carried []Incoming
 }
@@ -38,12 +36,7 @@ type records map[string][]byte
 // Get implements money.Register.
 func (r records) Get(key string) ([]byte, error) { return r[key], nil }
 
-// A mark is enough of a note's id to tell it from the others in one mailbox.
-type mark uint64
-
-func markOf(id NoteID) mark { return mark(binary.LittleEndian.Uint64(id[len(id)-8:])) }
-
-func newPurse() purse { return purse{records: records{}, seen: map[mark]bool{}} }
+func newPurse() purse { return purse{records: records{}, seen: map[mark]gist{}} }
 
 func (p *purse) code(c *codec.Coder) {
 	codec.Uint(c, &p.number)
@@ -54,9 +47,9 @@ func (p *purse) code(c *codec.Coder) {
 		*key = string(name)
 		c.Bytes(value, anyLength)
 	})
-	codeMap(c, p.seen, func(m *mark, whole *bool) {
+	codeMap(c, p.seen, func(m *mark, g *gist) {
 		codec.Uint(c, m)
-		c.Bool(whole)
+		c.Bytes((*[]byte)(g), anyLength)
 	})
 }
 
@@ -154,15 +147,14 @@ func (p *purse) hear(c *Client, key Key, notes ...Incoming) {
 }
 
 // see records that the application has a note from a teller.
-func (p *purse) see(note *Incoming) {
-	p.seen[markOf(note.ID)] = (note.Advice != nil || note.Kind == KindDenial) && len(note.Memo) <= movement.MaxMemo
-}
+func (p *purse) see(note *Incoming) { p.seen[markOf(note.ID)] = gistOf(note) }
 
-// clearable returns the notes that the library may consume by itself.
-func (p *purse) clearable() map[mark]bool {
-	marks := maps.Clone(p.seen)
-	maps.DeleteFunc(marks, func(_ mark, whole bool) bool { return !whole })
-	return marks
+// clearable counts the notes that the library may consume by itself.
+func (p *purse) clearable() (count int) {
+	for _, g := range p.seen {
+		count += min(len(g), 1)
+	}
+	return count
 }
 
 // state adds up the key's own balance and its accounts.

@@ -124,6 +124,7 @@ func (w *Writer) receivePass(ctx context.Context, follow bool, keep func(*Note) 
 		err = w.fetch(ctx, pass, &box, follow, pages)
 	}()
 	opener, silent := lazyOpener(w.client.net, w.key), new(silences)
+	opener.known = w.wallet.copy().seen
 	for a := range pages {
 		err := w.open(ctx, a, opener, silent)
 		if err == nil {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"path/filepath"
 	"regexp"
 	"testing"
@@ -16,6 +17,8 @@ func TestACashOutOfTwoDesksWagesLeavesTheTreasuryForGood(t *testing.T) {
 	n.change("name", desks, "--threshold", "2", "--add", "bank.card")
 	n.member(desks[0], "propose", "--add", "bank.card", "--out", "twice").exits(2, "already")
 	n.client("receive", "--key", desks[0], "--stop-crediting", bank).exits(0, "every desk still credits it")
+	n.killTellers() // they would take 2 s to hear of the bank, and pay it as a wallet meanwhile
+	n.startTellers()
 
 	for i, amount := range []uint64{400, 300} {
 		n.receive(desks[i], n.transfer("send", "bank.key", desks[i], 500))
@@ -34,12 +37,14 @@ func TestACashOutOfTwoDesksWagesLeavesTheTreasuryForGood(t *testing.T) {
 	n.settle()
 	const treasury = "net/treasury.toml"
 	n.client("save", "root", "--account", treasury, "--key", desks[0], "--out", "root").exits(0)
-	for i, out := range []string{"a", "b", "c"} {
-		n.client("disclose", "--account", treasury, "--key", desks[i], "--root", "root", "--out", out).exits(0)
+	verify := []string{"--total", "--account", treasury, "--root", "root"}
+	members := append(n.tellerKeys(), desks...)
+	for i, key := range members {
+		verify = append(verify, fmt.Sprint(i))
+		n.client("disclose", "--account", treasury, "--key", key, "--root", "root", "--out", fmt.Sprint(i)).exits(0)
 	}
-	verified := n.client("verify", "--total", "--account", treasury, "--root", "root", "a", "b", "c").exits(0)
-	equal(t, "the total", objects[total](t, verified.stdout)[3].Assets["USD"].Total, "300")
-	table := n.run("verify", "--total", "--network", filepath.Join(n.dir, "network.toml"), "--account", treasury, "--root", "root", "a", "b", "c").exits(0).stdout
+	equal(t, "the total", objects[total](t, n.client("verify", verify...).exits(0).stdout)[len(members)].Assets["USD"].Total, "300")
+	table := n.run(append([]string{"verify", "--network", filepath.Join(n.dir, "network.toml")}, verify...)...).exits(0).stdout
 	equal(t, "the total is the last column", regexp.MustCompile(`(?m)^ +USD +300 +0 +300$`).MatchString(table), true)
 
 	n.change("remove", desks[:2], "--remove", bank)

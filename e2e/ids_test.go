@@ -11,11 +11,8 @@ import (
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-// shop makes a key for notes to wait at.
-func (n *network) shop() string {
-	n.run("keygen", "--out", "shop.key").exits(0)
-	return "shop.key"
-}
+// shop returns a key for notes to wait at. It is the bank's, since desks pay that straight.
+func (n *network) shop() string { return n.bankKey() }
 
 // waiting checks that exactly these notes come to wait for key.
 func (n *network) waiting(key string, ids ...string) {

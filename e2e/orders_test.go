@@ -45,14 +45,20 @@ func TestAnOrderInDoubtIsPaidOnceWhenItsTellerIsBack(t *testing.T) {
 	n.payWallet(0, 100)
 	n.killTellers()
 	pay := func(flags ...string) result { return n.startTransfer("pay", n.wallet, n.desk(1), 30, flags...).wait() }
-	id := object[map[string]string](pay().exits(4))["id"]
+	var first map[string]string
+	eventually(t, "a hasty run gets its order out", func() bool {
+		first = object[map[string]string](pay("--timeout", "1s"))
+		return first["outcome"] != "refused"
+	})
+	id := first["id"]
+	equal(t, "outcome", first["outcome"], "in_doubt")
 	equal(t, "the id names its source", strings.HasPrefix(id, "nrpay2."), true)
 	pay().exits(2, id)
 	equal(t, "fate", n.fate(n.wallet, id), "unknown")
 	n.client("balance", "--key", n.wallet).exits(0, "not open yet")
 
 	n.startTellers()
-	pay("--id", id, "--state", "phone", "--timeout", "1m").exits(0)
+	pay("--id", id, "--state", "phone").exits(0)
 	pay("--id", id).exits(0)
 	n.holds(n.wallet, 70)
 	pay().exits(0)

@@ -1,0 +1,73 @@
+package client
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/movement"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/money"
+)
+
+// A wallet reads an advice when it comes, and again when it clears it. Opening is most of its work, so it keeps what it read.
+
+// A mark is enough of a note's id to tell it from the others that tellers have sent to one mailbox.
+type mark uint64
+
+func markOf(id NoteID) mark { return mark(binary.LittleEndian.Uint64(id[len(id)-8:])) }
+
+// A gist is the encoded slip of an opened note, with the memo in place of its enclosure.
+type gist []byte
+
+func codeGist(says *slip.Any, memo *[]byte) fields {
+	return func(c *codec.Coder) {
+		says.Code(c)
+		c.Bytes(memo, movement.MaxMemo)
+	}
+}
+
+// gistOf is empty unless the note is a teller's word, which the chain can keep whole.
+func gistOf(note *Incoming) gist {
+	says, memo := slip.Any{Slip: note.Advice}, []byte(nil)
+	switch s := note.opened.Slip.(type) {
+	case *slip.Denial:
+		says.Slip = s
+	case *slip.Advice:
+		if note.Advice == nil || len(note.Memo) > movement.MaxMemo {
+			return nil
+		} else if len(s.Enclosure) > 0 && !note.MemoUnproved {
+			memo = note.Memo
+		}
+	default:
+		return nil
+	}
+	return codec.Encode(codeGist(&says, &memo))
+}
+
+func isFromTeller(net *Network, n *Note) bool {
+	return n.Stamp != nil && slices.Contains(net.Tellers[n.Stamp.Account], n.Stamp.Partition)
+}
+
+// openUnknown is openAll that takes what it can from the gists.
+func (o *noteOpener) openUnknown(notes []*Note) []Incoming {
+	incoming := make([]Incoming, len(notes))
+	var unknown []*Note
+	var places []int
+	for i, n := range notes {
+		var says slip.Any
+		var memo []byte
+		if g := o.known[markOf(n.ID)]; len(g) == 0 || !isFromTeller(o.net, n) || codec.Decode(g, codeGist(&says, &memo)) != nil {
+			unknown, places = append(unknown, n), append(places, i)
+			continue
+		}
+		incoming[i] = incomingOf(o.net, o.key, n, &money.Note{ID: n.ID, Stamp: n.Stamp, From: n.Stamp.Partition, Slip: says.Slip})
+		if len(memo) > 0 {
+			incoming[i].prove(memo)
+		}
+	}
+	for i, note := range openAll(&noteOpener{net: o.net, key: o.key, opener: o.opener}, unknown) {
+		incoming[places[i]] = note
+	}
+	return incoming
+}
