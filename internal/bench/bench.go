@@ -32,6 +32,7 @@ type Options struct {
 	Dir        string // is kept afterwards; the default is a temporary folder
 	ServerCPUs []int
 	ClientCPUs []int
+	Gateways   int     // for each operator
 	Profiles   string  // a folder for CPU and heap profiles
 	Target     *Target // a running network to drive instead
 	// Limit, if set, stops the run at the first window whose ack p99 is over it.
@@ -138,7 +139,7 @@ func (r *run) driveOwnNetwork(ctx context.Context, cpus [][]int) (err error) {
 	starting, cancel := context.WithTimeout(ctx, 5*time.Minute)
 	defer cancel()
 	r.cluster, err = cluster.Start(starting, r.Workload, r.record, cluster.Options{
-		Program: r.options.Program, Dir: filepath.Join(r.options.Dir, "network"), CPUs: cpus,
+		Program: r.options.Program, Dir: filepath.Join(r.options.Dir, "network"), CPUs: cpus, Gateways: r.options.Gateways,
 		Profiles: r.options.Profiles, Log: r.options.Log, Fail: r.trouble.fail,
 	})
 	if err != nil {

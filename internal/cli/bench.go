@@ -30,6 +30,7 @@ func benchCommands() []*cobra.Command {
 
 type benchFlags struct {
 	serverCPUs, clientCPUs        string
+	gateways                      int
 	history, plot, profiles, dir  string
 	duration                      time.Duration
 	seed                          uint64
@@ -58,7 +59,8 @@ acknowledged, no violation, and an ack p99 within --p99 in every 5 s.`,
 		Args: cobra.ExactArgs(1),
 	}
 	f, set := &benchFlags{}, cmd.Flags()
-	set.StringVar(&f.serverCPUs, "server-cpus", "", "the nodes' `CPUs`, such as 0-9, split evenly between operators")
+	set.StringVar(&f.serverCPUs, "server-cpus", "", "the nodes' and gateways' `CPUs`, such as 0-9, split evenly between operators")
+	set.IntVar(&f.gateways, "gateways", 0, "run this many gateways for each operator; their CPU counts as the nodes'")
 	set.StringVar(&f.clientCPUs, "client-cpus", "", "this process's `CPUs`, such as 10-31")
 	set.StringVar(&f.history, "history", "", "save the clients' record in this `file`, for 'noterelay check'")
 	set.StringVar(&f.plot, "plot", "", "draw the ack times in this SVG `file`")
@@ -82,6 +84,7 @@ acknowledged, no violation, and an ack p99 within --p99 in every 5 s.`,
 	cmd.MarkFlagsRequiredTogether("network", "token", "account", "keys")
 	cmd.MarkFlagsRequiredTogether("parts", "part", "run")
 	cmd.MarkFlagsMutuallyExclusive("network", "server-cpus")
+	cmd.MarkFlagsMutuallyExclusive("network", "gateways")
 	for _, ofOneWholeRun := range []string{"network", "history", "plot", "profile"} {
 		cmd.MarkFlagsMutuallyExclusive("search", ofOneWholeRun)
 	}
@@ -141,6 +144,7 @@ func (f *benchFlags) options(cmd *cobra.Command) (bench.Options, error) {
 		progress(cmd, "%s", printableLines(fmt.Sprintf(text, args...)))
 	}}
 	var serverErr, clientErr, targetErr error
+	options.Gateways = f.gateways
 	options.ServerCPUs, serverErr = bench.ParseCPUs(f.serverCPUs)
 	options.ClientCPUs, clientErr = bench.ParseCPUs(f.clientCPUs)
 	if f.network != "" {

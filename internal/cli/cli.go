@@ -59,7 +59,7 @@ Exit status: 0 done or saved, 1 failed, 2 bad usage or input,
 		statementCommand(), fateCommand(), outboxCommand())
 	addGroup(root, "Run a treasury:", accountCommand(), deskCommand(), directoryCommand(), proveCommand(), discloseCommand())
 	addGroup(root, "Watch and verify:", statusCommand(), liveCommand(), rootCommand(), auditCommand(), saveCommand(), verifyCommand())
-	addGroup(root, "Operate:", operatorCommand(), networkCommand(), seatCommand(), nodeCommand(), tokenCommand())
+	addGroup(root, "Operate:", operatorCommand(), networkCommand(), seatCommand(), nodeCommand(), gatewayCommand(), tokenCommand())
 	addGroup(root, "Measure:", benchCommands()...)
 	root.AddCommand(versionCommand())
 	setUpHelp(root)

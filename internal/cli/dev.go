@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -59,6 +60,7 @@ The copy has the same id, so give its clients a --state of their own.`,
 	}
 	cmd.Flags().IntVar(&shape.Operators, "operators", shape.Operators, "operators in a new network")
 	cmd.Flags().IntVar(&shape.NodesPerOperator, "nodes-per-operator", shape.NodesPerOperator, "nodes that each of them runs")
+	cmd.Flags().IntVar(&shape.GatewaysPerOperator, "gateways-per-operator", 0, "gateways that each of them runs, listed in gateways.json")
 	cmd.Flags().IntVar(&shape.Desks, "desks", shape.Desks, "desks in its treasury")
 	cmd.Flags().IntVar(&shape.Shards, "shards", shape.Shards, "slices of its address space")
 	cmd.Flags().Uint32Var(&shape.HotWindowS, "hot-window-s", 0, "`seconds` after which its history goes to the archives (default an hour)")
@@ -81,7 +83,7 @@ func openOrCreate(ctx context.Context, cmd *cobra.Command, dir string, shape dev
 	if err != nil {
 		return nil, err
 	}
-	for name, has := range map[string]int{"operators": local.Shape.Operators, "nodes-per-operator": local.Shape.NodesPerOperator,
+	for name, has := range map[string]int{"operators": local.Shape.Operators, "nodes-per-operator": local.Shape.NodesPerOperator, "gateways-per-operator": local.Shape.GatewaysPerOperator,
 		"desks": local.Shape.Desks, "shards": local.Shape.Shards, "hot-window-s": int(local.Shape.HotWindowS)} {
 		if flag := cmd.Flag(name); flag.Changed && flag.Value.String() != strconv.Itoa(has) {
 			return nil, badInput(fmt.Errorf("the network in %s was created with --%s %d: drop the flag, or use another folder", dir, name, has))
@@ -105,7 +107,7 @@ func devStartCommand(dir *string) *cobra.Command {
 	var operator, index int
 	cmd := &cobra.Command{
 		Use:     "start --dir FOLDER --operator I [--node J]",
-		Short:   "Start stopped nodes again, on whatever their data folders hold",
+		Short:   "Start stopped nodes again, on whatever their data folders hold, and their gateways",
 		Example: "  noterelay dev start --dir net --operator 2",
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			local, err := openLocal(*dir)
@@ -119,7 +121,7 @@ func devStartCommand(dir *string) *cobra.Command {
 			if cmd.Flags().Changed("node") {
 				nodes = nodes[index : index+1]
 			}
-			if err := local.Start(cmd.Context(), nodes...); err != nil {
+			if err := local.Start(cmd.Context(), slices.Concat(nodes, local.GatewaysOf(operator))...); err != nil {
 				return err
 			}
 			return emit(cmd, map[string]int{"operator": operator, "running": len(nodes)},
@@ -149,7 +151,7 @@ func devDownCommand(dir *string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := local.Stop(cmd.Context(), local.Nodes()...); err != nil {
+			if err := local.Stop(cmd.Context(), local.Processes()...); err != nil {
 				return err
 			}
 			return emit(cmd, map[string]any{"dir": local.Dir, "running": 0}, "The network is stopped. Its data stays in "+local.Dir)

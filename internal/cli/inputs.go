@@ -26,6 +26,7 @@ var (
 	memberInput   = input[files.Member]{"a desk's or an auditor's card", "'noterelay account card' makes one", files.ReadMember}
 	operatorInput = input[format.Operator]{"an operator's card", "'noterelay operator new' writes card.toml", files.ReadOperator}
 	configInput   = input[*nodeconf.File]{"a node's configuration", "'noterelay operator new' writes node.toml", nodeconf.Load}
+	gatewayInput  = input[*nodeconf.Gateway]{"a gateway's configuration", "'noterelay gateway new' writes " + gatewayConfigName, nodeconf.LoadGateway}
 )
 
 func (in input[T]) read(path string) (T, error) {
@@ -60,7 +61,7 @@ func identify(path string) string {
 		return ""
 	}
 	for _, kind := range []interface{ nameIf(string) string }{
-		networkInput, tokenInput, keyInput, recoveryInput, accountInput, memberInput, operatorInput, configInput, handoverInput,
+		networkInput, tokenInput, keyInput, recoveryInput, accountInput, memberInput, operatorInput, configInput, gatewayInput, handoverInput,
 	} {
 		if name := kind.nameIf(path); name != "" {
 			return name

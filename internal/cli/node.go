@@ -73,7 +73,7 @@ func runNode(cmd *cobra.Command, path string, adjust func(*node.Config)) error {
 	if err != nil {
 		return err
 	}
-	config.Log = asService(cmd, nodeLog(file))
+	config.Log = asService(cmd, jsonLog(file.LogLevel))
 	if err := file.CheckWeb(); err != nil {
 		return badInput(files.BlameSetting(path, "web", err))
 	}
@@ -85,16 +85,11 @@ func runNode(cmd *cobra.Command, path string, adjust func(*node.Config)) error {
 	} else if err != nil {
 		return err
 	}
-	if file.PIDFile != "" {
-		held, err := nodeconf.HoldPIDFile(file.Resolve(file.PIDFile))
-		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.EISDIR) {
-			return badInput(files.BlameSetting(path, "pid_file", err))
-		} else if err != nil {
-			return err
-		}
-		defer func() { _ = held.Close() }()
-		defer context.AfterFunc(cmd.Context(), func() { _ = held.MarkEnding() })() // only 'dev start' asks
+	release, err := holdPIDFile(cmd, path, file.Resolve(file.PIDFile))
+	if err != nil {
+		return err
 	}
+	defer release()
 	config.Directory, err = servedDirectory(config.Network, file.Resolve(file.Directory))
 	if err != nil {
 		return err
@@ -108,10 +103,7 @@ func runNode(cmd *cobra.Command, path string, adjust func(*node.Config)) error {
 		return badInput(err)
 	}
 	go config.TakeMemory(cmd.Context())
-	hangUps := make(chan os.Signal, 1)
-	signal.Notify(hangUps, syscall.SIGHUP)
-	defer signal.Stop(hangUps)
-	config.Reload = hangUps
+	config.Reload = hangUps()
 	config.Log.Info("starting", "version", buildVersion().Version, "listen", config.Listen, "data", config.Data)
 	if err := node.Run(cmd.Context(), config); errors.Is(err, syscall.EADDRINUSE) {
 		return fmt.Errorf("%w\nThis node may be running already. If another program or node has the port, choose a free one in %s", err, path)
@@ -124,6 +116,31 @@ func runNode(cmd *cobra.Command, path string, adjust func(*node.Config)) error {
 	}
 	config.Log.Info("stopped")
 	return nil
+}
+
+// holdPIDFile holds the pid file that a configuration names, if it does.
+func holdPIDFile(cmd *cobra.Command, config, path string) (release func(), _ error) {
+	if path == "" {
+		return func() {}, nil
+	}
+	held, err := nodeconf.HoldPIDFile(path)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.EISDIR) {
+		return nil, badInput(files.BlameSetting(config, "pid_file", err))
+	} else if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(cmd.Context(), func() { _ = held.MarkEnding() }) // only 'dev start' asks
+	return func() {
+		stop()
+		_ = held.Close()
+	}, nil
+}
+
+// hangUps returns the SIGHUPs that come from now on.
+func hangUps() <-chan os.Signal {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGHUP)
+	return signals
 }
 
 // checkSettings gives the status of bad input to the faults that no restart mends.
@@ -147,7 +164,7 @@ func loadNode(cmd *cobra.Command, path string) (*nodeconf.File, node.Config, err
 		MailboxQuota: file.MailboxQuota, MaxConnections: int(file.MaxConnections),
 		OwnMemory: int64(file.MemoryMiB) << 20, SharesMachine: file.SharesMachine,
 		Grace: time.Duration(file.GraceSeconds) * time.Second, StopWithin: stopWithin,
-		Log: slog.New(nodeLog(file)(cmd.ErrOrStderr())),
+		Log: slog.New(jsonLog(file.LogLevel)(cmd.ErrOrStderr())),
 	}
 	for _, sibling := range file.Join {
 		config.Join = append(config.Join, sibling.Address)
@@ -156,9 +173,9 @@ func loadNode(cmd *cobra.Command, path string) (*nodeconf.File, node.Config, err
 	return file, config, badInput(err)
 }
 
-func nodeLog(file *nodeconf.File) func(io.Writer) slog.Handler {
+func jsonLog(level nodeconf.Level) func(io.Writer) slog.Handler {
 	return func(output io.Writer) slog.Handler {
-		return slog.NewJSONHandler(output, &slog.HandlerOptions{Level: file.LogLevel.Level})
+		return slog.NewJSONHandler(output, &slog.HandlerOptions{Level: level.Level})
 	}
 }
 

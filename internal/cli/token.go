@@ -113,35 +113,45 @@ it revokes only those for that address.`,
 			return err
 		}
 		id := hex.EncodeToString(name.ID[:])
-		issued, _ := os.ReadFile(issuedFile(*path))
-		if listed := cmp.Or(strings.ToLower(*issuer), id); *file == "" && !bytes.Contains(issued, []byte(listed)) {
-			progress(cmd, "Warning: %s does not list this id or issuer. Check it, since a wrong one revokes nothing.", issuedFile(*path))
+		if *file == "" {
+			warnUnlessIssued(cmd, *path, cmp.Or(strings.ToLower(*issuer), id))
 		}
-		spread, err := n.Revoke(cmd.Context(), access.Sign(n.config.Network, n.config.Key, name))
-		if err != nil {
-			return err
-		}
-		operators := n.config.Network.Seats()
 		what := "token " + id
 		if *holder != "" {
 			what = "the issuer's tokens for " + *holder
 		} else if *issuer != "" {
 			what = "the issuer " + *issuer + ", with all its tokens"
 		}
-		unconfirmed := slices.Sorted(slices.Values(slices.Concat(spread.Unconfirmed, spread.Partial)))
-		saved := len(operators) - len(unconfirmed)
-		text := fmt.Sprintf("Revoked %s. %d of %d operators have saved that.", what, saved, len(operators))
-		for _, i := range spread.Unconfirmed {
-			text += fmt.Sprintf("\n%s has not confirmed, and will learn of it from any other.", printable(operators[i].Name))
-		}
-		for _, i := range spread.Partial {
-			text += fmt.Sprintf("\n%s has confirmed on only some of its nodes, so it does not count.", printable(operators[i].Name))
-		}
-		if !spread.Safe {
-			text += "\nThat is no majority, so nodes that missed this could still admit the token. Repeat the command once more are up."
-		}
-		return emit(cmd, map[string]any{"id": id, "unconfirmed": append([]int{}, unconfirmed...)}, text)
+		return n.revoke(cmd, name, what)
 	})
+}
+
+func warnUnlessIssued(cmd *cobra.Command, config, id string) {
+	if issued, _ := os.ReadFile(issuedFile(config)); !bytes.Contains(issued, []byte(id)) {
+		progress(cmd, "Warning: %s does not list this id or issuer. Check it, since a wrong one revokes nothing.", issuedFile(config))
+	}
+}
+
+// revoke ends what has this name, and says which operators have saved that.
+func (n *managedNode) revoke(cmd *cobra.Command, name access.Name, what string) error {
+	spread, err := n.Revoke(cmd.Context(), access.Sign(n.config.Network, n.config.Key, name))
+	if err != nil {
+		return err
+	}
+	operators := n.config.Network.Seats()
+	unconfirmed := slices.Sorted(slices.Values(slices.Concat(spread.Unconfirmed, spread.Partial)))
+	saved := len(operators) - len(unconfirmed)
+	text := fmt.Sprintf("Revoked %s. %d of %d operators have saved that.", what, saved, len(operators))
+	for _, i := range spread.Unconfirmed {
+		text += fmt.Sprintf("\n%s has not confirmed, and will learn of it from any other.", printable(operators[i].Name))
+	}
+	for _, i := range spread.Partial {
+		text += fmt.Sprintf("\n%s has confirmed on only some of its nodes, so it does not count.", printable(operators[i].Name))
+	}
+	if !spread.Safe {
+		text += "\nThat is no majority, so nodes that missed this could still admit the token. Repeat the command once more are up."
+	}
+	return emit(cmd, map[string]any{"id": hex.EncodeToString(name.ID[:]), "unconfirmed": append([]int{}, unconfirmed...)}, text)
 }
 
 // tokenName names one of the operator's own tokens, from its file, its issuer or its id.

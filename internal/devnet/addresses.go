@@ -24,11 +24,11 @@ const (
 // claimPorts makes sure that the nodes that are about to start can listen. A stopped network moves
 // to new ports if any of its own stays taken, as all do when the folder is a copy of a running network's.
 func (n *Net) claimPorts(ctx context.Context, starting []Node) error {
-	running, err := Running(n.Nodes())
+	running, err := Running(n.Processes())
 	if err != nil {
 		return err
 	} else if len(running) == 0 {
-		starting = n.Nodes()
+		starting = n.Processes()
 	}
 	taken, err := awaitPorts(ctx, slices.DeleteFunc(slices.Clone(starting), func(node Node) bool { return slices.Contains(running, node) }))
 	if err != nil || len(taken) == 0 {
@@ -47,11 +47,11 @@ func (n *Net) claimPorts(ctx context.Context, starting []Node) error {
 // awaitPorts waits for the ports of stopped nodes to be closed, and returns those that stay taken.
 func awaitPorts(ctx context.Context, nodes []Node) (taken []string, _ error) {
 	for _, node := range nodes {
-		config, err := nodeconf.Load(node.ConfigFile())
+		ports, err := node.ports()
 		if err != nil {
 			return nil, err
 		}
-		taken = append(taken, config.Listen.Address, config.Gossip.Address, config.Web.Address, config.Admin.Address)
+		taken = append(taken, ports...)
 	}
 	limit := time.Now().Add(portsLinger)
 	err := pause.Until(ctx, pollEvery, func() (bool, error) {
@@ -65,6 +65,9 @@ func awaitPorts(ctx context.Context, nodes []Node) (taken []string, _ error) {
 func (n *Net) assignPorts(ctx context.Context, network *format.Network) error {
 	for operator := range network.Operators {
 		if err := n.assignOperatorPorts(ctx, &network.Operators[operator], n.Operators(operator)); err != nil {
+			return err
+		}
+		if err := assignGatewayPorts(ctx, &network.Operators[operator], n.GatewaysOf(operator)); err != nil {
 			return err
 		}
 	}

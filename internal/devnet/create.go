@@ -39,7 +39,7 @@ func Create(ctx context.Context, dir string, shape Shape, options Options) (*Net
 	}
 	defer unlock()
 	made := []string{n.NetworkFile(), n.TokenFile(), n.AccountFile(), n.AuditorKeyFile(),
-		n.path("desks"), n.path("operators"), n.path(listingName), n.path(shapeName), n.path(boundName)}
+		n.path("desks"), n.path("operators"), n.path(listingName), n.path(gatewaysName), n.path(shapeName), n.path(boundName)}
 	for _, path := range made {
 		if _, err := os.Lstat(path); err == nil {
 			return nil, fmt.Errorf("%s %w", path, ErrOccupied)
@@ -57,6 +57,9 @@ func Create(ctx context.Context, dir string, shape Shape, options Options) (*Net
 func (n *Net) populate(ctx context.Context) error {
 	network, err := n.createOperators()
 	if err := errors.Join(err, n.createTreasury(), n.createConfigs()); err != nil {
+		return err
+	}
+	if err := n.createGateways(network); err != nil {
 		return err
 	}
 	if err := n.assignPorts(ctx, network); err != nil {

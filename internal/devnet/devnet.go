@@ -3,9 +3,11 @@
 //
 //	network.toml  token  treasury.toml  auditor.key  desks/0.key  desks/0.recovery ...
 //	nodes.json    the nodes, with their pids and data folders
+//	gateways.json the gateways, if it has any
 //	devnet.json   the Shape; written last, so it marks a finished folder
 //	operators/0/operator.key
 //	operators/0/node-0/{node.toml, node.log, node.pid, data/}
+//	operators/0/gateway-0/{gateway.toml, gateway.key, node.log, node.pid}
 //
 // Call Create or Open, then Up. A Net is safe for concurrent use, and several
 // processes may open one folder.
@@ -28,9 +30,10 @@ import (
 const MaxNodesPerOperator = 200
 
 const (
-	shapeName   = "devnet.json"
-	listingName = "nodes.json"
-	boundName   = "desks.bound"
+	shapeName    = "devnet.json"
+	listingName  = "nodes.json"
+	gatewaysName = "gateways.json"
+	boundName    = "desks.bound"
 )
 
 // ErrNoNetwork is Open's error for a folder that holds no network.
@@ -45,6 +48,8 @@ type Shape struct {
 	AsDeployed       bool   `json:"as_deployed,omitempty"`  // each node takes its memory as if it had the machine to itself
 	HotWindowS       uint32 `json:"hot_window_s,omitempty"` // the nodes' setting
 	Disposable       bool   `json:"disposable"`             // keep the write counters in the folder too, so that removing it leaves nothing
+
+	GatewaysPerOperator int `json:"gateways_per_operator,omitempty"`
 }
 
 // DefaultShape returns the shape that `dev up` creates without flags.
@@ -57,6 +62,9 @@ func (s Shape) Check() error {
 			return fmt.Errorf("ask for 1 to %d %s, not %d", most, what, count)
 		}
 		return nil
+	}
+	if s.GatewaysPerOperator < 0 || s.GatewaysPerOperator > MaxGatewaysPerOperator {
+		return fmt.Errorf("ask for 0 to %d gateways per operator, not %d", MaxGatewaysPerOperator, s.GatewaysPerOperator)
 	}
 	return errors.Join(
 		within("operators", s.Operators, format.MaxOperators),
@@ -114,7 +122,7 @@ func newNet(dir string, options Options) (n *Net, err error) {
 	}
 	if options.Command == nil {
 		options.Command = func(node Node) *exec.Cmd {
-			return exec.Command(options.Program, "node", "run", "--config", node.ConfigFile())
+			return exec.Command(options.Program, node.Kind(), "run", "--config", node.ConfigFile())
 		}
 	}
 	dir, err = filepath.Abs(dir)

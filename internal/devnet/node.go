@@ -20,16 +20,27 @@ const (
 	pidName  = "node.pid"
 )
 
-// A Node is one process of a local network, running or not.
+// A Node is one process of a local network, running or not: a node, or else a gateway.
 type Node struct {
 	Operator, Index int
 	Dir             string // holds its configuration, log and data folder
+	Gateway         bool
 }
 
-func (n Node) String() string { return fmt.Sprintf("node %d of operator %d", n.Index, n.Operator) }
+// Kind is the command that runs it.
+func (n Node) Kind() string {
+	if n.Gateway {
+		return "gateway"
+	}
+	return "node"
+}
+
+func (n Node) String() string {
+	return fmt.Sprintf("%s %d of operator %d", n.Kind(), n.Index, n.Operator)
+}
 
 // ConfigFile is the path of the node's configuration.
-func (n Node) ConfigFile() string { return filepath.Join(n.Dir, "node.toml") }
+func (n Node) ConfigFile() string { return filepath.Join(n.Dir, n.Kind()+".toml") }
 
 // DataDir is the node's data folder. It may be removed or replaced while the node is stopped.
 func (n Node) DataDir() string { return filepath.Join(n.Dir, dataName) }
@@ -45,7 +56,7 @@ func (n Node) PID() (int, error) { return nodeconf.Holder(filepath.Join(n.Dir, p
 
 // Node returns one node. Both numbers count from 0, and must be within the network's Shape.
 func (n *Net) Node(operator, index int) Node {
-	return Node{operator, index, filepath.Join(n.operatorDir(operator), "node-"+strconv.Itoa(index))}
+	return Node{Operator: operator, Index: index, Dir: filepath.Join(n.operatorDir(operator), "node-"+strconv.Itoa(index))}
 }
 
 // Operators returns all the nodes of these operators.
@@ -63,18 +74,28 @@ func (n *Net) Nodes() (nodes []Node) {
 	return nodes
 }
 
-// A Listing is one entry of nodes.json.
+// A Listing is one entry of nodes.json, or of gateways.json, where it has no data folder.
 type Listing struct {
 	Operator int    `json:"operator"`
 	Node     int    `json:"node"`
 	PID      *int   `json:"pid"` // null when stopped: to kill, 0 means the caller's whole group
-	DataDir  string `json:"data_dir"`
+	DataDir  string `json:"data_dir,omitempty"`
 }
 
 func (n *Net) writeListing() error {
+	return errors.Join(n.list(listingName, n.Nodes()), n.list(gatewaysName, n.Gateways()))
+}
+
+func (n *Net) list(name string, nodes []Node) error {
+	if len(nodes) == 0 {
+		return nil
+	}
 	var list []Listing
-	for _, node := range n.Nodes() {
-		entry := Listing{Operator: node.Operator, Node: node.Index, DataDir: node.DataDir()}
+	for _, node := range nodes {
+		entry := Listing{Operator: node.Operator, Node: node.Index}
+		if !node.Gateway {
+			entry.DataDir = node.DataDir()
+		}
 		if pid, err := node.PID(); err != nil {
 			return err
 		} else if pid != 0 {
@@ -83,7 +104,7 @@ func (n *Net) writeListing() error {
 		list = append(list, entry)
 	}
 	// Every start and stop queues for this file, and no pid outlives a power cut.
-	return writeJSON(files.ReplaceUnsynced, n.path(listingName), list)
+	return writeJSON(files.ReplaceUnsynced, n.path(name), list)
 }
 
 func writeJSON(replace func(string, []byte, fs.FileMode) error, path string, value any) error {

@@ -29,7 +29,7 @@ func (n *Net) Start(ctx context.Context, nodes ...Node) error {
 		if err := awaitEnding(ctx, nodes); err != nil {
 			return err
 		}
-		running, err := Running(n.Nodes())
+		running, err := Running(n.Processes())
 		if err != nil {
 			return err
 		}
@@ -96,7 +96,7 @@ func (n *Net) Stop(ctx context.Context, nodes ...Node) error {
 }
 
 // Close kills every node, and leaves the folder.
-func (n *Net) Close() error { return n.Kill(context.Background(), n.Nodes()...) }
+func (n *Net) Close() error { return n.Kill(context.Background(), n.Processes()...) }
 
 func (n *Net) end(ctx context.Context, signal syscall.Signal, nodes []Node) error {
 	running, err := Running(nodes)
@@ -129,7 +129,7 @@ func (n *Net) spawn(node Node) (<-chan error, error) {
 	go func() {
 		// The thread lends the node its CPUs and its scheduling, and must live as long as the node. It ends with this goroutine.
 		runtime.LockOSThread()
-		err := n.startPinned(cmd, node.Operator)
+		err := n.startPinned(cmd, node)
 		started <- err
 		if err == nil {
 			exit <- cmd.Wait()
@@ -138,7 +138,8 @@ func (n *Net) spawn(node Node) (<-chan error, error) {
 	return exit, <-started
 }
 
-func (n *Net) startPinned(cmd *exec.Cmd, operator int) error {
+func (n *Net) startPinned(cmd *exec.Cmd, node Node) error {
+	operator := node.Operator
 	cores, sharers := runtime.NumCPU(), n.Shape.Operators*n.Shape.NodesPerOperator
 	if operator < len(n.options.CPUs) && len(n.options.CPUs[operator]) > 0 {
 		cpus := n.options.CPUs[operator]
@@ -149,6 +150,9 @@ func (n *Net) startPinned(cmd *exec.Cmd, operator int) error {
 	}
 	// Among many nodes to a core, a second thread finds no core free, and waking it costs more than the work.
 	threads := max(1, min(cores, 8*cores/sharers))
+	if node.Gateway { // all of an operator's together have half of its cores
+		threads = max(1, (threads+1)/2/n.Shape.GatewaysPerOperator)
+	}
 	cmd.Env = append(cmd.Environ(), fmt.Sprintf("GOMAXPROCS=%d", threads))
 	crowded := sharers > 8*cores
 	if crowded {

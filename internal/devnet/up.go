@@ -17,10 +17,13 @@ import (
 
 // Up starts every node that has not retired, waits until all operators vote, and binds the desks if that is yet to do.
 func (n *Net) Up(ctx context.Context) error {
-	if err := errors.Join(n.creditAnyone(), n.trustTreasury(), n.Start(ctx, slices.DeleteFunc(n.Nodes(), Node.retired)...)); err != nil {
+	if err := errors.Join(n.creditAnyone(), n.trustTreasury(), n.Start(ctx, slices.DeleteFunc(n.Processes(), Node.retired)...)); err != nil {
 		return err
 	}
 	if err := n.WaitServing(ctx); err != nil {
+		return err
+	}
+	if err := n.awaitGateways(ctx); err != nil {
 		return err
 	}
 	return n.BindDesks(ctx)

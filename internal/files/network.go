@@ -60,12 +60,29 @@ type operatorCard struct {
 	Key   format.Address `toml:"key"`
 	Seeds []string       `toml:"seeds"`
 	Web   []string       `toml:"web,omitempty"`
+
+	Gateways []string `toml:"gateways,omitempty"`
 }
 
 // trimSeeds drops the spaces that come with a pasted address. Nothing that is signed or hashed covers these.
 func (c operatorCard) trimSeeds() {
-	for i, seed := range c.Seeds {
-		c.Seeds[i] = strings.TrimSpace(seed)
+	for _, addresses := range [][]string{c.Seeds, c.Gateways} {
+		for i, address := range addresses {
+			addresses[i] = strings.TrimSpace(address)
+		}
+	}
+}
+
+// addresses yields each host:port, and what it is.
+func (c operatorCard) addresses(yield func(kind, address string) bool) {
+	for i, address := range slices.Concat(c.Seeds, c.Gateways) {
+		kind := "seed"
+		if i >= len(c.Seeds) {
+			kind = "gateway"
+		}
+		if !yield(kind, address) {
+			return
+		}
 	}
 }
 
@@ -76,10 +93,10 @@ func (c operatorCard) check(s source) error {
 	if len(c.Seeds) == 0 {
 		return s.blame(c.Key.String(), fmt.Errorf("operator %q has no seeds: list the host:port of a node", c.Name))
 	}
-	for _, seed := range c.Seeds {
+	for kind, seed := range c.addresses {
 		_, port, _ := net.SplitHostPort(seed)
 		if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 {
-			return s.blame(seed, fmt.Errorf("seed %q is not a host:port", seed))
+			return s.blame(seed, fmt.Errorf("%s %q is not a host:port", kind, seed))
 		}
 	}
 	for _, web := range c.Web {
@@ -185,9 +202,9 @@ func CheckOperator(op format.Operator) error {
 
 // CheckSeeds refuses a seed that nobody else can dial. A network file that has one is still read, since its other seeds serve.
 func CheckSeeds(op format.Operator) error {
-	for _, seed := range op.Seeds {
+	for kind, seed := range operatorCard(op).addresses {
 		if host, _, _ := net.SplitHostPort(seed); host == "" || net.ParseIP(host).IsUnspecified() || strings.ContainsFunc(host, unicode.IsSpace) {
-			return fmt.Errorf("seed %q names no host that others can dial: give one such as \"relay.example.org:7400\", with no spaces", seed)
+			return fmt.Errorf("%s %q names no host that others can dial: give one such as \"relay.example.org:7400\", with no spaces", kind, seed)
 		}
 	}
 	return nil

@@ -14,6 +14,8 @@ type Operator struct {
 	Key   Address
 	Seeds []string // host:port of some of its nodes; not part of the network's identity
 	Web   []string // ws:// or wss:// URLs for browsers; nor are these
+
+	Gateways []string // host:port, which clients try before the seeds; nor are these, and no handover has them
 }
 
 // A Network is a fixed number of seats, each held by one operator. It is safe for concurrent

@@ -8,8 +8,6 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
-
-	"noterelay.example/noterelay/internal/node/status"
 )
 
 const rereadEvery = time.Hour // since in a container, whatever renews the files cannot signal the node
@@ -41,9 +39,9 @@ func (c *certificate) load() error {
 }
 
 // keepFresh reads the files again at each signal and every hour, and reports the expiry, until ctx ends.
-func (c *certificate) keepFresh(ctx context.Context, signals <-chan os.Signal, log *slog.Logger, reports *status.Node) {
+func (c *certificate) keepFresh(ctx context.Context, signals <-chan os.Signal, log *slog.Logger, noteExpiry func(time.Time)) {
 	for {
-		reports.NoteWebCertificate(c.expires)
+		noteExpiry(c.expires)
 		before, asked := c.expires, false
 		select {
 		case <-ctx.Done():

@@ -15,25 +15,23 @@ const askSignersEvery = 2 * time.Second // at most, and for at most as long
 
 // A servedDirectory is the directory, for as long as enough of its signers' keys have not been replaced. Wallets rely on the node for that.
 type servedDirectory struct {
-	server *serve.Server
-	text   []byte
+	text []byte
 
 	mu      sync.Mutex
 	present *format.Directory // less the signatures that are known to count no more
 	asked   time.Time
 }
 
-// directory returns the function that gives the text to serve, or nil.
-func (cfg Config) directory(ctx context.Context, server *serve.Server) (func() []byte, error) {
-	if cfg.Directory == nil {
-		return func() []byte { return nil }, nil
+func (cfg Config) directory() (_ *servedDirectory, err error) {
+	d := &servedDirectory{text: cfg.Directory}
+	if d.text != nil {
+		d.present, err = files.ParseDirectory(d.text)
 	}
-	parsed, err := files.ParseDirectory(cfg.Directory)
-	d := &servedDirectory{server: server, text: cfg.Directory, present: parsed}
-	return func() []byte { return d.get(ctx) }, err
+	return d, err
 }
 
-func (d *servedDirectory) get(ctx context.Context) []byte {
+// get returns the text to serve, or nil.
+func (d *servedDirectory) get(ctx context.Context, server *serve.Server) []byte {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.text == nil || time.Since(d.asked) < askSignersEvery {
@@ -41,15 +39,15 @@ func (d *servedDirectory) get(ctx context.Context) []byte {
 	}
 	ctx, cancel := context.WithTimeout(ctx, askSignersEvery)
 	defer cancel()
-	d.server.AwaitLists()
+	server.AwaitLists()
 	// An outage must not take the assets' decimals from the page, so a key counts until a majority says otherwise.
 	d.present, _ = d.present.WithoutReplaced(func(desk, signer format.Address) (bool, error) {
-		fate, err := serve.Call[*wire.Fate](ctx, d.server, nil, nil, &wire.Lookup{Mailbox: desk, Note: wire.SignerInUse(signer)})
+		fate, err := serve.Call[*wire.Fate](ctx, server, nil, nil, &wire.Lookup{Mailbox: desk, Note: wire.SignerInUse(signer)})
 		return err == nil && fate.Consumed, err
 	})
 	d.asked = time.Now()
-	if signed, needed := d.present.Signers(d.server.Network); signed < needed {
-		d.server.Log.Warn("the directory is no longer served, since a desk that signed it has replaced its key: have it signed again", "signed", signed, "needed", needed)
+	if signed, needed := d.present.Signers(server.Network); signed < needed {
+		server.Log.Warn("the directory is no longer served, since a desk that signed it has replaced its key: have it signed again", "signed", signed, "needed", needed)
 		d.text = nil
 	}
 	return d.text

@@ -58,11 +58,15 @@ func (cfg Config) room() transport.Room {
 	files := cmp.Or(cfg.Files, math.MaxInt32)
 	sockets := files - store.OpenTables(files) - otherFiles
 	peers := min(sockets/6, mostPeerSockets)
-	perPort := sockets - 2*peers
-	if cfg.Web != "" {
-		perPort /= 2
+	return portRoom(sockets-2*peers, cfg.Web != "", cfg.MaxConnections, peers, cmp.Or(cfg.Memory, math.MaxInt64)/6)
+}
+
+// portRoom returns each port's part of the sockets and the memory that clients may have.
+func portRoom(sockets int, web bool, mostClients, peers int, memory int64) transport.Room {
+	if web {
+		sockets /= 2
 	}
-	affordable := int(cmp.Or(cfg.Memory, math.MaxInt64) / 6 / connectionBytes)
-	clients := min(cfg.MaxConnections, perPort*4/5, affordable)
-	return transport.Room{Clients: clients, Peers: peers, Handshakes: min(perPort/5, clients+peers, affordable/2)}
+	affordable := int(memory / connectionBytes)
+	clients := min(mostClients, sockets*4/5, affordable)
+	return transport.Room{Clients: clients, Peers: peers, Handshakes: min(sockets/5, clients+peers, affordable/2)}
 }

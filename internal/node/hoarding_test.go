@@ -70,9 +70,9 @@ func (m *machine) openNarrow(token *format.Token) *line {
 		return errors.Join(failed, err)
 	}}
 	r, server := m.rig, m.Key.Address()
-	socket, err := dialer.DialContext(r.Context(), "tcp", m.Listen)
+	socket, err := dialer.DialContext(r.Context(), "tcp", m.door())
 	r.ok(err)
-	conn, err := transport.DialWith(r.Context(), func(context.Context) (net.Conn, error) { return socket, nil }, m.Listen, server[:], nil)
+	conn, err := transport.DialWith(r.Context(), func(context.Context) (net.Conn, error) { return socket, nil }, m.door(), server[:], nil)
 	r.ok(err)
 	l := r.lineOver(conn)
 	l.write(new(r.hello(token, nil)))

@@ -30,7 +30,11 @@ func tlsKey(key format.Key) ed25519.PrivateKey {
 // dial connects to a node, showing self to TLS unless that is nil.
 func (m *machine) dial(self ed25519.PrivateKey) (*line, error) {
 	server := m.Key.Address()
-	conn, err := transport.Dial(m.rig.Context(), m.Listen, server[:], self)
+	address := m.Listen
+	if self == nil {
+		address = m.door()
+	}
+	conn, err := transport.Dial(m.rig.Context(), address, server[:], self)
 	if err != nil {
 		return nil, err
 	}

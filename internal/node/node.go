@@ -6,8 +6,11 @@
 //	loop     the one goroutine that owns the protocol's Core
 //	peer     the links to other nodes
 //	cluster  the operator's nodes, and which shards each holds
-//	serve    clients' connections, requests and replies
+//	front    clients' connections, in a node or a gateway
+//	parcel   the links between those two
+//	serve    clients' requests and replies
 //	status   reports, metrics, the live page's figures and the admin port's routes
+//	gateway  a process that has only a front, which RunGateway runs
 package node
 
 import (

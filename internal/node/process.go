@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/node/admin"
 	"noterelay.example/noterelay/internal/node/cluster"
 	"noterelay.example/noterelay/internal/node/disk"
@@ -19,6 +20,7 @@ import (
 	"noterelay.example/noterelay/internal/node/peer"
 	"noterelay.example/noterelay/internal/node/serve"
 	"noterelay.example/noterelay/internal/node/status"
+	"noterelay.example/noterelay/internal/node/web"
 	"noterelay.example/noterelay/internal/protocol/access"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/store"
@@ -85,6 +87,10 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 	if err != nil {
 		return err
 	}
+	directory, err := cfg.directory()
+	if err != nil {
+		return fmt.Errorf("serve browsers: %w", err)
+	}
 	listener, err := net.Listen("tcp", cfg.Listen)
 	if err != nil {
 		return err
@@ -98,19 +104,19 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
-	self, seed := cfg.self(), cfg.Key.Seed()
-	tlsKey := ed25519.NewKeyFromSeed(seed[:])
+	self, tlsKey := cfg.self(), tlsKeyOf(cfg.Key)
 	peers := peer.New(ctx, peer.Config{Network: cfg.Network, Self: self, Key: tlsKey, Advertise: cfg.Advertise, Data: cfg.Data, Dial: cfg.Dial, Log: cfg.Log, Loop: l, Workers: workers, QueueBytes: cfg.queueBytes()})
 	peers.RewriteHandovers()
 	place := cfg.forCluster()
 	place.Usage = d.Usage
 	view := cluster.New(place, l, peers)
 	server := serve.New(serve.Config{
-		Network: cfg.Network, Self: self, MaxConnections: cfg.MaxConnections, MaxStrangers: cfg.room().Peers / 4, QueueBytes: cfg.queueBytes(), Log: cfg.Log,
+		Network: cfg.Network, Self: self, TLSKey: tlsKey, MaxConnections: cfg.MaxConnections, MaxStrangers: cfg.room().Peers / 4, QueueBytes: cfg.queueBytes(), Log: cfg.Log,
 		Meter: process.Meter, Loop: l, Peers: peers, Cluster: view, Revoked: rules.Revoked,
 	}, workers...)
 	reports := status.New(ctx, status.Parts{Config: server.Config, Server: server, Disk: d.Config, Key: cfg.Key})
 	server.Health = reports.PublicHealth
+	server.Pages = web.WithDirectory(web.Handler(cfg.Network, reports.WebRoutes()), func() []byte { return directory.get(ctx, server) })
 	peers.Answer(peer.TopicLoad, server.AnswerLoad)
 
 	post := func(mail host.Mail) {
@@ -122,7 +128,9 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 	group.Go(func() error { return l.Run(ctx, post) })
 	group.Go(func() error { return l.WatchDisk(ctx, view.Progress) })
 	group.Go(func() error { return transport.Serve(ctx, listener, tlsKey, cfg.room(), server.Accept) })
-	group.Go(func() error { return serveWeb(ctx, cfg, reports, server) })
+	group.Go(func() error {
+		return cfg.serveWeb(ctx, cfg.room(), server.Pages, server.Accept, reports.NoteWebCertificate)
+	})
 	for _, task := range []func(context.Context) error{server.Run, view.Run, d.Store.Watch, d.Scrub, server.Guard, reports.LogWaits, cfg.holdSeat} {
 		group.Go(func() error { return task(ctx) })
 	}
@@ -137,4 +145,9 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 }
 
 // queueBytes is the most memory that any one queue may take.
-func (cfg Config) queueBytes() int64 { return cmp.Or(cfg.Memory, math.MaxInt64) / 10 }
+func (l Limits) queueBytes() int64 { return cmp.Or(l.Memory, math.MaxInt64) / 10 }
+
+func tlsKeyOf(key format.Key) ed25519.PrivateKey {
+	seed := key.Seed()
+	return ed25519.NewKeyFromSeed(seed[:])
+}

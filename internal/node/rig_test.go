@@ -31,8 +31,9 @@ type rig struct {
 
 type machine struct {
 	*testnet.Node
-	rig  *rig
-	disk *flakyDisk
+	rig   *rig
+	disk  *flakyDisk
+	front *gateway // that its lines go through, if any
 }
 
 var alone = testnet.Alone

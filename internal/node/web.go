@@ -5,23 +5,18 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"net/http"
+	"time"
 
-	"noterelay.example/noterelay/internal/node/serve"
-	"noterelay.example/noterelay/internal/node/status"
-	"noterelay.example/noterelay/internal/node/web"
 	"noterelay.example/noterelay/internal/transport"
 )
 
-// serveWeb serves browsers. They are clients like any other, and can never be peers.
-func serveWeb(ctx context.Context, cfg Config, reports *status.Node, server *serve.Server) error {
+// serveWeb serves browsers. They are clients like any other, and can never be peers. It tells noteExpiry of each certificate.
+func (cfg Config) serveWeb(ctx context.Context, room transport.Room, pages http.Handler, accept func(*transport.Conn), noteExpiry func(time.Time)) error {
 	if cfg.Web == "" {
 		return nil
 	}
-	secure, err := secureWeb(ctx, cfg, reports)
-	if err != nil {
-		return fmt.Errorf("serve browsers: %w", err)
-	}
-	directory, err := cfg.directory(ctx, server)
+	secure, err := cfg.secureWeb(ctx, noteExpiry)
 	if err != nil {
 		return fmt.Errorf("serve browsers: %w", err)
 	}
@@ -29,12 +24,11 @@ func serveWeb(ctx context.Context, cfg Config, reports *status.Node, server *ser
 	if err != nil {
 		return fmt.Errorf("serve browsers: %w", err)
 	}
-	pages := web.WithDirectory(web.Handler(cfg.Network, reports.WebRoutes()), directory)
-	return transport.ServeWeb(ctx, listener, secure, cfg.room(), pages, server.Accept)
+	return transport.ServeWeb(ctx, listener, secure, room, pages, accept)
 }
 
 // secureWeb returns nil for plain HTTP.
-func secureWeb(ctx context.Context, cfg Config, reports *status.Node) (*tls.Config, error) {
+func (cfg Config) secureWeb(ctx context.Context, noteExpiry func(time.Time)) (*tls.Config, error) {
 	if cfg.WebCert == "" && cfg.WebKey == "" {
 		return nil, nil
 	}
@@ -42,6 +36,6 @@ func secureWeb(ctx context.Context, cfg Config, reports *status.Node) (*tls.Conf
 	if err := c.load(); err != nil {
 		return nil, err
 	}
-	go c.keepFresh(ctx, cfg.Reload, cfg.Log, reports)
+	go c.keepFresh(ctx, cfg.Reload, cfg.Log, noteExpiry)
 	return &tls.Config{GetCertificate: c.get}, nil
 }

@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// nodeShare is the part of a node's cores that new connections may take.
+	nodeShare = 0.5
 	// socketCost is about what a connection costs besides the computing of its handshake: system calls, goroutines and garbage.
 	socketCost = 150 * time.Microsecond
 	// longestStep bounds one charge. A step that took longer was kept from its core, as when the process was frozen.
@@ -16,12 +18,12 @@ const (
 	savedUp = 40 * time.Millisecond
 )
 
-// A budget keeps new connections to half of the cores, by what each one costs. Clients that
+// A budget keeps new connections to some of the cores, by what each one costs. Clients that
 // find a node slow dial others, and without a bound that would make all of them slow.
 type budget struct{ nanoseconds *rate.Limiter }
 
-func newBudget(cores int) budget {
-	return budget{rate.NewLimiter(rate.Limit(cores)*rate.Limit(time.Second/2), cores*int(savedUp/2))}
+func newBudget(cores float64) budget {
+	return budget{rate.NewLimiter(rate.Limit(cores)*rate.Limit(time.Second), int(cores*float64(savedUp)))}
 }
 
 // admit waits until earlier connections are paid for, or ctx ends.

@@ -41,6 +41,8 @@ type Conn struct {
 
 	in       io.Reader
 	incoming incoming
+	lends    bool
+	lent     *[]byte // the buffer of the frame that is being read, if it goes back to a pool
 
 	writing   sync.Mutex // Read writes too, when it answers a ping
 	out       io.Writer

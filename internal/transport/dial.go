@@ -32,7 +32,7 @@ func (*WrongKey) Error() string { return ErrWrongKey.Error() }
 func (*WrongKey) Unwrap() error { return ErrWrongKey }
 
 // nodeDials is shared by a node's dials. The first payments of a desk have its node dial every sibling at once.
-var nodeDials = newTurns()
+var nodeDials = newTurns(nodeShare)
 
 // Dial connects to the server at addr, which must prove that it holds the
 // given key. Nodes pass their own key as self; clients pass nil. The context
@@ -74,7 +74,7 @@ func DialWith(ctx context.Context, connect func(context.Context) (net.Conn, erro
 	return c, nil
 }
 
-// pinnedConfig trusts exactly one key, in place of authorities, names and dates.
+// pinnedConfig trusts exactly one key, in place of authorities, names and dates. A client also trusts that key's Deputy.
 func pinnedConfig(server ed25519.PublicKey, self ed25519.PrivateKey) (*tls.Config, error) {
 	config, err := tlsConfig(self)
 	if err != nil {
@@ -85,7 +85,8 @@ func pinnedConfig(server ed25519.PublicKey, self ed25519.PrivateKey) (*tls.Confi
 	}
 	config.InsecureSkipVerify = true // replaced by the check below
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if key, err := presentedKey(state); err != nil || key == nil || !key.Equal(server) {
+		key, err := presentedKey(state)
+		if err != nil || key == nil || !key.Equal(server) && (self != nil || !certifiedBy(server, state.PeerCertificates[0])) {
 			return &WrongKey{key}
 		}
 		return nil

@@ -53,7 +53,7 @@ func TestADialerThatHasGivenUpCostsNoHandshake(t *testing.T) {
 func TestSilentDialersHoldNoTurnToCompute(t *testing.T) {
 	s := serve(t, listen(t), 1, func(c *Conn) { _, _ = c.Read() })
 	var silent []net.Conn
-	for range 2 * cap(newTurns()) {
+	for range 2 * cap(newTurns(nodeShare)) {
 		c, err := net.Dial("tcp", s.addr)
 		try.OK(t, err)
 		t.Cleanup(func() { _ = c.Close() })
@@ -69,7 +69,7 @@ func TestSilentServersHoldNoTurnToCompute(t *testing.T) {
 	s, silent := serve(t, listen(t), 1, func(c *Conn) { _, _ = c.Read() }), listen(t)
 	t.Cleanup(func() { _ = silent.Close() })
 	_, self := newKey(t)
-	ended := make(chan error, 2*cap(newTurns()))
+	ended := make(chan error, 2*cap(newTurns(nodeShare)))
 	for range cap(ended) {
 		go func() {
 			_, err := Dial(t.Context(), silent.Addr().String(), s.key, self)

@@ -169,6 +169,7 @@ func (l *line) takeFrames() error {
 		switch {
 		case err == nil:
 			l.handler.Take(frame)
+			l.conn.takeBack()
 		case err != errNoData && errors.Is(err, ErrTooLarge):
 			l.skipping = true
 			l.handler.Refuse(err)
@@ -218,3 +219,9 @@ func (c *Conn) Unsent() int { return c.socket.stream.(*line).unsent.Len() }
 
 // Drop is Close that frees what is Unsent at once. Only the work of the Worker that serves the connection may call it, and no Handler.
 func (c *Conn) Drop() { c.socket.stream.(*line).end(errUnread) }
+
+// Skip has all further input thrown away. Only the goroutine of the Worker that serves the connection may call it, and not from Room.
+func (c *Conn) Skip() {
+	c.socket.stream.(*line).skipping = true
+	c.incoming = incoming{}
+}

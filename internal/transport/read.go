@@ -129,7 +129,7 @@ func (c *Conn) readPayload(room func(bytes int, whole bool) bool) error {
 	case !room(start+int(h.Length), h.Fin):
 		return errNoRoom
 	case start == 0:
-		in.frame = make([]byte, h.Length)
+		in.frame = c.buffer(int(h.Length))
 		in.payload = in.frame
 	default:
 		in.frame = append(in.frame, make([]byte, h.Length)...)

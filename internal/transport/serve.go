@@ -43,10 +43,19 @@ var rejectFull = ws.RejectConnectionError(
 // Serve closes l and returns once all handlers have: nil after ctx ends, or an
 // error if someone else closed l.
 func Serve(ctx context.Context, l net.Listener, self ed25519.PrivateKey, room Room, handle func(*Conn)) error {
-	s, err := newServer(self, room, handle)
+	config, err := tlsConfig(self)
+	if self == nil {
+		err = errors.New("a server needs a key")
+	} else if room.Clients < 1 {
+		err = fmt.Errorf("connection limit is %d, want at least 1", room.Clients)
+	}
 	if err != nil {
 		return errors.Join(err, l.Close())
 	}
+	return newServer(config, room, nodeShare, handle).serve(ctx, l)
+}
+
+func (s *server) serve(ctx context.Context, l net.Listener) error {
 	defer s.running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -82,30 +91,21 @@ type server struct {
 	running          sync.WaitGroup
 }
 
-func newServer(self ed25519.PrivateKey, room Room, handle func(*Conn)) (*server, error) {
-	if self == nil {
-		return nil, errors.New("a server needs a key")
-	}
-	if room.Clients < 1 {
-		return nil, fmt.Errorf("connection limit is %d, want at least 1", room.Clients)
-	}
-	config, err := tlsConfig(self)
-	if err != nil {
-		return nil, err
-	}
+// newServer returns a server whose new connections take at most a share of the cores.
+func newServer(config *tls.Config, room Room, share float64, handle func(*Conn)) *server {
 	direct := config.Clone()
 	direct.NextProtos = []string{directProtocol}
 	config.ClientAuth = tls.RequestClientCert
 	return &server{
 		config:    config,
 		direct:    direct,
-		budget:    newBudget(runtime.GOMAXPROCS(0)),
+		budget:    newBudget(share * float64(runtime.GOMAXPROCS(0))),
 		handle:    handle,
 		anonymous: semaphore.NewWeighted(int64(room.Clients)),
 		keyed:     semaphore.NewWeighted(int64(room.Peers)),
-		computing: newTurns(),
+		computing: newTurns(share),
 		opening:   Lobby{Size: room.Handshakes},
-	}, nil
+	}
 }
 
 // open takes an accepted socket through its handshakes and starts its handler.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"runtime"
 	"sync"
@@ -59,7 +60,9 @@ func withDescriptor(conn net.Conn, use func(fd int) error) error {
 // would otherwise all be ready to run, and the node's own few goroutines would wait behind them.
 type turns chan struct{}
 
-func newTurns() turns { return make(turns, (runtime.GOMAXPROCS(0)+1)/2) }
+func newTurns(share float64) turns {
+	return make(turns, int(math.Ceil(share*float64(runtime.GOMAXPROCS(0)))))
+}
 
 // A turn is one handshake's use of the places.
 type turn struct {

@@ -25,7 +25,7 @@ type Handler interface {
 	// Room reports whether a frame may grow to this size, which is its whole size or only that of its parts so far.
 	// If not, the worker reads no further, and asks again at its next pass.
 	Room(bytes int, whole bool) bool
-	// Take is given each frame, and owns it.
+	// Take is given each frame, and owns it, unless the connection only lends its frames.
 	Take(frame []byte)
 	// Refuse is told of a frame past the read limit. Nothing more is taken after it.
 	Refuse(tooLarge error)

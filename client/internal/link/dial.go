@@ -41,17 +41,22 @@ func (c *conn) serve(ctx context.Context) error {
 	return c.read()
 }
 
-// connect tries the address that it was given, or else each of the operator's seeds once.
+// connect tries the address that it was given, or else each of the operator's gateways once, and then its seeds.
 func (c *conn) connect(ctx context.Context) error {
-	addresses := c.pool.Network.Seat(c.state.Operator).Seeds
+	card, first := c.pool.Network.Seat(c.state.Operator), int(c.pool.seed.Add(1)>>1)
+	var addresses []string
+	for _, listed := range [][]string{card.Gateways, card.Seeds} {
+		for i := range listed {
+			addresses = append(addresses, listed[(first+i)%len(listed)])
+		}
+	}
 	if given := cmp.Or(c.state.Address, c.pool.only); given != "" {
 		addresses = []string{given}
 	}
 	err := errors.New("the network file lists no seeds for it")
-	first := int(c.pool.seed.Add(1) >> 1)
-	for i := range addresses {
-		err = c.connectTo(ctx, addresses[(first+i)%len(addresses)])
-		if err == nil || c.early { // the pool takes an open connection for one node's
+	for _, address := range addresses {
+		err = c.connectTo(ctx, address)
+		if err == nil || ctx.Err() != nil || c.early { // the pool takes an open connection for one node's
 			break
 		}
 	}

@@ -16,8 +16,6 @@ import (
 	"noterelay.example/noterelay/internal/bench/workload"
 	"noterelay.example/noterelay/internal/devnet"
 	"noterelay.example/noterelay/internal/devnet/faults"
-	"noterelay.example/noterelay/internal/node/admin"
-	"noterelay.example/noterelay/internal/node/nodeconf"
 	"noterelay.example/noterelay/internal/pause"
 )
 
@@ -35,6 +33,7 @@ type Options struct {
 	Program  string // the noterelay executable
 	Dir      string
 	CPUs     [][]int // by operator
+	Gateways int     // for each operator, on its CPUs
 	Profiles string  // a folder for the nodes' profiles, or empty
 	Log      func(format string, args ...any)
 	Fail     func(error) // is told what went wrong that no event asked for
@@ -56,7 +55,7 @@ type Cluster struct {
 	recoveries []Recovery
 }
 
-// A member is a node, and what is being done to it.
+// A member is a node or a gateway, and what is being done to it.
 type member struct {
 	devnet.Node
 	machine *faults.Machine // nil for a production node
@@ -80,14 +79,6 @@ func lockAll(members []*member) (unlock func()) {
 	}
 }
 
-func (m *member) adminPort() (admin.Client, error) {
-	config, err := nodeconf.Load(m.ConfigFile())
-	if err != nil {
-		return admin.Client{}, err
-	}
-	return admin.Client{Address: config.Admin.Address}, nil
-}
-
 // Start creates a network for the workload, and returns once it serves. Faults are added to record.
 func Start(ctx context.Context, w *workload.Workload, record *history.Record, options Options) (*Cluster, error) {
 	c := &Cluster{options: options, workload: w, record: record, lostData: map[int]int{}}
@@ -98,15 +89,16 @@ func Start(ctx context.Context, w *workload.Workload, record *history.Record, op
 	shape.Operators, shape.NodesPerOperator, shape.Desks, shape.Disposable = w.Operators, w.NodesPerOperator, w.Desks, true
 	shape.HotWindowS = uint32(w.HotWindowS)
 	shape.AsDeployed = w.Operators*w.NodesPerOperator <= mostDeployed
+	shape.GatewaysPerOperator = options.Gateways
 	starting := devnet.Options{Program: options.Program, CPUs: options.CPUs, Command: c.command}
 	var err error
 	c.Net, err = devnet.Create(ctx, options.Dir, shape, starting)
 	if err != nil {
 		return nil, err
 	}
-	for _, node := range c.Nodes() {
+	for _, node := range c.Processes() {
 		m := &member{Node: node}
-		if w.NeedsMachine() {
+		if w.NeedsMachine() && !node.Gateway {
 			m.machine, err = faults.Open(conditionsFile(node))
 			if err != nil {
 				return nil, errors.Join(err, c.Close())
@@ -124,8 +116,8 @@ func conditionsFile(node devnet.Node) string { return filepath.Join(node.Dir, "c
 
 // command runs a node, through the benchmark's own entry point if the workload needs that.
 func (c *Cluster) command(node devnet.Node) *exec.Cmd {
-	if c.shift == 0 && !c.workload.NeedsMachine() {
-		return exec.Command(c.options.Program, "node", "run", "--config", node.ConfigFile())
+	if node.Gateway || c.shift == 0 && !c.workload.NeedsMachine() {
+		return exec.Command(c.options.Program, node.Kind(), "run", "--config", node.ConfigFile())
 	}
 	args := []string{NodeCommand, "--config", node.ConfigFile()}
 	if c.shift != 0 {
@@ -148,17 +140,17 @@ func (c *Cluster) Restart(ctx context.Context, shift time.Duration) error {
 	c.meter.sample(c.members)
 	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
-	if err := c.Signal(syscall.SIGTERM, c.Nodes()...); err != nil { // Stop would kill a node that takes long
+	if err := c.Signal(syscall.SIGTERM, c.Processes()...); err != nil { // Stop would kill a node that takes long
 		return err
 	}
 	if err := pause.Until(ctx, askEvery.Duration(), func() (bool, error) {
-		running, err := devnet.Running(c.Nodes())
+		running, err := devnet.Running(c.Processes())
 		return len(running) == 0, err
 	}); err != nil {
 		return fmt.Errorf("wait for the nodes to stop: %w", err)
 	}
 	c.shift = shift
-	if err := c.Start(ctx, c.Nodes()...); err != nil {
+	if err := c.Start(ctx, c.Processes()...); err != nil {
 		return err
 	}
 	return c.WaitServing(ctx)
@@ -198,7 +190,7 @@ func (c *Cluster) report(err error) {
 // about its whole operator would have it dial every sibling.
 func (c *Cluster) awaitVoting(ctx context.Context, nodes []*member) error {
 	for _, m := range nodes {
-		port, err := m.adminPort()
+		port, err := m.Admin()
 		if err != nil {
 			return err
 		}

@@ -29,7 +29,7 @@ func (m *meter) sampleDeclines(members []*member) {
 
 func (m *meter) askDeclines(ctx context.Context, node *member) {
 	pid, _ := node.PID()
-	port, err := node.adminPort()
+	port, err := node.Admin()
 	if err != nil || pid == 0 {
 		return
 	}

@@ -46,12 +46,14 @@ func (p player) reach(ctx context.Context, at workload.Seconds) bool {
 	return at.Reach(ctx, p.start)
 }
 
+// targets returns one node, or else all of an operator's processes.
 func (p player) targets(e workload.Event) []*member {
 	nodes := p.members[*e.Operator*p.Shape.NodesPerOperator:][:p.Shape.NodesPerOperator]
 	if e.Node != nil {
 		return nodes[*e.Node:][:1]
 	}
-	return nodes
+	gateways := p.members[p.Shape.Operators*p.Shape.NodesPerOperator:][*e.Operator*p.Shape.GatewaysPerOperator:][:p.Shape.GatewaysPerOperator]
+	return slices.Concat(nodes, gateways)
 }
 
 // play causes one event and undoes it. Its number tells its files from other events'.
@@ -88,7 +90,7 @@ func (p player) inflict(ctx context.Context, number int, e workload.Event) *floa
 		return nil
 	}
 	undone := time.Now()
-	if err == nil && e.Do != workload.Slow && len(targets) == p.Shape.NodesPerOperator {
+	if err == nil && e.Do != workload.Slow && len(targets) >= p.Shape.NodesPerOperator {
 		fault.Down = history.Span{From: began, To: history.At(undone)}
 	}
 	p.report(p.undo(ctx, &e, targets))
@@ -142,7 +144,7 @@ func (p player) churn(ctx context.Context, number int, e workload.Event) {
 		p.options.Log("%6.1f s: %v", e.At, e)
 	}
 	for at := e.At; at < p.workload.End(e) && p.reach(ctx, at); at += workload.Seconds(1 / e.NodesPerS) {
-		m := p.members[draw.IntN(len(p.members))]
+		m := p.members[draw.IntN(p.Shape.Operators*p.Shape.NodesPerOperator)]
 		kill := workload.Event{At: at, Do: workload.Kill, Operator: &m.Operator, Node: &m.Index, For: new(workload.Seconds(churnAway * draw.Float64()))}
 		kills.Go(func() { p.inflict(ctx, number, kill) })
 	}

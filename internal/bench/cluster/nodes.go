@@ -69,6 +69,9 @@ func (c *Cluster) begin(ctx context.Context, number int, e *workload.Event, targ
 
 // damage does to a dead node's files what the event says.
 func (m *member) damage(number int, e *workload.Event) error {
+	if m.Gateway {
+		return nil
+	}
 	if e.LoseUnsynced {
 		if err := m.Reboot(); err != nil {
 			return err
@@ -109,6 +112,9 @@ func (m *member) snapshotDir(number int) string {
 func (c *Cluster) snapshot(ctx context.Context, number int, targets []*member) error {
 	defer lockAll(targets)()
 	for _, m := range targets {
+		if m.Gateway {
+			continue
+		}
 		err := errors.Join(c.Pause(ctx, m.Node), m.CopyData(m.snapshotDir(number)))
 		if !m.under(workload.Pause) {
 			err = errors.Join(err, c.Signal(syscall.SIGCONT, m.Node))

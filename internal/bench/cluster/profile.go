@@ -30,7 +30,7 @@ func (c *Cluster) profile(ctx context.Context, m *member, end time.Time) {
 }
 
 func (c *Cluster) saveProfiles(ctx context.Context, m *member, end time.Time) error {
-	port, err := m.adminPort()
+	port, err := m.Admin()
 	if err != nil {
 		return err
 	}
@@ -42,6 +42,6 @@ func (c *Cluster) saveProfiles(ctx context.Context, m *member, end time.Time) er
 	if err != nil {
 		return err
 	}
-	prefix := filepath.Join(c.options.Profiles, fmt.Sprintf("operator-%d-node-%d", m.Operator, m.Index))
+	prefix := filepath.Join(c.options.Profiles, fmt.Sprintf("operator-%d-%s-%d", m.Operator, m.Kind(), m.Index))
 	return errors.Join(os.WriteFile(prefix+".cpu.pprof", cpu, 0o644), os.WriteFile(prefix+".heap.pprof", heap, 0o644))
 }

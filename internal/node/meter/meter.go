@@ -46,10 +46,16 @@ type Meter struct {
 	read   time.Time
 }
 
+// NewRegistry returns one with the metrics of any process.
+func NewRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewBuildInfoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
+}
+
 // New returns a meter with a registry of its own.
 func New() *Meter {
-	m := &Meter{Registry: prometheus.NewRegistry(), declined: map[wire.Reason]prometheus.Counter{}, read: time.Now()}
-	m.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewBuildInfoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m := &Meter{Registry: NewRegistry(), declined: map[wire.Reason]prometheus.Counter{}, read: time.Now()}
 	add := promauto.With(m.Registry)
 	histogram := func(name, help string) prometheus.Histogram {
 		return add.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(firstBucket, bucketRatio, buckets)})

@@ -1,4 +1,4 @@
-// Package nodeconf reads and writes a node's configuration file, and keeps its pid file.
+// Package nodeconf reads and writes a node's or a gateway's configuration file, and keeps its pid file.
 package nodeconf
 
 import (
@@ -55,8 +55,11 @@ type File struct {
 	SharesMachine  bool   `toml:"shares_machine" comment:"Take memory only when it is needed, as a trial on one machine should. A busy node then stalls while it grows."`
 	LogLevel       Level  `toml:"log_level" comment:"debug, info, warn or error. Logs go to standard error, one JSON object a line."`
 
-	dir string
+	folder `toml:"-"`
 }
+
+// A folder is where a configuration was loaded from.
+type folder struct{ dir string }
 
 // An Endpoint is a host:port, or empty.
 type Endpoint struct{ Address string }
@@ -94,17 +97,15 @@ func Load(path string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &File{dir: dir}
+	f := &File{folder: folder{dir}}
 	if err := files.ReadTOML(path, f); err != nil {
 		return nil, err
 	}
-	for _, setting := range [][2]string{{"network", f.Network}, {"key", f.Key}, {"listen", f.Listen.Address}, {"data", f.Data}} {
-		if setting[1] == "" {
-			return nil, fmt.Errorf("%s: add the setting %q", path, setting[0])
-		}
-	}
-	if err := f.checkPaths(); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	if err := f.check(path, [][2]string{{"network", f.Network}, {"key", f.Key}, {"listen", f.Listen.Address}, {"data", f.Data}}, [][2]string{
+		{"network", f.Network}, {"key", f.Key}, {"web_cert", f.WebCert}, {"web_key", f.WebKey}, {"directory", f.Directory},
+		{"data", f.Data}, {"runtime", f.Runtime}, {"durable_counter", f.DurableCounter}, {"archive", f.Archive}, {"pid_file", f.PIDFile},
+	}); err != nil {
+		return nil, err
 	}
 	return f, nil
 }
@@ -119,8 +120,10 @@ func (f *File) CheckWeb() error {
 }
 
 // Save writes the configuration, with a comment above each setting.
-func (f *File) Save(path string) error {
-	text, err := toml.Marshal(f)
+func (f *File) Save(path string) error { return save(path, f) }
+
+func save(path string, settings any) error {
+	text, err := toml.Marshal(settings)
 	if err != nil {
 		return err
 	}
@@ -128,7 +131,7 @@ func (f *File) Save(path string) error {
 }
 
 // Resolve returns the absolute form of one of a loaded file's paths. An empty one, or a URL, stays as it is.
-func (f *File) Resolve(path string) string {
+func (f folder) Resolve(path string) string {
 	if path == "" || filepath.IsAbs(path) || archive.IsURL(path) {
 		return path
 	}

@@ -13,7 +13,7 @@ func TestSavedFileIsCommentedAndLoadsAgain(t *testing.T) {
 	dir := t.TempDir()
 	path := filepath.Join(dir, "node.toml")
 	saved := &File{Network: "/etc/network.toml", Key: "k", Data: "data", Listen: Endpoint{":7400"},
-		Join: []Endpoint{{"a:1"}, {"[::1]:2"}}, LogLevel: Level{slog.LevelWarn}, dir: dir}
+		Join: []Endpoint{{"a:1"}, {"[::1]:2"}}, LogLevel: Level{slog.LevelWarn}, folder: folder{dir}}
 	if err := saved.Save(path); err != nil {
 		t.Fatal(err)
 	}

@@ -6,13 +6,23 @@ import (
 	"strings"
 )
 
+// check takes the names and the values of a file's settings.
+func (f folder) check(file string, required, paths [][2]string) error {
+	for _, setting := range required {
+		if setting[1] == "" {
+			return fmt.Errorf("%s: add the setting %q", file, setting[0])
+		}
+	}
+	if err := f.checkPaths(paths); err != nil {
+		return fmt.Errorf("%s: %w", file, err)
+	}
+	return nil
+}
+
 // checkPaths refuses a path that was meant for a shell, or pasted with a space. Taken as it is written,
 // it would start the node on a new folder, and leave the real one behind. One that exists is taken to be meant.
-func (f *File) checkPaths() error {
-	for _, setting := range [][2]string{
-		{"network", f.Network}, {"key", f.Key}, {"web_cert", f.WebCert}, {"web_key", f.WebKey}, {"directory", f.Directory},
-		{"data", f.Data}, {"runtime", f.Runtime}, {"durable_counter", f.DurableCounter}, {"archive", f.Archive}, {"pid_file", f.PIDFile},
-	} {
+func (f folder) checkPaths(paths [][2]string) error {
+	for _, setting := range paths {
 		name, path := setting[0], setting[1]
 		if _, err := os.Stat(f.Resolve(path)); err == nil {
 			continue

@@ -15,7 +15,7 @@ type request struct {
 
 // offer admits a request at once if nothing stands in its way, and otherwise queues it by the rule of package admit.
 func (st *station) offer(c *client, r *wire.Request) {
-	st.intake.Offer(st.clock(), admit.Job[request]{Price: admit.PriceOf(r.Body), Token: c.token.ID, Conn: c.id, Tab: &c.tab, Value: request{c, *r}})
+	st.intake.Offer(st.Clock(), admit.Job[request]{Price: admit.PriceOf(r.Body), Token: c.Token.ID, Conn: c.id, Tab: &c.tab, Value: request{c, *r}})
 }
 
 // admit makes a request's costly checks, and adds it to the batch for the loop. It does nothing if the sender has given up.
@@ -42,8 +42,8 @@ func (st *station) admit(r request, waited time.Duration) bool {
 // hold has a request's signatures checked with the others of this pass.
 func (st *station) hold(r request) {
 	c, net, accepted := r.client, st.server.Network, false
-	if r.Key != nil && !c.keys[*r.Key] && !c.suspect {
-		st.checks.AddCredential(net, &c.challenge, r.Key, &accepted)
+	if r.Key != nil && !c.Showed(r.Key) && !c.suspect {
+		st.checks.AddCredential(net, &c.Challenge, r.Key, &accepted)
 	}
 	if submit, ok := r.Body.(*wire.Submit); ok && !c.suspect {
 		st.checks.AddTransition(net, submit.Transition)
@@ -55,7 +55,7 @@ func (st *station) hold(r request) {
 func (st *station) pass(r request, accepted bool) {
 	c, batch := r.client, &st.intake.Batch
 	if accepted {
-		c.remember(r.Key)
+		c.Remember(r.Key)
 	}
 	if problem := c.check(&r.Request); problem != nil {
 		c.suspect = true

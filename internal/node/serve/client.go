@@ -1,134 +1,147 @@
 package serve
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/admit"
-	"noterelay.example/noterelay/internal/transport"
+	"noterelay.example/noterelay/internal/node/front"
 )
 
-// A client is one connection with a valid token. It is a transport.Handler.
+// A line leads to a client: over its own connection, or through a gateway. Its methods are those of a front.Conn.
+type line interface {
+	Write(frame []byte) bool
+	Spend(bytes int)
+	Finish()
+}
+
+// A client is the session of one connection with a signed token. It is a front.Session.
 type client struct {
-	server    *Server
-	station   *station
-	id        uint64
-	conn      *transport.Conn
-	token     *format.Token
-	share     *share
-	challenge format.Challenge
-	expelled  atomic.Bool
-	affinity  affinity
+	*front.Caller
+	server   *Server
+	station  *station
+	id       uint64
+	line     line
+	via      *gateway // or nil
+	share    *share
+	expelled atomic.Bool
+	affinity affinity
 
 	// Only its station touches the rest.
-	first    wire.Requests // that showed the key of a bound token
-	attached bool          // the station serves it
-	keys     map[format.Credential]bool
+	attached bool        // it has not ended
+	lapse    func() bool // stops watching its token's issuer; nil unless it counts as the token's
+	expiry   *time.Timer
 	suspect  bool // it has failed a check, and could spoil every batch of signatures
 	replies  []wire.Reply
+	finish   bool // once those are written
 	owed     owed
-	unread   int64 // bytes of its replies, as last tallied
 	tab      admit.Tab
 	granted  *wire.Grant // last; nil unless it has asked for them
-
-	place    place       // in the room for large frames
-	deadline *time.Timer // for the large frame that it sends, or for reading its replies
 
 	following bool // it has asked to be told of handovers
 	told      int  // and has been told of this many
 }
 
-func (s *Server) serveClient(conn *transport.Conn, token *format.Token, challenge format.Challenge, issuer *format.Tenure) {
-	c := &client{server: s, conn: conn, token: token, challenge: challenge}
-	if problem := c.serve(issuer); problem != nil {
-		dismiss(conn, problem)
-	}
-}
-
-// welcome must be sent before any request is taken. A client that is dismissed without it knows that none was.
-func (c *client) welcome() wire.Reply { return wire.Reply{Body: &wire.Welcome{Challenge: c.challenge}} }
-
-// serve returns why the client is not admitted, or nil once its connection has ended.
-func (c *client) serve(issuer *format.Tenure) (problem *wire.Problem) {
-	if c.token.Bound() {
-		c.first, problem = c.meetHolder()
-	}
-	if problem == nil {
-		problem = c.server.add(c)
+// open begins a session. Its welcome comes before any request is taken, so a client that is dismissed without one knows that none was.
+//
+// With a bound token, it counts as the token's only once its first frame has shown the key.
+// So a copy of the token uses up none of its holder's connections.
+func (st *station) open(caller *front.Caller, to line, via *gateway) *client {
+	s := st.server
+	c := &client{Caller: caller, server: s, station: st, id: s.nextID(st), line: to, via: via, attached: true}
+	st.clients[c.id] = c
+	var problem *wire.Problem
+	if c.Token.Bound() {
+		problem = s.mayAdd(c)
+	} else {
+		problem = c.join()
 	}
 	if problem != nil {
+		c.Expel(problem)
+	} else {
+		c.queue(wire.Reply{Body: &wire.Welcome{Challenge: c.Challenge}}) // it leaves with the answers to what came behind the hello
+	}
+	return c
+}
+
+// join counts the session as its token's until that ends, or returns why not.
+func (c *client) join() *wire.Problem {
+	if problem := c.server.add(c); problem != nil {
 		return problem
 	}
-	defer c.server.remove(c.id)
-	defer c.expelWhenLapsed(issuer)()
-	if c.token.Expires != 0 {
-		defer time.AfterFunc(time.Until(c.token.Expires.Time()), func() { c.expel(expiredProblem()) }).Stop()
+	c.lapse = context.AfterFunc(c.Issuer.Lasts, func() { c.expel(wire.Problemf(wire.Denied, "%v", format.ErrTokenLapsed)) })
+	if c.Token.Expires != 0 {
+		c.expiry = time.AfterFunc(time.Until(c.Token.Expires.Time()), func() { c.expel(expiredProblem()) })
 	}
-	c.conn.SetReadLimit(wire.MaxFrame)
-	_ = c.station.Serve(c.conn, c) // clients come and go
 	return nil
 }
 
-// Begin implements transport.Handler.
-func (c *client) Begin() {
-	c.station.clients[c.id], c.attached = c, true
-	c.place = place{tenant: &c.share.tenant, evict: c.close}
-	if c.expelled.Load() {
-		c.write()
-		return
-	}
-	if !c.token.Bound() { // it leaves with the answers to what came behind the hello
-		c.queue(c.welcome())
-	}
-	c.takeAll(c.first)
-	c.first = nil
-}
-
-// End implements transport.Handler.
+// End implements front.Session.
 func (c *client) End() {
 	delete(c.station.clients, c.id)
 	c.attached = false
-	c.tally(0)
-	c.releaseRoom()
+	if c.lapse != nil {
+		c.lapse()
+		c.server.remove(c.id)
+	}
+	if c.expiry != nil {
+		c.expiry.Stop()
+	}
 }
 
-func (c *client) close() { _ = c.conn.Close() }
+// HasRoom implements front.Session. The admission queue refuses what it has no room for.
+func (*client) HasRoom() bool { return true }
 
-// Drained implements transport.Handler.
-func (c *client) Drained() { c.tally(0) }
-
-// Refuse implements transport.Handler.
-func (c *client) Refuse(tooLarge error) {
-	c.releaseRoom()
-	c.expel(wire.Problemf(wire.Invalid, "%v", tooLarge))
+// Expel implements front.Session.
+func (c *client) Expel(why *wire.Problem) {
+	if !c.expelled.Swap(true) {
+		c.sayLast(why)
+	}
 }
 
-// Take implements transport.Handler.
-func (c *client) Take(frame []byte) {
-	c.releaseRoom()
-	c.share.reading.spend(c.station.clock(), len(frame)+requestBytes)
+// expel is Expel for any goroutine. It reports whether the client had not been expelled before.
+func (c *client) expel(why *wire.Problem) bool {
+	return !c.expelled.Swap(true) && c.station.Post(func() { c.sayLast(why) })
+}
+
+func (c *client) sayLast(why *wire.Problem) {
+	c.reply(wire.Reply{Body: why})
+	c.finish = true
+}
+
+// Take implements front.Session.
+func (c *client) Take(frame []byte) { c.takeFrame(frame, false) }
+
+// takeFrame takes a frame's requests. If it is vouched for, a gateway has checked their credentials.
+func (c *client) takeFrame(frame []byte, vouched bool) {
+	if c.lapse == nil && !c.expelled.Load() {
+		if problem := c.join(); problem != nil {
+			c.Expel(problem)
+		}
+	}
 	if c.expelled.Load() {
 		return // it has been told why, and is about to be closed
 	}
 	st := c.station
 	// The node may hold one small note for long, and its token has not paid for the rest of the frame.
 	if err := st.decoder.DecodeCopy(frame, &st.requests); err != nil {
-		c.expel(wire.Problemf(wire.Invalid, "a request is malformed or past a limit: %v", err))
+		c.Expel(wire.Problemf(wire.Invalid, "a request is malformed or past a limit: %v", err))
 		return
 	}
-	c.takeAll(st.requests)
-}
-
-func (c *client) takeAll(requests wire.Requests) {
-	c.share.reading.spend(c.station.clock(), len(requests)*requestBytes)
-	c.expect(requests)
-	for i := range requests {
-		if follow, ok := requests[i].Body.(*wire.Follow); ok {
-			c.follow(requests[i].ID, follow)
-		} else if problem := c.take(&requests[i]); problem != nil {
-			c.decline(&requests[i], problem)
+	c.line.Spend(len(st.requests) * front.RequestBytes)
+	c.expect(st.requests)
+	for i := range st.requests {
+		r := &st.requests[i]
+		if vouched && r.Key != nil {
+			c.Remember(r.Key)
+		}
+		if follow, ok := r.Body.(*wire.Follow); ok {
+			c.follow(r.ID, follow)
+		} else if problem := c.take(r); problem != nil {
+			c.decline(r, problem)
 		}
 	}
 }

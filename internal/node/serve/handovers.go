@@ -1,22 +1,20 @@
 package serve
 
 import (
-	"context"
-	"time"
-
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/front"
 	"noterelay.example/noterelay/internal/transport"
 )
 
 // seatOfPeer checks that a connection holds the key of the seat that its hello names, and returns that tenure.
-func (s *Server) seatOfPeer(conn *transport.Conn, hello *wire.Hello) (*format.Tenure, *wire.Problem) {
+func (s *Server) seatOfPeer(conn *transport.Conn, hello *front.Hello) (*format.Tenure, *wire.Problem) {
 	denied := wire.Problemf(wire.Denied, "a peer must hold its operator's key, and be another node")
 	if int(hello.Peer.Operator) >= len(s.Network.Operators) || hello.Peer.NodeID == s.Self || conn.PeerKey() == nil {
 		return nil, denied
 	}
 	if h := hello.Handover; h != nil && int(h.Generation) > s.Network.Generation()+1 {
-		s.Peers.AdoptFirstFrame(conn, patience) // it rests on handovers that this node has missed, or lost with its disk
+		s.Peers.AdoptFirstFrame(conn, front.Patience) // it rests on handovers that this node has missed, or lost with its disk
 	} else if h != nil {
 		_ = s.Peers.Adopt(*h) // if it does not hold, then neither does the key below
 	}
@@ -43,21 +41,4 @@ func (c *client) tellHandovers() {
 	known := c.server.Network.Handovers()
 	c.told = len(known)
 	c.queue(wire.Reply{Body: &known})
-}
-
-// expelWhenLapsed ends the connection once the key that signed its token has lost its seat.
-func (c *client) expelWhenLapsed(issuer *format.Tenure) (stop func() bool) {
-	return context.AfterFunc(issuer.Lasts, func() {
-		c.expel(wire.Problemf(wire.Denied, "%v", format.ErrTokenLapsed))
-	})
-}
-
-// expel tells the client why its connection ends, and reports whether it had not been told before.
-func (c *client) expel(why *wire.Problem) bool {
-	if c.expelled.Swap(true) {
-		return false
-	}
-	c.tell(wire.Reply{Body: why})
-	time.AfterFunc(time.Second, func() { _ = c.conn.Close() }) // closing at once could lose the message
-	return true
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/front"
 	"noterelay.example/noterelay/internal/node/meter"
 	"noterelay.example/noterelay/internal/pause"
 )
@@ -52,7 +53,7 @@ func (c *client) startClock(id uint64, outputs int) {
 func (c *client) open(id uint64) bool {
 	o, now := &c.owed, c.station.Now
 	if len(o.calls) >= wire.MaxOpen { // a forwarded call is lost if its node dies
-		maps.DeleteFunc(o.calls, func(_ uint64, since time.Time) bool { return now.Sub(since) > patience })
+		maps.DeleteFunc(o.calls, func(_ uint64, since time.Time) bool { return now.Sub(since) > front.Patience })
 	}
 	if _, repeated := o.calls[id]; repeated || len(o.calls) >= wire.MaxOpen {
 		return false
@@ -107,10 +108,14 @@ func (s *Server) Stopping() bool { return s.stopping.Load() }
 func (st *station) owesAnswers() bool {
 	answer := make(chan bool, 1)
 	return st.Post(func() {
-		owes := len(st.unwritten) > 0 || st.Unsent() > 0
+		owes := st.Unsent() > 0
 		for _, c := range st.clients {
-			owes = owes || c.owed.notes > 0 || len(c.owed.timed) > 0
+			owes = owes || c.owesAnswers()
 		}
 		answer <- owes
 	}) && <-answer
+}
+
+func (c *client) owesAnswers() bool {
+	return c.owed.notes > 0 || len(c.owed.timed) > 0 || len(c.replies) > 0
 }

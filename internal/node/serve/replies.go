@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/internal/format/wire"
-	"noterelay.example/noterelay/internal/transport"
 )
 
 const replyFrame = 256 << 10 // where a frame of replies is cut
@@ -72,12 +71,14 @@ func (c *client) write() {
 		st.frame = firstFrame(rest)
 		st.encoder.Reset()
 		st.frame.Code(&st.encoder)
-		if c.conn.Unsent() > transport.MaxUnsent || c.conn.Write(st.encoder.Encoded()) != nil {
-			_ = c.conn.Close()
+		if !c.line.Write(st.encoder.Encoded()) {
 			break
 		}
 	}
-	c.tally(int64(c.conn.Unsent()))
+	if c.finish {
+		c.finish = false
+		c.line.Finish()
+	}
 	clear(c.replies)
 	c.replies = c.replies[:0]
 	if cap(c.replies) > keptReplies {
@@ -90,7 +91,7 @@ func (c *client) grant() {
 	if c.granted == nil || len(c.replies) == 0 {
 		return
 	}
-	if grant := c.station.intake.Queue.Grant(c.station.clock(), &c.tab); grant != *c.granted {
+	if grant := c.station.intake.Queue.Grant(c.station.Clock(), &c.tab); grant != *c.granted {
 		*c.granted = grant
 		c.replies = slices.Insert(c.replies, 0, wire.Reply{Body: c.granted})
 	}

@@ -6,15 +6,17 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/front"
 )
-
-const maxKeys = 64 // whose credentials a connection remembers
 
 // take answers a request or offers it for admission, or returns why not.
 func (c *client) take(r *wire.Request) *wire.Problem {
 	c.steer(r)
 	if c.server.Stopping() {
 		return wire.Problemf(wire.NotReady, "this node is stopping")
+	}
+	if c.via != nil && c.via.leaving {
+		return wire.Problemf(wire.NotReady, "this gateway is stopping")
 	}
 	_, ping := r.Body.(*wire.Ping)
 	if ping {
@@ -53,13 +55,13 @@ func (c *client) decline(r *wire.Request, problem *wire.Problem) {
 func units(body codec.Value) int {
 	switch m := body.(type) {
 	case *wire.Send:
-		return max(len(m.Notes), format.SizeOf(m.Notes)/unitBytes)
+		return max(len(m.Notes), format.SizeOf(m.Notes)/front.UnitBytes)
 	case *wire.Submit:
-		return max(1+len(m.Transition.Outputs), m.Transition.Adds()/unitBytes, m.Transition.MostApprovals())
+		return max(1+len(m.Transition.Outputs), m.Transition.Adds()/front.UnitBytes, m.Transition.MostApprovals())
 	case *wire.Close:
-		return max(1, m.Account.Size()/unitBytes)
+		return max(1, m.Account.Size()/front.UnitBytes)
 	case *wire.ReadRoot:
-		return max(1, m.Account.Size()/unitBytes)
+		return max(1, m.Account.Size()/front.UnitBytes)
 	}
 	return 1
 }
@@ -67,14 +69,14 @@ func units(body codec.Value) int {
 // charge takes an admitted request from the token's rate.
 func (c *client) charge(r *wire.Request) *wire.Problem {
 	if !c.share.allow(c.station.Now, units(r.Body)) {
-		return wire.Problemf(wire.RateLimited, "the access token allows %d notes or requests a second, of up to %d KiB each", c.token.Rate, unitBytes>>10)
+		return wire.Problemf(wire.RateLimited, "the access token allows %d notes or requests a second, of up to %d KiB each", c.Token.Rate, front.UnitBytes>>10)
 	}
 	return nil
 }
 
 // check makes the costly checks.
 func (c *client) check(r *wire.Request) *wire.Problem {
-	if r.Key != nil && !c.holds(r.Key) {
+	if r.Key != nil && !c.Holds(c.server.Network, r.Key) {
 		return wire.Problemf(wire.Denied, "the credential does not answer this connection's challenge")
 	}
 	if err := wire.Check(c.server.Network, r.Body); err != nil {
@@ -94,7 +96,7 @@ func (c *client) answerStatus(ctx context.Context, r wire.Request) {
 }
 
 func (c *client) callOf(r *wire.Request) wire.Call {
-	call := wire.Call{Conn: c.id, ID: r.ID, Sender: c.token.ID, Body: r.Body}
+	call := wire.Call{Conn: c.id, ID: r.ID, Sender: c.Token.ID, Body: r.Body}
 	if r.Key != nil {
 		call.Key = &r.Key.Address
 		if r.Key.Custody.Generation > 0 {
@@ -102,23 +104,4 @@ func (c *client) callOf(r *wire.Request) wire.Call {
 		}
 	}
 	return call
-}
-
-// holds reports whether a credential answers the connection's challenge.
-func (c *client) holds(k *format.Credential) bool {
-	if c.keys[*k] {
-		return true
-	}
-	if !c.challenge.Accepts(c.server.Network, k) {
-		return false
-	}
-	c.remember(k)
-	return true
-}
-
-func (c *client) remember(k *format.Credential) {
-	if c.keys == nil || len(c.keys) >= maxKeys {
-		c.keys = map[format.Credential]bool{}
-	}
-	c.keys[*k] = true
 }

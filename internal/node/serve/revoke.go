@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/protocol"
@@ -106,17 +107,37 @@ func (s *Server) IsRevoked(ctx context.Context, name access.Name) (bool, error) 
 	}
 }
 
+// Lapsed returns why a token that was verified no longer gives access, or nil.
+func (s *Server) Lapsed(token *format.Token) *wire.Problem {
+	switch {
+	case s.Revoked.Bars(token):
+		return RevokedProblem()
+	case token.Expires.Passed(time.Now()):
+		return expiredProblem()
+	}
+	return nil
+}
+
+func expiredProblem() *wire.Problem { return &wire.Problem{Reason: wire.Denied, Detail: wire.Expired} }
+
 // RevokedProblem is what the holder of a revoked token is told.
 func RevokedProblem() *wire.Problem {
 	return &wire.Problem{Reason: wire.Denied, Detail: wire.Revoked}
 }
 
-// expel ends the connections whose tokens are revoked, and counts them.
+// expel ends the connections whose tokens or gateways are revoked, and counts the first.
 func (s *Server) expel() (count int) {
+	for _, st := range s.stations {
+		st.Post(func() {
+			for _, g := range st.gateways {
+				g.dropIfRevoked()
+			}
+		})
+	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, c := range s.byID {
-		if s.Revoked.Bars(c.token) && c.expel(RevokedProblem()) {
+		if s.Revoked.Bars(c.Token) && c.expel(RevokedProblem()) {
 			count++
 		}
 	}

@@ -1,22 +1,23 @@
-// Package serve is a node's side of its clients' connections: it admits them, checks and prices their
-// requests, passes those to the loop, and writes the replies.
+// Package serve is a node's side of its clients' sessions, which come through package front or a gateway: it admits them,
+// checks and prices their requests, passes those to the loop, and writes the replies.
 package serve
 
 import (
 	"context"
+	"crypto/ed25519"
 	"log/slog"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/admit"
 	"noterelay.example/noterelay/internal/node/cluster"
+	"noterelay.example/noterelay/internal/node/front"
 	"noterelay.example/noterelay/internal/node/loop"
 	"noterelay.example/noterelay/internal/node/meter"
 	"noterelay.example/noterelay/internal/node/peer"
@@ -25,10 +26,14 @@ import (
 	"noterelay.example/noterelay/internal/transport"
 )
 
+// guestsPerSocket is how many clients of gateways take the memory of one connection.
+const guestsPerSocket = 8
+
 // Config is what a Server is made from.
 type Config struct {
 	Network        *format.Network
 	Self           wire.NodeID
+	TLSKey         ed25519.PrivateKey
 	MaxConnections int
 	MaxStrangers   int   // dialers at once whose keys hold no seat, as far as this node knows
 	QueueBytes     int64 // lowers the limit of each queue, on a small machine
@@ -45,22 +50,25 @@ type Server struct {
 	Config
 	// Health answers a client's Status. Set it before the first Accept.
 	Health func(context.Context) wire.Health
+	// Pages answers the HTTP requests that gateways pass on. Set it then too.
+	Pages http.Handler
 
 	strangers transport.Lobby
-	frames    *frames
+	front     *front.Front
 	began     time.Time
 	stations  []*station
-	laggards  atomic.Int64 // tokens that have unread replies
-	peersMet  atomic.Uint64
-	tokens    *lru.Cache[format.Token, *format.Tenure] // whose signatures have been checked
+	last      atomic.Uint64
+	links     atomic.Int64
+	shares    front.Shares[share]
 	stopping  atomic.Bool
 	unsure    atomic.Pointer[wire.Problem] // until it knows the revocations
+
+	peersMet, gatewaysMet, clientsMet atomic.Uint64 // each kind is spread over the stations
 
 	mu     sync.RWMutex
 	byID   map[uint64]*client
 	local  map[uint64]chan codec.Value // the node's own calls
-	last   uint64
-	shares *lru.Cache[access.Name, *share]
+	guests int                         // those of byID that came through a gateway
 }
 
 // New returns a server with a station for each worker, and no connections.
@@ -68,16 +76,14 @@ func New(cfg Config, workers ...*transport.Worker) *Server {
 	s := &Server{Config: cfg, began: time.Now(), byID: map[uint64]*client{}, local: map[uint64]chan codec.Value{}}
 	s.unsure.Store(errLearning)
 	s.strangers.Size = cfg.MaxStrangers
-	s.frames = newFrames(max(min(frameRoom, cfg.QueueBytes), wire.MaxFrame))
-	for _, w := range workers {
-		st := &station{Worker: w, server: s, clients: map[uint64]*client{}}
+	s.front, s.shares = front.New(cfg.Network, cfg.Self.Operator, cfg.QueueBytes, workers...), front.NewShares(newShare)
+	for i, counter := range s.front.Counters {
+		st := &station{Counter: counter, index: uint64(i), server: s, clients: map[uint64]*client{}}
 		st.intake = turn.Intake[request]{Turns: cfg.Loop.Turns, Admit: st.admit, Decline: request.decline}
 		st.intake.Queue.Room = int(min(admit.MaxBytes, cfg.QueueBytes/int64(len(workers))))
 		s.stations = append(s.stations, st)
 	}
-	s.tokens, _ = lru.New[format.Token, *format.Tenure](maxTokens)
-	s.shares, _ = lru.New[access.Name, *share](maxTokens) // fails only for a size below 1
-	s.last = rand.Uint64N(1 << 48)                        // so that an answer from before a restart finds nobody
+	s.last.Store(rand.Uint64N(1 << 45)) // so that an answer from before a restart finds nobody
 	return s
 }
 
@@ -90,14 +96,18 @@ func (s *Server) mayAdd(c *client) *wire.Problem {
 
 // findRoom gives a client its token's share, or returns why it is not admitted. It needs the lock, so that expel misses nobody.
 func (s *Server) findRoom(c *client) *wire.Problem {
-	if len(s.byID) >= s.MaxConnections {
-		return wire.Problemf(wire.Overloaded, "this node serves %d connections at once; try another", s.MaxConnections)
+	taken, places := len(s.byID)-s.guests, s.MaxConnections
+	if c.via != nil {
+		taken, places = s.guests, guestsPerSocket*s.MaxConnections
 	}
-	if problem := s.Lapsed(c.token); problem != nil {
+	if taken >= places {
+		return wire.Problemf(wire.Overloaded, "this node serves %d connections at once; try another", places)
+	}
+	if problem := s.Lapsed(c.Token); problem != nil {
 		return problem
 	}
-	c.share = s.share(c.token)
-	if most := connectionsFor(c.token, s.MaxConnections); c.share.connections >= most {
+	c.share = s.shares.Of(c.Token)
+	if most := connectionsFor(c.Token, s.MaxConnections); c.share.connections >= most {
 		return wire.Problemf(wire.Overloaded, "the access token may have %d connections to one node", most)
 	}
 	return nil
@@ -110,19 +120,28 @@ func (s *Server) add(c *client) *wire.Problem {
 	if problem := s.findRoom(c); problem != nil {
 		return problem
 	}
-	s.last++
-	c.share.connections++
-	c.id, c.station, s.byID[s.last] = s.last, s.stationOf(s.last), c
+	s.byID[c.id] = c
+	s.count(c, 1)
 	return nil
 }
+
+func (s *Server) count(c *client, change int) {
+	c.share.connections += change
+	if c.via != nil {
+		s.guests += change
+	}
+}
+
+// nextID returns a new id for a connection of this station.
+func (s *Server) nextID(st *station) uint64 { return s.last.Add(1)*uint64(len(s.stations)) + st.index }
 
 // addLocal returns a connection id for one call, and where its reply will come.
 func (s *Server) addLocal() (uint64, <-chan codec.Value) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.last++
-	s.local[s.last] = make(chan codec.Value, 1)
-	return s.last, s.local[s.last]
+	id := s.nextID(s.stations[0])
+	s.local[id] = make(chan codec.Value, 1)
+	return id, s.local[id]
 }
 
 func (s *Server) answerLocal(a wire.Answer) {
@@ -138,13 +157,20 @@ func (s *Server) remove(id uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if c := s.byID[id]; c != nil {
-		c.share.connections--
+		s.count(c, -1)
 	}
 	delete(s.byID, id)
 	delete(s.local, id)
 }
 
-// Connections counts the clients.
+// Guests counts the clients that came through gateways.
+func (s *Server) Guests() int {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.guests
+}
+
+// Connections counts all the clients.
 func (s *Server) Connections() int {
 	s.mu.RLock()
 	defer s.mu.RUnlock()

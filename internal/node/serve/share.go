@@ -1,54 +1,29 @@
 package serve
 
 import (
-	"cmp"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/wire"
-	"noterelay.example/noterelay/internal/protocol/access"
+	"noterelay.example/noterelay/internal/node/front"
 )
 
-const (
-	unitBytes = 4 << 10 // that one unit of a token's rate pays for
-
-	// A token's part of the connections and of the room for frames grows with its rate, to all of them at wholeRate.
-	wholeRate        = 50_000
-	leastConnections = 16
-	leastFrameRoom   = 2 * wire.MaxFrame
-
-	maxTokens = 1 << 17 // whose shares are tracked
-)
+// A token's part of the connections grows with its rate.
+const leastConnections = 16
 
 // A share is what all uses of one token have of a node.
 type share struct {
 	limiter     *rate.Limiter
-	tenant      tenant
-	reading     readAllowance
-	unread      atomic.Int64 // bytes of replies
-	connections int          // under the clients' lock
+	connections int // under the clients' lock
 }
 
-func part(token *format.Token, whole int64) int64 {
-	return whole * min(int64(token.Rate), wholeRate) / wholeRate
+func newShare(token *format.Token) *share {
+	return &share{limiter: rate.NewLimiter(rate.Limit(token.Rate), int(token.Rate))}
 }
 
 func connectionsFor(token *format.Token, all int) int {
-	return max(leastConnections, int(part(token, int64(all))))
-}
-
-func (s *Server) share(token *format.Token) *share {
-	name, fresh := access.NameOf(token), &share{
-		limiter: rate.NewLimiter(rate.Limit(token.Rate), int(token.Rate)),
-		tenant:  tenant{limit: max(leastFrameRoom, part(token, frameRoom))},
-		reading: readAllowance{perSecond: readRateOf(token.Rate)},
-	}
-	s.shares.ContainsOrAdd(name, fresh)
-	shared, _ := s.shares.Get(name)
-	return cmp.Or(shared, fresh)
+	return max(leastConnections, int(front.Part(token, int64(all))))
 }
 
 // allow charges the token. A request larger than a second's rate passes when the
@@ -65,4 +40,4 @@ func (s *share) allow(now time.Time, cost int) bool {
 }
 
 // Allow charges a token for one request that came by another way, and reports whether its rate allows that.
-func (s *Server) Allow(token *format.Token) bool { return s.share(token).limiter.Allow() }
+func (s *Server) Allow(token *format.Token) bool { return s.shares.Of(token).limiter.Allow() }

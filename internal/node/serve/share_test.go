@@ -2,85 +2,12 @@ package serve
 
 import (
 	"testing"
-	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
-	"noterelay.example/noterelay/internal/transport"
+	"noterelay.example/noterelay/internal/node/front"
 )
-
-// reserve gives a token as many of the largest frames as there is room for, and counts their evictions.
-func reserve(s *Server, token format.Token, now time.Duration, evicted *int) (places []*place) {
-	for {
-		p := &place{tenant: &s.share(&token).tenant, evict: func() { *evicted++ }}
-		if !s.frames.acquire(p, wire.MaxFrame, now) {
-			return places
-		}
-		places = append(places, p)
-	}
-}
-
-func TestStalledFramesHoldOnlyTheirTokensRoom(t *testing.T) {
-	s := New(Config{QueueBytes: frameRoom})
-	st := &station{Worker: &transport.Worker{Now: s.began}, server: s}
-	frames := func(token format.Token) (count int) {
-		for share := s.share(&token); count <= frameRoom/wire.MaxFrame; count++ {
-			c := &client{server: s, station: st, share: share, place: place{tenant: &share.tenant}, deadline: new(time.Timer)}
-			if !c.acquireRoom(wire.MaxFrame) {
-				break
-			}
-		}
-		return count
-	}
-	if first, second := frames(format.Token{Rate: 1000}), frames(format.Token{ID: format.TokenID{1}, Rate: 1000}); first != 2 || second != 2 {
-		t.Errorf("two tokens got room for %d and %d frames", first, second)
-	}
-	s = New(Config{QueueBytes: frameRoom})
-	if frames(format.Token{Rate: wholeRate})*wire.MaxFrame != frameRoom {
-		t.Error("a token with a high rate cannot use all the room")
-	}
-}
-
-func TestToReconnectDoesNotKeepATokenItsRoom(t *testing.T) {
-	s, evicted, now := New(Config{QueueBytes: frameRoom}), 0, time.Duration(0)
-	hog, other := format.Token{Rate: wholeRate}, format.Token{ID: format.TokenID{1}, Rate: 1000}
-	held, waiter := reserve(s, hog, now, &evicted), &place{tenant: &s.share(&other).tenant}
-	for !s.frames.acquire(waiter, wire.MaxFrame, now) {
-		now += evictAfter / 5
-		if now > time.Second {
-			t.Fatal("the other token got no room")
-		}
-		for _, p := range held {
-			s.frames.release(p, now)
-		}
-		held = reserve(s, hog, now, &evicted)
-	}
-	if evicted != 1 || len(reserve(s, hog, now+time.Second, &evicted)) > 0 {
-		t.Errorf("%d frames were evicted for one", evicted)
-	}
-	for _, p := range append(held, waiter) {
-		s.frames.release(p, now)
-	}
-	if s.frames.free != frameRoom {
-		t.Errorf("%d bytes are free once all have gone", s.frames.free)
-	}
-}
-
-func TestTokensThatUseTheRoomAlikeEvictNobody(t *testing.T) {
-	s, evicted := New(Config{QueueBytes: frameRoom}), 0
-	var held [5][]*place
-	for turn := range 1000 { // each in turn waits, while the other four take a tenth of a second over their frames
-		now, next := time.Duration(turn)*25*time.Millisecond, (turn+1)%len(held)
-		held[turn%len(held)] = reserve(s, format.Token{ID: format.TokenID{byte(turn % len(held))}, Rate: 1000}, now, &evicted)
-		for _, p := range held[next] {
-			s.frames.release(p, now)
-		}
-	}
-	if evicted > 0 {
-		t.Errorf("%d frames were evicted", evicted)
-	}
-}
 
 func TestATokenPaysForApprovalsAndForTheAccountsThatItShows(t *testing.T) {
 	key := format.GenerateKey()
@@ -95,7 +22,7 @@ func TestATokenPaysForApprovalsAndForTheAccountsThatItShows(t *testing.T) {
 	}
 	proved := narrow.With(format.Roster{Version: 1}, format.Stretch{Headers: make([]format.Header, 1024)})
 	for _, request := range []codec.Value{&wire.Close{Account: *proved}, &wire.ReadRoot{Account: *proved}} {
-		if got, bytes := units(request), len(codec.Encode(request)); got < bytes/unitBytes {
+		if got, bytes := units(request), len(codec.Encode(request)); got < bytes/front.UnitBytes {
 			t.Errorf("a %T of %d bytes costs %d units", request, bytes, got)
 		}
 	}

@@ -4,13 +4,12 @@ import (
 	"context"
 	"runtime"
 	"sync"
-	"time"
 
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/admit"
+	"noterelay.example/noterelay/internal/node/front"
 	"noterelay.example/noterelay/internal/node/turn"
-	"noterelay.example/noterelay/internal/transport"
 )
 
 const mostStations = 8
@@ -29,11 +28,13 @@ func Stations() int {
 // reads, admits and checks their requests, hands those to the loop as one batch, and writes the replies.
 // So nothing of a connection needs a lock, and its requests stay in order.
 type station struct {
-	*transport.Worker
+	*front.Counter
+	index  uint64
 	server *Server
 	life   context.Context
 
 	clients   map[uint64]*client
+	gateways  []*gateway
 	intake    turn.Intake[request]
 	checks    turn.Checks
 	unwritten []*client // that have replies
@@ -64,23 +65,23 @@ func (s *Server) stationOf(conn uint64) *station { return s.stations[conn%uint64
 
 // work does all but the reading, and reports whether requests still wait.
 func (st *station) work() (left bool) {
-	if st.intake.Observe(st.clock()) {
-		st.server.Meter.Granted(st.intake.Queue.Grant(st.clock(), new(admit.Tab)))
+	if st.intake.Observe(st.Clock()) {
+		st.server.Meter.Granted(st.intake.Queue.Grant(st.Clock(), new(admit.Tab)))
 	}
-	st.intake.AdmitWaiting(st.clock())
+	st.intake.AdmitWaiting(st.Clock())
 	st.checks.Release(st.server.Network)
 	st.server.Loop.Deliver(&st.intake.Batch)
-	st.intake.RefuseOverdue(st.clock())
+	st.intake.RefuseOverdue(st.Clock())
 	st.takeAnswers()
 	for _, c := range st.unwritten {
 		c.write()
-		st.shed()
+		st.Shed()
 	}
-	st.shed() // another station may have asked
+	st.Shed() // another station may have asked
+	for _, g := range st.gateways {
+		g.Flush()
+	}
 	clear(st.unwritten)
 	st.unwritten = st.unwritten[:0]
 	return st.intake.Queue.Len() > 0
 }
-
-// clock is the time as the admission queue counts it.
-func (st *station) clock() time.Duration { return st.Now.Sub(st.server.began) }

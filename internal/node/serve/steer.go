@@ -48,7 +48,11 @@ func (c *client) steer(r *wire.Request) {
 			break
 		}
 		k.vote(&r.Key.Address)
-		if k.lead >= writerLead && k.calls%(writerLead/2) == 0 {
+		due := k.calls%(writerLead/2) == 0
+		if c.via != nil { // a wallet that only reads stays on its gateway
+			_, due = r.Body.(*wire.Submit)
+		}
+		if k.lead >= writerLead && due {
 			if address := c.server.Cluster.HolderOf(c.server.Network.ShardOf(k.key)); address != "" {
 				c.redirect(address)
 			}
@@ -120,7 +124,7 @@ func (s *Server) load() (b *load, senders []*client) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, client := range s.byID {
-		if client.affinity.free() && (leaving || !client.affinity.writer.Load()) {
+		if client.affinity.free() && (leaving || client.via == nil && !client.affinity.writer.Load()) {
 			senders = append(senders, client)
 		}
 	}

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-
 	"noterelay.example/noterelay/internal/files/loopback"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -52,12 +50,7 @@ func (p *Process) Started(n *Node) {
 // AdminRoutes serves the admin port. Requests that change the node must show the secret.
 func (p *Process) AdminRoutes(net *format.Network, secret string) http.Handler {
 	p.Meter.Registry.MustRegister(stateCollector{p})
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(p.Meter.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
-	mux.Handle("GET "+admin.ProfilesPath, admin.Profiles())
-	mux.HandleFunc("GET /healthz", check(p.alive))
-	mux.HandleFunc("GET /readyz", check(p.ready))
-	mux.HandleFunc("GET /routez", check(p.routable))
+	mux := admin.Routes(p.Meter.Registry, admin.Checks{Alive: p.alive, Ready: p.ready, Routable: p.routable})
 	mux.Handle("GET /retire", p.route((*Node).serveHolding))
 	mux.Handle("POST /retire", admin.Require(secret, p.route((*Node).serveRetire)))
 	mux.Handle("GET /waiting", p.route((*Node).serveWait))
@@ -95,16 +88,6 @@ func viewFor(r *http.Request, view *web.View) *web.View {
 		view.Redact()
 	}
 	return view
-}
-
-func check(test func(context.Context) error) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		if err := test(r.Context()); err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		_, _ = io.WriteString(w, "ok\n")
-	}
 }
 
 // route serves JSON from the running node.

@@ -62,7 +62,9 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	if stored.hoursLeft != noEnd {
 		gauge("disk_days_left", "Until the data folder's disk is low, at the last day's rate. Absent if it is not filling.", float64(stored.hoursLeft)/24, nil)
 	}
-	gauge("connections", "Open client connections.", float64(s.Server.Connections()), nil)
+	gauge("connections", "Open client connections.", float64(max(s.Server.Connections()-s.Server.Guests(), 0)), nil)
+	gauge("connections_through_gateways", "Those that its gateways hold for it.", float64(s.Server.Guests()), nil)
+	gauge("links_from_gateways", "Open links from gateways.", float64(s.Server.GatewayLinks()), nil)
 	gauge("connections_limit", "The most client connections.", float64(s.MaxConnections), nil)
 	gauge("revoked_tokens", "Revoked tokens that this node knows of.", float64(s.Revoked.Len()), nil)
 	gauge("web_certificate_expiry_timestamp_seconds", "When the certificate for browsers expires, or 0 if there is none.", float64(s.webExpiry.Load()), nil)

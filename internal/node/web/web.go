@@ -22,8 +22,8 @@ var page embed.FS
 // livePolicy lets the live page load only its own files. The wallet states its own.
 const livePolicy = "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; require-trusted-types-for 'script'"
 
-// ownAnswer is the header by which the page tells the node's refusals from those of a proxy whose node is gone.
-const ownAnswer = "Noterelay-Node"
+// OwnAnswer is the header by which the page tells the node's refusals from those of a proxy whose node is gone.
+const OwnAnswer = "Noterelay-Node"
 
 // The routes that a running node answers.
 const (
@@ -44,7 +44,7 @@ func Handler(network *format.Network, figures http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /", withHeader("Content-Security-Policy", livePolicy, http.FileServerFS(live)))
 	mux.Handle("GET /wallet/", http.FileServerFS(ts.Wallet))
-	mux.Handle(ViewRoute, withHeader(ownAnswer, "1", figures))
+	mux.Handle(ViewRoute, withHeader(OwnAnswer, "1", figures))
 	mux.Handle(TicketRoute, figures)
 	mux.HandleFunc("GET /network.json", func(w http.ResponseWriter, _ *http.Request) {
 		var cards []operatorCard

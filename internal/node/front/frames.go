@@ -1,4 +1,4 @@
-package serve
+package front
 
 import (
 	"math"
@@ -20,7 +20,7 @@ const (
 	searchEvery = 50 * time.Millisecond // for the highest rent, since all who wait ask again at each tick
 )
 
-// frames is a node's room for the large frames that are being read.
+// frames is a front's room for the large frames that are being read.
 type frames struct {
 	mu       sync.Mutex
 	free     int64
@@ -51,7 +51,7 @@ func newFrames(bytes int64) *frames { return &frames{free: bytes, held: map[*pla
 
 // rentAt brings the rent up to date.
 func (t *tenant) rentAt(now time.Duration) float64 {
-	if passed := now - t.reckoned; passed > 0 { // the stations' clocks differ a little
+	if passed := now - t.reckoned; passed > 0 { // the counters' clocks differ a little
 		left := math.Exp(-passed.Seconds() / rentFades.Seconds())
 		t.rent, t.reckoned = t.rent*left+float64(t.held)*rentFades.Seconds()*(1-left), now
 	}

@@ -1,4 +1,4 @@
-package serve
+package front
 
 import (
 	"time"
@@ -11,21 +11,27 @@ const (
 	smallFrame = 16 << 10          // needs no share of that
 )
 
-// Room implements transport.Handler. It buffers a large frame only within the token's and the node's room for them, and only for a while.
+// Room implements transport.Handler. It buffers a large frame only within the token's and the front's room for them, and only for a while.
 //
 // It also holds back a client that is behind with its replies. A client in a burst writes faster than it reads. To drop it would leave
 // all its open notes in doubt, even those that were declined. The rest of the room is for the replies to the requests that were taken already.
-func (c *client) Room(bytes int, whole bool) bool {
+func (c *Conn) Room(bytes int, whole bool) bool {
 	switch size := int64(bytes); {
 	case size <= c.place.bytes && c.place.bytes > 0:
 		return true
+	case c.unproven: // its read limit is small
+		return true
+	case !c.session.HasRoom():
+		return false
 	case c.behind():
 		c.setDeadline()
 		return false
-	case c.share.reading.delays(c.station.clock(), size):
+	case c.share.reading.delays(c.counter.Clock(), size):
 		return false
 	case size <= smallFrame:
 		return true
+	case !c.answered: // its token may be revoked
+		return false
 	case !whole: // to wait for more while holding some could deadlock
 		return c.acquireRoom(wire.MaxFrame)
 	default:
@@ -33,8 +39,8 @@ func (c *client) Room(bytes int, whole bool) bool {
 	}
 }
 
-func (c *client) acquireRoom(bytes int64) bool {
-	if !c.server.frames.acquire(&c.place, bytes, c.station.clock()) {
+func (c *Conn) acquireRoom(bytes int64) bool {
+	if !c.front.frames.acquire(&c.place, bytes, c.counter.Clock()) {
 		return false
 	}
 	c.setDeadline()
@@ -42,18 +48,18 @@ func (c *client) acquireRoom(bytes int64) bool {
 }
 
 // setDeadline closes the connection, unless it has sent a whole frame in time.
-func (c *client) setDeadline() {
+func (c *Conn) setDeadline() {
 	if c.deadline == nil {
-		c.deadline = time.AfterFunc(patience, c.close)
+		c.deadline = time.AfterFunc(Patience, c.Close)
 	}
 }
 
-func (c *client) releaseRoom() {
+func (c *Conn) releaseRoom() {
 	if c.deadline != nil {
 		c.deadline.Stop()
 		c.deadline = nil
 	}
 	if c.place.bytes > 0 {
-		c.server.frames.release(&c.place, c.station.clock())
+		c.front.frames.release(&c.place, c.counter.Clock())
 	}
 }

@@ -1,4 +1,4 @@
-package serve
+package front
 
 import (
 	"sync/atomic"
@@ -7,19 +7,21 @@ import (
 
 // A token's rate pays only for the requests that are admitted, but a worker must read the others too, and answer pings.
 // So each token also has an allowance for all that it sends. That is several times what its rate can pay for,
-// and past it nothing is refused: the node only waits before it reads the token's next frame.
+// and past it nothing is refused: the front only waits before it reads the token's next frame.
 const (
 	leastReadRate = 8 << 20 // bytes a second
-	readPerUnit   = 4 * unitBytes
-	requestBytes  = 256 // that each frame and each request counts for, besides its own
+	readPerUnit   = 4 * UnitBytes
 	readCredit    = 2 * time.Second
 	smallCredit   = 3 * readCredit
 )
 
-// A readAllowance is one token's. Any station may use it.
+// RequestBytes is what each frame and each request counts for, besides its own.
+const RequestBytes = 256
+
+// A readAllowance is one token's. Any counter may use it.
 type readAllowance struct {
 	perSecond float64
-	paidOff   atomic.Int64 // when it will be whole again, on the stations' clock
+	paidOff   atomic.Int64 // when it will be whole again, on the counters' clock
 }
 
 func readRateOf(tokenRate uint32) float64 { return leastReadRate + float64(tokenRate)*readPerUnit }

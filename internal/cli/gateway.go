@@ -1,0 +1,188 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/node"
+	"noterelay.example/noterelay/internal/node/nodeconf"
+	"noterelay.example/noterelay/internal/protocol/access"
+)
+
+// The names inside a gateway's folder.
+const (
+	gatewayKeyName    = "gateway.key"
+	gatewayConfigName = "gateway.toml"
+)
+
+func gatewayCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "gateway",
+		Short:   "Take clients' connections off an operator's nodes",
+		Example: "  noterelay gateway run --config gateway.toml",
+	}
+	addConfigured(cmd, gatewayNewCommand, gatewayRevokeCommand)
+	cmd.AddCommand(gatewayRunCommand())
+	return cmd
+}
+
+func gatewayNewCommand(path *string) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "new --config FILE --dir FOLDER --address HOST:PORT",
+		Short: "Make a folder with all that a further gateway needs",
+		Long: `Make a folder with all that a further gateway needs, and list its address in this
+operator's network file. The gateway gets a key of its own, which cannot vote.
+No node has to run, or to restart.`,
+		Example: "  noterelay gateway new --config node.toml --dir gateway-1 --address wallets.acme.example:7400",
+	}
+	config := &nodeconf.Gateway{Network: networkName, Key: gatewayKeyName, Admin: nodeconf.Endpoint{Address: nodeconf.DefaultAdmin}}
+	var address nodeconf.Endpoint
+	dir := cmd.Flags().String("dir", "", "the `folder` for the new files (required)")
+	cmd.Flags().Var(&address, "address", "what clients dial; gateways behind one name or load balancer share it (required)")
+	cmd.Flags().Var(&config.Listen, "listen", "where the gateway serves clients (default the port of --address)")
+	cmd.Flags().Var(&config.Web, "web-listen", "where it serves browsers")
+	cmd.Flags().Var(&config.Admin, "admin", "where it serves metrics and checks")
+	require(cmd, "dir", "address")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		file, operator, err := loadNode(cmd, *path)
+		if err != nil {
+			return err
+		}
+		added, err := listGateway(operator, address.Address)
+		if err != nil {
+			return flagError("address", err)
+		}
+		key := format.GenerateKey()
+		config.Appointment = format.Appoint(operator.Network, operator.Key, key.Address())
+		config.Listen.Address = cmp.Or(config.Listen.Address, bindFor(address.Address))
+		keyFile, networkFile, configFile := filepath.Join(*dir, gatewayKeyName), filepath.Join(*dir, networkName), filepath.Join(*dir, gatewayConfigName)
+		if err := makeRoomFor(*dir, keyFile, networkFile, configFile); err != nil {
+			return err
+		}
+		if err := appendLine(issuedFile(*path), fmt.Sprintf("%s %v gateway %q", time.Now().UTC().Format(time.RFC3339), key.Address(), *dir)); err != nil {
+			return err
+		}
+		if err := errors.Join(files.WriteKey(keyFile, key), files.WriteNetwork(networkFile, operator.Network), config.Save(configFile)); err != nil {
+			return err
+		}
+		text := fmt.Sprintf("Made gateway %v.\nCopy %s to its machine, privately, and start it there with 'noterelay gateway run --config %s'.", key.Address(), *dir, configFile)
+		if added {
+			if err := files.WriteNetwork(file.Resolve(file.Network), operator.Network); err != nil {
+				return err
+			}
+			text += fmt.Sprintf("\nClients use it once they have %s, which now lists it.", file.Resolve(file.Network))
+		}
+		return emit(cmd, map[string]any{"gateway": key.Address(), "config": configFile}, text)
+	}
+	return cmd
+}
+
+// listGateway adds an address to the operator's card, and reports whether it is new there.
+func listGateway(operator node.Config, address string) (added bool, _ error) {
+	card := operator.Network.Seat(operatorOf(operator))
+	if slices.Contains(card.Seeds, address) {
+		return false, errors.New("that is a seed, at which the other operators must reach a node: give the gateway another host or port")
+	} else if slices.Contains(card.Gateways, address) {
+		return false, nil
+	}
+	card.Gateways = append(slices.Clip(card.Gateways), address)
+	if err := files.CheckSeeds(format.Operator{Gateways: []string{address}}); err != nil {
+		return false, err
+	}
+	return true, operator.Network.Readdress(operatorOf(operator), card)
+}
+
+func gatewayRevokeCommand(path *string) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "revoke --config FILE --gateway ADDRESS",
+		Short: "Shut one of this operator's gateways out, for good",
+		Long: `Shut one of this operator's gateways out, for good. Every node closes its links.
+Whoever has its key can still pass for this operator with clients, for up to three days.`,
+		Example: "  noterelay gateway revoke --config node.toml --gateway 5f3c...",
+	}
+	cmd.Flags().String("gateway", "", "the `address` of the gateway's key, from "+issuedName+" (required)")
+	require(cmd, "gateway")
+	return asAdmin(cmd, path, func(n *managedNode) error {
+		key, err := addressFlag(cmd, "gateway")
+		if err != nil {
+			return err
+		}
+		warnUnlessIssued(cmd, *path, key.String())
+		return n.revoke(cmd, access.Name{Operator: uint8(operatorOf(n.config)), ID: format.GatewayID(key)}, "the gateway "+key.String())
+	})
+}
+
+func gatewayRunCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "run --config FILE",
+		Short: "Serve until SIGTERM or Ctrl-C",
+		Long: `Serve until SIGTERM or Ctrl-C, and log to standard error, one JSON object a line.
+SIGHUP reloads the web certificate. A gateway stores nothing, so it may be stopped at any time.`,
+		Example: "  noterelay gateway run --config gateway.toml",
+	}
+	path := cmd.Flags().String("config", "", "the gateway's configuration `file` (required)")
+	require(cmd, "config")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return runGateway(cmd, *path) }
+	return cmd
+}
+
+func runGateway(cmd *cobra.Command, path string) error {
+	file, config, err := loadGateway(path)
+	if err != nil {
+		return badInput(err)
+	}
+	config.Log = asService(cmd, jsonLog(file.LogLevel))
+	release, err := holdPIDFile(cmd, path, file.Resolve(file.PIDFile))
+	if err != nil {
+		return err
+	}
+	defer release()
+	go config.TakeMemory(cmd.Context())
+	config.Reload = hangUps()
+	config.Log.Info("starting", "version", buildVersion().Version, "listen", config.Listen)
+	if err := node.RunGateway(cmd.Context(), config); errors.Is(err, syscall.EADDRINUSE) {
+		return fmt.Errorf("%w\nThis gateway may be running already. If another program has the port, choose a free one in %s", err, path)
+	} else if err != nil {
+		return err
+	}
+	config.Log.Info("stopped")
+	return nil
+}
+
+func loadGateway(path string) (*nodeconf.Gateway, node.GatewayConfig, error) {
+	file, err := gatewayInput.read(path)
+	if err != nil {
+		return nil, node.GatewayConfig{}, err
+	}
+	config := node.GatewayConfig{
+		Appointment: file.Appointment, Listen: file.Listen.Address, Admin: file.Admin.Address,
+		Web: file.Web.Address, WebCert: file.Resolve(file.WebCert), WebKey: file.Resolve(file.WebKey),
+		MaxConnections: int(file.MaxConnections), SharesMachine: file.SharesMachine, StopWithin: stopWithin,
+	}
+	for _, n := range file.Nodes {
+		config.Nodes = append(config.Nodes, n.Address)
+	}
+	var failures [3]error
+	config.Network, failures[0] = networkInput.read(file.Resolve(file.Network))
+	config.Key, failures[1] = keyInput.read(file.Resolve(file.Key))
+	config.Limits, failures[2] = node.ProcessLimits()
+	if err := errors.Join(failures[:]...); err != nil {
+		return nil, config, err
+	}
+	if err := file.CheckWeb(); err != nil {
+		return nil, config, files.BlameSetting(path, "web", err)
+	}
+	if setting, err := config.Check(); err != nil {
+		return nil, config, files.BlameSetting(path, setting, err)
+	}
+	return file, config, nil
+}

@@ -1,0 +1,120 @@
+package devnet
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/node/admin"
+	"noterelay.example/noterelay/internal/node/nodeconf"
+	"noterelay.example/noterelay/internal/pause"
+	"noterelay.example/noterelay/internal/transport"
+)
+
+// MaxGatewaysPerOperator is the most gateways that one operator runs.
+const MaxGatewaysPerOperator = 16
+
+// Gateways returns every gateway, by operator and then by index.
+func (n *Net) Gateways() (gateways []Node) {
+	for operator := range n.Shape.Operators {
+		for index := range n.Shape.GatewaysPerOperator {
+			dir := filepath.Join(n.operatorDir(operator), "gateway-"+strconv.Itoa(index))
+			gateways = append(gateways, Node{Operator: operator, Index: index, Dir: dir, Gateway: true})
+		}
+	}
+	return gateways
+}
+
+// Processes returns the nodes, and then the gateways.
+func (n *Net) Processes() []Node { return slices.Concat(n.Nodes(), n.Gateways()) }
+
+// GatewaysOf returns an operator's gateways.
+func (n *Net) GatewaysOf(operator int) []Node {
+	return slices.DeleteFunc(n.Gateways(), func(g Node) bool { return g.Operator != operator })
+}
+
+func (n *Net) createGateways(network *format.Network) error {
+	for _, g := range n.Gateways() {
+		config := nodeconf.Gateway{
+			Network: "../../../network.toml", Key: "gateway.key", PIDFile: pidName, SharesMachine: !n.Shape.AsDeployed,
+			Listen: nodeconf.Endpoint{Address: "127.0.0.1:1"}, // until assignPorts
+		}
+		key, keyErr := newKey(filepath.Join(g.Dir, config.Key))
+		operator, operatorErr := files.ReadKey(n.OperatorKeyFile(g.Operator))
+		if err := errors.Join(keyErr, operatorErr); err != nil {
+			return err
+		}
+		config.Appointment = format.Appoint(network, operator, key.Address())
+		if err := config.Save(g.ConfigFile()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// assignGatewayPorts puts the gateways on the card, for browsers too.
+func assignGatewayPorts(ctx context.Context, card *format.Operator, gateways []Node) error {
+	card.Gateways = nil
+	for i, g := range gateways {
+		config, configErr := nodeconf.LoadGateway(g.ConfigFile())
+		ports, portsErr := FreeAddresses(ctx, 3)
+		if err := errors.Join(configErr, portsErr); err != nil {
+			return err
+		}
+		config.Listen.Address, config.Web.Address, config.Admin.Address = ports[0], ports[1], ports[2]
+		card.Gateways = append(card.Gateways, config.Listen.Address)
+		card.Web = slices.Insert(card.Web, i, "ws://"+config.Web.Address+transport.RelayPath)
+		if err := config.Save(g.ConfigFile()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitGateways returns once every gateway takes connections.
+func (n *Net) awaitGateways(ctx context.Context) error {
+	for _, g := range n.Gateways() {
+		port, err := g.Admin()
+		if err != nil {
+			return err
+		}
+		if err := pause.Until(ctx, pollEvery, func() (bool, error) {
+			if pid, err := g.PID(); pid == 0 {
+				return false, errors.Join(err, g.failure())
+			}
+			return port.Ready(ctx) == nil, nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ports returns the addresses that a process listens on, with its admin port first. Some may be empty.
+func (n Node) ports() ([]string, error) {
+	if n.Gateway {
+		config, err := nodeconf.LoadGateway(n.ConfigFile())
+		if err != nil {
+			return nil, err
+		}
+		return []string{config.Admin.Address, config.Listen.Address, config.Web.Address}, nil
+	}
+	config, err := nodeconf.Load(n.ConfigFile())
+	if err != nil {
+		return nil, err
+	}
+	return []string{config.Admin.Address, config.Listen.Address, config.Gossip.Address, config.Web.Address}, nil
+}
+
+// Admin returns a client of the process's admin port, which can only read.
+func (n Node) Admin() (admin.Client, error) {
+	ports, err := n.ports()
+	if err != nil {
+		return admin.Client{}, err
+	}
+	return admin.Client{Address: ports[0]}, nil
+}

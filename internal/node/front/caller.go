@@ -1,0 +1,33 @@
+package front
+
+import "noterelay.example/noterelay/internal/format"
+
+const maxKeys = 64 // whose credentials a connection remembers
+
+// A Caller is what the client on one connection has proved. One goroutine at a time may use it.
+type Caller struct {
+	Token     *format.Token  // whose signature is good; it may have expired, or been revoked
+	Issuer    *format.Tenure // that the token lapses with
+	Challenge format.Challenge
+
+	keys map[format.Credential]bool
+}
+
+// Showed reports whether a credential is known to answer the challenge.
+func (c *Caller) Showed(k *format.Credential) bool { return c.keys[*k] }
+
+// Holds reports whether a credential answers the challenge.
+func (c *Caller) Holds(net *format.Network, k *format.Credential) bool {
+	if !c.Showed(k) && c.Challenge.Accepts(net, k) {
+		c.Remember(k)
+	}
+	return c.Showed(k)
+}
+
+// Remember takes a credential that has been checked elsewhere.
+func (c *Caller) Remember(k *format.Credential) {
+	if c.keys == nil || len(c.keys) >= maxKeys && !c.Showed(k) {
+		c.keys = map[format.Credential]bool{}
+	}
+	c.keys[*k] = true
+}

@@ -1,0 +1,138 @@
+package front
+
+import (
+	"time"
+
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/transport"
+)
+
+// lastWords is how long a connection stays open once it has been told why it ends.
+const lastWords = time.Second
+
+// A Session answers one client. Nothing else does once it has begun, since only it
+// knows which requests were taken. Its methods run on the counter's goroutine, and must not wait.
+type Session interface {
+	// HasRoom reports whether the client's next frame may be read.
+	HasRoom() bool
+	// Take is given each frame, and must not keep it. If the token is bound, the first one has shown the holder's key.
+	Take(frame []byte)
+	// Expel has it tell the client why the connection ends.
+	Expel(why *wire.Problem)
+	// End comes last.
+	End()
+}
+
+// A Conn is the connection of a client whose token is signed. It is a transport.Handler, and only its counter may use it.
+type Conn struct {
+	*Caller
+	front   *Front
+	counter *Counter
+	conn    *transport.Conn
+	share   *share
+	open    func(*Conn) Session
+	session Session
+
+	unproven bool // its token is bound, and it has yet to show the key
+	answered bool // by its session
+	finished bool
+	ended    bool
+	unread   int64 // bytes of its replies, as last tallied
+
+	place    place       // in the room for large frames
+	deadline *time.Timer // for its holder's key, for the large frame that it sends, or for reading its replies
+}
+
+// Serve passes a client's frames to the session that open returns, until the connection ends. It calls open on the counter's goroutine.
+func (k *Counter) Serve(conn *transport.Conn, caller *Caller, open func(*Conn) Session) {
+	c := &Conn{Caller: caller, front: k.front, counter: k, conn: conn, share: k.front.shares.Of(caller.Token), open: open}
+	c.place = place{tenant: &c.share.tenant, evict: c.Close}
+	conn.LendFrames()
+	_ = k.Worker.Serve(conn, c) // clients come and go
+}
+
+// Begin implements transport.Handler.
+func (c *Conn) Begin() {
+	c.unproven = c.Token.Bound()
+	if c.unproven {
+		c.setDeadline()
+	} else {
+		c.conn.SetReadLimit(wire.MaxFrame)
+	}
+	c.session = c.open(c)
+}
+
+// End implements transport.Handler.
+func (c *Conn) End() {
+	c.ended = true
+	c.tally(0)
+	c.releaseRoom()
+	c.session.End()
+}
+
+// Drained implements transport.Handler.
+func (c *Conn) Drained() { c.tally(0) }
+
+// Refuse implements transport.Handler.
+func (c *Conn) Refuse(tooLarge error) { c.expel(wire.Problemf(wire.Invalid, "%v", tooLarge)) }
+
+func (c *Conn) expel(why *wire.Problem) {
+	c.session.Expel(why)
+	c.Finish()
+}
+
+// Take implements transport.Handler.
+func (c *Conn) Take(frame []byte) {
+	c.releaseRoom()
+	if c.unproven { // so a copy of a bound token uses up nothing of its holder's
+		if !c.showsHolder(frame) {
+			c.expel(wire.Problemf(wire.Denied, "the access token works only with the key of %v", c.Token.Holder))
+			return
+		}
+		c.unproven = false
+		c.conn.SetReadLimit(wire.MaxFrame)
+	}
+	c.Spend(len(frame) + RequestBytes)
+	c.session.Take(frame)
+}
+
+func (c *Conn) showsHolder(frame []byte) bool {
+	var first wire.Requests
+	if codec.Decode(frame, &first) != nil || len(first) == 0 {
+		return false
+	}
+	key := first[0].Key
+	return key != nil && key.Address == c.Token.Holder && c.Holds(c.front.network, key)
+}
+
+// Spend counts work against what the token may send, as if it were this many bytes.
+func (c *Conn) Spend(bytes int) { c.share.reading.spend(c.counter.Clock(), bytes) }
+
+// Write sends a frame of replies, and does not keep it. It reports whether the connection takes more.
+func (c *Conn) Write(frame []byte) bool {
+	if c.ended {
+		return false
+	}
+	c.answered = true
+	if c.conn.Unsent() > transport.MaxUnsent || c.conn.Write(frame) != nil {
+		c.ended = true
+		c.Close()
+	}
+	c.tally(int64(c.conn.Unsent()))
+	return !c.ended
+}
+
+// Finish takes no more frames, and closes the connection once the client has had time to read why.
+func (c *Conn) Finish() {
+	if c.finished || c.ended {
+		return
+	}
+	c.finished = true
+	c.conn.Skip()
+	c.releaseRoom()
+	c.deadline = time.AfterFunc(lastWords, c.Close)
+}
+
+// Close ends the connection at once. Any goroutine may call it.
+func (c *Conn) Close() { _ = c.conn.Close() }
