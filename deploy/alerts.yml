@@ -126,6 +126,27 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Browsers refuse {{ $labels.instance }}, since its web certificate has expired."}
 
+  # Gateways, scraped as the job "noterelay-gateway". The two alerts on certificates cover them too.
+  - name: noterelay-gateway
+    rules:
+      - alert: NoterelayGatewayDown
+        expr: up{job="noterelay-gateway"} == 0 or noterelay_gateway_ready == 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} takes no connections. If it runs, /readyz says why."}
+
+      - alert: NoterelayGatewayLacksANode
+        expr: (noterelay_gateway_nodes_answering > 0) < noterelay_gateway_nodes
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot reach one of its nodes. Its log says which."}
+
+      - alert: NoterelayGatewayNearLimit
+        expr: noterelay_gateway_connections / noterelay_gateway_connections_limit > 0.9
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is near max_connections."}
+
   # Desks, scraped as the job "noterelay-desk". Give a desk and its standbys the same label "desk".
   # docs/desks.md says what to do for each.
   - name: noterelay-desk

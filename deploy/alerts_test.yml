@@ -24,6 +24,25 @@ tests:
         eval_time: 5m
         exp_samples: []
 
+  - name: one gateway is cut off, and the other is nearly full and lacks a node
+    interval: 1m
+    input_series:
+      - {series: 'noterelay_gateway_ready{instance="a"}', values: 0x20}
+      - {series: 'noterelay_gateway_nodes{instance="a"}', values: 2x20}
+      - {series: 'noterelay_gateway_nodes_answering{instance="a"}', values: 0x20}
+      - {series: 'noterelay_gateway_ready{instance="b"}', values: 1x20}
+      - {series: 'noterelay_gateway_nodes{instance="b"}', values: 2x20}
+      - {series: 'noterelay_gateway_nodes_answering{instance="b"}', values: 1x20}
+      - {series: 'noterelay_gateway_connections{instance="b"}', values: 95x20}
+      - {series: 'noterelay_gateway_connections_limit{instance="b"}', values: 100x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="NoterelayGatewayDown"}', value: 1}
+          - {labels: '{alertname="NoterelayGatewayLacksANode"}', value: 1}
+          - {labels: '{alertname="NoterelayGatewayNearLimit"}', value: 1}
+
   - name: an archive is lost, and cannot be written
     interval: 1m
     input_series:

@@ -103,7 +103,7 @@ func TestMetricsFollowTheNetworkAndCoverTheAlerts(t *testing.T) {
 	n.transfer("send", n.wallet, n.desk(0), 5, "--via", "0")
 	show("notes_saved_total 1", "ack_seconds_count 1", "deepest_mailbox_notes 1", "ready 1", `operator_voting{name="operator-4",operator="4"} 1`)
 	for _, name := range regexp.MustCompile(`noterelay_\w+`).FindAllString(string(readTree(t, "../deploy/alerts.yml")), -1) {
-		if !strings.HasPrefix(name, "noterelay_desk_") && !regexp.MustCompile("\n"+name+"[ {]").MatchString(metrics) {
+		if !strings.HasPrefix(name, "noterelay_desk_") && !strings.HasPrefix(name, "noterelay_gateway_") && !regexp.MustCompile("\n"+name+"[ {]").MatchString(metrics) {
 			t.Errorf("an alert uses %s, which is not served", name)
 		}
 	}

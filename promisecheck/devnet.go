@@ -19,7 +19,7 @@ type devnet struct {
 	yielding     bool // its nodes run at a lower priority than the load
 }
 
-// A node is an entry of nodes.json.
+// A node is an entry of nodes.json, or of gateways.json.
 type node struct {
 	Operator int    `json:"operator"`
 	Node     int    `json:"node"`
@@ -40,8 +40,10 @@ func (d devnet) command(args ...string) (string, error) {
 	return string(output), nil
 }
 
-func (d devnet) nodes() (nodes []node, err error) {
-	text, err := os.ReadFile(filepath.Join(d.dir, "nodes.json"))
+func (d devnet) nodes() ([]node, error) { return d.listed("nodes.json") }
+
+func (d devnet) listed(file string) (nodes []node, err error) {
+	text, err := os.ReadFile(filepath.Join(d.dir, file))
 	if err != nil {
 		return nil, err
 	}
@@ -51,8 +53,8 @@ func (d devnet) nodes() (nodes []node, err error) {
 // An action is done to one node.
 type action func(node) error
 
-func (d devnet) up(nodesPerOperator int) error {
-	if err := d.dev("up", "--desks", "1", "--hot-window-s", hotWindow, "--nodes-per-operator", strconv.Itoa(nodesPerOperator)); err != nil {
+func (d devnet) up(nodesPerOperator, gateways int) error {
+	if err := d.dev("up", "--desks", "1", "--hot-window-s", hotWindow, "--nodes-per-operator", strconv.Itoa(nodesPerOperator), "--gateways-per-operator", strconv.Itoa(gateways)); err != nil {
 		return err
 	}
 	return d.yield(func(node) bool { return true })

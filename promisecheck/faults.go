@@ -14,10 +14,11 @@ import (
 
 // localOptions size a run on a network of its own.
 type localOptions struct {
-	nodes   int      // of each operator
-	rounds  int      // each has every fault once
-	only    []string // the names of the faults to inject, unless all
-	untimed bool     // see progress.go
+	nodes    int      // of each operator
+	gateways int      // of each operator
+	rounds   int      // each has every fault once
+	only     []string // the names of the faults to inject, unless all
+	untimed  bool     // see progress.go
 	loadOptions
 	seed         uint64
 	hold, outage time.Duration
@@ -36,7 +37,7 @@ type saboteur struct {
 func local(ctx context.Context, dir string, o localOptions) (_ *record, err error) {
 	net := devnet{o.noterelay, filepath.Join(dir, "net"), o.untimed}
 	defer func() { err = errors.Join(err, net.dev("down")) }()
-	if err := net.up(o.nodes); err != nil {
+	if err := net.up(o.nodes, o.gateways); err != nil {
 		return nil, err
 	}
 	r, err := newRun(o.noterelay, filepath.Join(net.dir, "network.toml"), filepath.Join(net.dir, "token"), filepath.Join(dir, "state"))
@@ -67,6 +68,11 @@ func (s *saboteur) play(ctx context.Context) error {
 		{"reboot cleanly", all, func(o []int) { s.rebootCleanly(ctx, o) }},
 		{"replay an image", all, func(o []int) { s.replayImage(ctx, o) }},
 		{"replace an operator", all, func(o []int) { s.replace(ctx, o) }},
+	}
+	if s.gateways > 0 {
+		faults = append(faults,
+			sabotage{"lose gateways", all, func(o []int) { s.loseGateways(ctx, o) }},
+			sabotage{"pause gateways", minority, func(o []int) { s.pauseGateways(ctx, o) }})
 	}
 	s.recover(ctx)
 	for range s.rounds {

@@ -18,6 +18,10 @@ func TestThePromisesHoldThroughALongOutageAndRecoveriesWithTwoNodesEach(t *testi
 	checkLocally(t, localOptions{nodes: 2, only: []string{"outlast the grace", "recover with nodes down", "spoil three"}})
 }
 
+func TestThePromisesHoldThroughGateways(t *testing.T) {
+	checkLocally(t, localOptions{nodes: 1, gateways: 1, only: []string{"kill", "pause", "lose gateways", "pause gateways"}})
+}
+
 func checkLocally(t *testing.T, o localOptions) {
 	if testing.Short() {
 		t.Skip("runs a network for about two minutes")

@@ -80,6 +80,7 @@ func localCommand() *cobra.Command {
 		func(ctx context.Context, dir string) (*record, error) { return local(ctx, dir, o) })
 	flags := cmd.Flags()
 	flags.IntVar(&o.nodes, "nodes-per-operator", 1, "processes of each of the five operators")
+	flags.IntVar(&o.gateways, "gateways-per-operator", 0, "gateways in front of each operator's nodes")
 	flags.IntVar(&o.rounds, "rounds", 1, "how many times each of the shuffled faults is injected")
 	flags.Uint64Var(&o.seed, "seed", 1, "chooses the faults' order and victims")
 	flags.DurationVar(&o.hold, "hold", 3*time.Second, "how long a fault of a minority lasts, and the calm after any fault")

@@ -7,6 +7,8 @@ import (
 	"math"
 	"net/http"
 	"net/netip"
+	"os"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -237,7 +239,13 @@ func TestClientsUseAGatewayAndOutliveIt(t *testing.T) {
 		return try.Value(outbox.Send(t.Context(), "", client.Payment{To: key.Address()})).NoteID
 	}
 	first := send()
-	if metrics := string(try.Value(g.Metrics(t.Context()))); !strings.Contains(metrics, "\nnoterelay_gateway_nodes 2\n") ||
+	metrics := string(try.Value(g.Metrics(t.Context())))
+	for _, name := range regexp.MustCompile(`noterelay_(gateway|web)_\w+`).FindAllString(string(try.Value(os.ReadFile("../../deploy/alerts.yml"))), -1) {
+		if !strings.Contains(metrics, "\n"+name+" ") {
+			t.Errorf("an alert uses %s, which is not served", name)
+		}
+	}
+	if !strings.Contains(metrics, "\nnoterelay_gateway_nodes 2\n") ||
 		strings.Contains(metrics, "\nnoterelay_gateway_sessions_total 0\n") {
 		t.Errorf("the gateway's metrics are:\n%s", metrics)
 	}

@@ -53,7 +53,7 @@ func TestCheaperHandshakesAreAdmittedFaster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const cores, span = 2, 4 * time.Second
 		for _, cost := range []time.Duration{0, 100 * time.Microsecond, time.Millisecond} {
-			b, spent := newBudget(cores), time.Duration(0)
+			b, spent := newBudget(nodeShare*cores), time.Duration(0)
 			for began := time.Now(); time.Since(began) < span; spent += socketCost + cost {
 				b.admit(t.Context())
 				b.charge(cost)
