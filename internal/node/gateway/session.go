@@ -58,7 +58,8 @@ func (s *session) vouches(frame []byte) bool {
 			continue
 		}
 		s.conn.Spend(loginBytes)
-		if logins++; logins > mostLogins || !s.conn.Holds(s.link.gateway.Network, r.Key) {
+		logins++
+		if logins > mostLogins || !s.conn.Holds(s.link.gateway.Network, r.Key) {
 			return false
 		}
 	}

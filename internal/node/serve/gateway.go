@@ -164,7 +164,8 @@ func (g *gateway) pulse() error {
 		g.Put(parcel.Handovers, 0, codec.Encode(&known))
 	}
 	sure := s.Unsure() == nil // first, since the last list may revoke the gateway
-	if g.dropIfRevoked(); sure && now.Sub(g.certified) > certifyEvery {
+	g.dropIfRevoked()
+	if sure && now.Sub(g.certified) > certifyEvery {
 		certificate, err := transport.Certify(s.TLSKey, g.key[:], now.Add(certificateLife))
 		if err != nil {
 			return err
