@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -61,6 +62,7 @@ so give its clients a --state of their own. A folder of an earlier release gets 
 	}
 	cmd.Flags().IntVar(&shape.Operators, "operators", shape.Operators, "operators in a new network")
 	cmd.Flags().IntVar(&shape.NodesPerOperator, "nodes-per-operator", shape.NodesPerOperator, "nodes that each of them runs")
+	cmd.Flags().IntVar(&shape.GatewaysPerOperator, "gateways-per-operator", 0, "gateways that each of them runs, listed in gateways.json")
 	cmd.Flags().IntVar(&shape.Desks, "desks", shape.Desks, "desks in its treasury")
 	cmd.Flags().IntVar(&shape.Tellers, "tellers", shape.Tellers, "tellers in its treasury; with 0 it cannot pay wallets")
 	cmd.Flags().IntVar(&shape.Shards, "shards", shape.Shards, "slices of its address space")
@@ -84,7 +86,7 @@ func openOrCreate(ctx context.Context, cmd *cobra.Command, dir string, shape dev
 	if err != nil {
 		return nil, err
 	}
-	for name, has := range map[string]int{"operators": local.Shape.Operators, "nodes-per-operator": local.Shape.NodesPerOperator,
+	for name, has := range map[string]int{"operators": local.Shape.Operators, "nodes-per-operator": local.Shape.NodesPerOperator, "gateways-per-operator": local.Shape.GatewaysPerOperator,
 		"desks": local.Shape.Desks, "tellers": local.Shape.Tellers, "shards": local.Shape.Shards, "hot-window-s": int(local.Shape.HotWindowS)} {
 		if flag := cmd.Flag(name); flag.Changed && flag.Value.String() != strconv.Itoa(has) && (name != "tellers" || !local.Older) {
 			return nil, badInput(fmt.Errorf("the network in %s was created with --%s %d: drop the flag, or use another folder", dir, name, has))
@@ -108,7 +110,7 @@ func devStartCommand(dir *string) *cobra.Command {
 	var operator, index int
 	cmd := &cobra.Command{
 		Use:     "start --dir FOLDER --operator I [--node J]",
-		Short:   "Start stopped nodes again, on whatever their data folders hold",
+		Short:   "Start stopped nodes again, on whatever their data folders hold, and their gateways",
 		Example: "  noterelay dev start --dir net --operator 2",
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			local, err := openLocal(*dir)
@@ -122,7 +124,7 @@ func devStartCommand(dir *string) *cobra.Command {
 			if cmd.Flags().Changed("node") {
 				nodes = nodes[index : index+1]
 			}
-			if err := local.Start(cmd.Context(), nodes...); err != nil {
+			if err := local.Start(cmd.Context(), slices.Concat(nodes, local.GatewaysOf(operator))...); err != nil {
 				return err
 			}
 			return emit(cmd, map[string]int{"operator": operator, "running": len(nodes)},

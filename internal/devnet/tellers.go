@@ -17,12 +17,12 @@ const noOperator = -1
 // TellerHost is the process that runs all the tellers. Stop, Kill and Signal take it like a node. Its Dir holds their keys.
 func (n *Net) TellerHost() Node { return Node{Operator: noOperator, Dir: n.path("tellers")} }
 
-// Processes returns the tellers' host and every node.
+// Processes returns the tellers' host, and every node and gateway.
 func (n *Net) Processes() []Node {
 	if n.Shape.Tellers == 0 {
-		return n.Nodes()
+		return n.Servers()
 	}
-	return append(n.Nodes(), n.TellerHost())
+	return append(n.Servers(), n.TellerHost())
 }
 
 func (n *Net) command(node Node) *exec.Cmd {

@@ -19,10 +19,13 @@ const joinPatience = time.Minute
 
 // Up starts every node that has not retired, waits until all operators vote, binds the desks if that is yet to do, and starts the tellers.
 func (n *Net) Up(ctx context.Context) error {
-	if err := errors.Join(n.creditAnyone(), n.trustTreasury(), n.Start(ctx, slices.DeleteFunc(n.Nodes(), Node.retired)...)); err != nil {
+	if err := errors.Join(n.creditAnyone(), n.trustTreasury(), n.Start(ctx, slices.DeleteFunc(n.Servers(), Node.retired)...)); err != nil {
 		return err
 	}
 	if err := n.WaitServing(ctx); err != nil {
+		return err
+	}
+	if err := n.awaitGateways(ctx); err != nil {
 		return err
 	}
 	if err := n.BindDesks(ctx); err != nil {
