@@ -6,6 +6,7 @@ import (
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -55,4 +56,23 @@ func TestATellerThatMustAskAboutAShopPaysEachOfItsOrdersOnce(t *testing.T) {
 		tr.receive(shop, orders/len(tr.desks))
 		tr.expectBalance(shop, deposit+orders/4)
 	}
+}
+
+func TestAFullTellerHoldsUpOnlyThePaymentsToItsWallets(t *testing.T) {
+	const wallets = 50
+	w, ctx := newWorld(t, func(c *node.Config) { c.MailboxQuota = 64 << 10 }), t.Context()
+	desk := w.desk(wallets + 1)
+	w.clog(desk, idleTeller(desk))
+	writer, results := w.writer(w.client, desk, client.WriterOptions{}), make(chan client.Result, wallets)
+	for range wallets {
+		writer.PayAsync("", usd(client.GenerateKey(), 1), func(r client.Result) { results <- r })
+	}
+	expect(t, result(writer.Pay(ctx, "", usd(soleBank, 1))), client.Saved)
+	w.expectBalance(desk, wallets)
+
+	w.runTeller(idleTeller(desk), client.WriterOptions{Account: soleDesk(desk)})
+	for range wallets {
+		expect(t, <-results, client.Saved)
+	}
+	w.awaitUSD(idleTeller(desk), wallets)
 }
