@@ -46,11 +46,11 @@ func TestAnAbandonedPaymentIsPaidOnlyOnAFreshYes(t *testing.T) {
 	b.reopensDaysLater()
 	b.shows("#question", "40.00 USD")
 	b.shows("#balances", "100.00 USD")
-	n.holds(n.wallet, 10_000)
+	n.awaitBalance(n.wallet, 10_000)
 
 	b.click("#question-yes")
 	b.shows("#balances", "60.00 USD")
-	n.holds(n.wallet, 6000)
+	n.awaitBalance(n.wallet, 6000)
 }
 
 func TestAPhoneThatSleepsInTheMiddleOfAPaymentAsksWhenItWakes(t *testing.T) {
@@ -65,7 +65,7 @@ func TestAPhoneThatSleepsInTheMiddleOfAPaymentAsksWhenItWakes(t *testing.T) {
 	b.shows("#question", "40.00 USD")
 	b.click("#question-no")
 	b.pays("#pay", n.address(n.desk(0)), "1", "", "Saved")
-	n.holds(n.wallet, 9900)
+	n.awaitBalance(n.wallet, 9900)
 }
 
 func TestAnAbandonedPaymentThatGotThroughNeedsNoAnswer(t *testing.T) {

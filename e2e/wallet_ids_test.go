@@ -17,7 +17,7 @@ func TestAnIDThatTheBrowserRefusedIsPaidByNoOtherStore(t *testing.T) {
 		n.receive(n.wallet, n.payWallet(0, 30))
 		equal(t, "the first store", script[string](n, b, "settle", n.wallet, shop), "unknown refused")
 		equal(t, "another amount", script[outcome](n, b, "fresh", n.wallet, shop, "pay", id, 1).Outcome, "id_reused")
-		n.holds(n.wallet, 60)
+		n.awaitBalance(n.wallet, 60)
 	}
 }
 
@@ -57,7 +57,7 @@ func TestBothClientsHonourEachOthersRefusals(t *testing.T) {
 	for _, id := range []string{"before the chain", "in Go"} {
 		equal(t, id, browser(shop, "pay", id), "refused")
 	}
-	n.holds(n.wallet, 100)
+	n.awaitBalance(n.wallet, 100)
 
 	// A desk that has left declines every try, so only the record can make a repeat refused.
 	n.removeDesk(gone)

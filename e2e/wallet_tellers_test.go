@@ -36,7 +36,7 @@ func TestOneKeyIsUsedFromGoAndTypeScriptInTurn(t *testing.T) {
 		for _, step := range []func(){func() {}, collect} {
 			step()
 			equal(t, "the browser's statement", strings.Join(script[[]string](n, b, "statement", n.wallet, shop), "\n"), fmt.Sprint(strings.Join(want, "\n"), "\n", 93*(round+1)))
-			n.holds(n.wallet, uint64(93*(round+1)))
+			n.awaitBalance(n.wallet, uint64(93*(round+1)))
 		}
 	}
 
@@ -106,6 +106,8 @@ func TestTheWalletPageSaysThatItsTellerIsDown(t *testing.T) {
 func TestTheWalletPageTakesBackWhatNobodyHasCollected(t *testing.T) {
 	n := newNetwork(t)
 	n.amend([]string{"--claim-period", "1s"})
+	n.killTellers() // which read the roster as they start, and otherwise in their own time
+	n.startTellers()
 	n.payWallet(0, 10_000)
 	nobody, friend := n.newWallet("nobody.key"), n.newWallet("friend.key")
 	b := n.restoredAt(0, n.wallet)
@@ -130,10 +132,11 @@ func TestTheWalletPageTakesBackWhatNobodyHasCollected(t *testing.T) {
 	n.credits(n.wallet, friend, 500, "--id", "gift")
 	n.restoredAt(1, friend).shows("#balances", "5.00 USD")
 	b.shows("#activity .state.saved", "Arrived")
+	eventually(t, "the period has passed", func() bool { return script[string](n, b, "recall", n.wallet, nobody, "named") != "refused too_soon" })
 	for id, want := range map[string]string{"named": "saved", "gift": "refused claimed", "never paid": "unknown_id"} {
 		equal(t, id, script[string](n, b, "recall", n.wallet, friend, id), want)
 	}
-	n.holds(n.wallet, 9500)
+	n.awaitBalance(n.wallet, 9500)
 }
 
 func TestTheBrowserClientRecallsNothingBeforeThePeriodEnds(t *testing.T) {
@@ -179,7 +182,7 @@ func TestTheWalletPageSpendsTheMoneyOfTwoTreasuries(t *testing.T) {
 	b.pays("#pay", n.address(shop), "40", "", "Saved")
 	n.awaitBalance(shop, 11_000)
 	b.shows("#balances", "Nothing left")
-	n.holds(n.wallet, 0)
+	n.awaitBalance(n.wallet, 0)
 	n.holds(n.desk(0), 0)
 	n.holds(far, 1_000)
 }
@@ -220,7 +223,7 @@ func TestTheWalletPageShowsMoneyOnItsWayUntilItsDeskHasSwept(t *testing.T) {
 	b.shows("#balances", "5.00 USD")
 	b.hides("#question")
 	b.screenshot("swept")
-	c.holds(onPage, 500)
+	c.awaitBalance(onPage, 500)
 }
 
 func TestTheBrowserClientPaysFromBehindAStuffedMailbox(t *testing.T) {
