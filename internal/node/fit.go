@@ -56,7 +56,7 @@ func ProcessLimits() (Limits, error) {
 // split between the main port and the browsers', if there is one. On each, a fifth is for handshakes.
 func (cfg Config) room() transport.Room {
 	files := cmp.Or(cfg.Files, math.MaxInt32)
-	sockets := files - store.OpenTables(files) - otherFiles
+	sockets := files - store.OpenFiles(files) - otherFiles
 	peers := min(sockets/6, mostPeerSockets)
 	return portRoom(sockets-2*peers, cfg.Web != "", cfg.MaxConnections, peers, cmp.Or(cfg.Memory, math.MaxInt64)/6)
 }

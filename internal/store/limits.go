@@ -61,8 +61,8 @@ func fit(budget Budget, diskBytes uint64) limits {
 // CacheBytes is the memory that a store takes outside Go's heap, in a process that may use that much.
 func CacheBytes(memory int64) int64 { return min(48<<20, memory/16) }
 
-// OpenTables is how many tables and segments a store keeps open, in a process that may open that many files.
-func OpenTables(files int) int { return openTableFiles(files) + openSegments(files) }
+// OpenFiles is how many tables and segments a store keeps open, in a process that may open that many files.
+func OpenFiles(files int) int { return openTableFiles(files) + openSegments(files) }
 
 func openTableFiles(files int) int { return min(1000, files/4) }
 
