@@ -227,3 +227,30 @@ func TestTheRunsThatFormat3HadSpilledStayBesideSheets(t *testing.T) {
 		m.wantNothingLeft()
 	}
 }
+
+// The runs of a shard that has been away come again at their old positions, whose dead rows may still be in a sheet.
+func TestAPositionThatComesAgainIsFoundAfterAMerge(t *testing.T) {
+	for _, again := range []int{1, indexRuns / fewDead / 2} {
+		m := newModel(t, 1, indexRuns)
+		for range again {
+			m.addTo(1, format.Address{})
+		}
+		fillLane0 := func(flushes int) {
+			for len(m.runs) < flushes*indexRuns {
+				m.addTo(0, wallet(len(m.runs)))
+			}
+			m.settle()
+		}
+		fillLane0(1)
+		for range again {
+			m.removeAt(0)
+		}
+		for _, r := range m.removed {
+			m.boxes.Add(&r.Run)
+			m.runs = append(m.runs, Stored{r.Run, m.boxes.Arrived() - 1})
+		}
+		m.removed = nil
+		fillLane0(3)
+		m.compare()
+	}
+}

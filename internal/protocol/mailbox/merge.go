@@ -147,6 +147,7 @@ type job struct {
 	sources []*source
 	out     *sheet
 
+	begun     bool
 	last      row
 	groupRuns int    // in its mailbox
 	untallied []row  // those, until there are enough for a tally
@@ -198,22 +199,23 @@ func (j *job) refill(i int) (ready bool) {
 	return got != awaitsDisk
 }
 
-// mergeRows goes on until a source needs more. The sources are oldest first, and so are a group's rows.
+// mergeRows goes on until a source needs more. A shard that has been away gets its positions
+// again, so two sources can have one key. The later one's row then comes first, and the other is dead.
 func (j *job) mergeRows(most int) (rows int) {
 	for {
 		least := j.sources[0]
 		for _, s := range j.sources[1:] {
-			if s.rows[s.next].before(least.rows[least.next].group) {
+			if !least.rows[least.next].less(&s.rows[s.next].rowKey) {
 				least = s
 			}
 		}
-		for g := least.rows[least.next].group; least.rows[least.next].group == g; {
-			j.put(&least.rows[least.next])
-			least.next++
-			rows++
-			if rows == most || least.next == len(least.rows) {
-				return rows
-			}
+		if r := &least.rows[least.next]; !j.begun || r.rowKey != j.last.rowKey {
+			j.put(r)
+		}
+		least.next++
+		rows++
+		if rows == most || least.next == len(least.rows) {
+			return rows
 		}
 	}
 }
@@ -229,7 +231,7 @@ func (j *job) put(r *row) {
 		j.firsts = append(j.firsts, *r)
 	}
 	j.page = appendRow(j.page, &j.last, r)
-	j.last = *r
+	j.last, j.begun = *r, true
 	j.pageRows++
 	if j.pageRows == j.limits.pageRows() || len(j.page) >= pageBytes {
 		j.endPage()
