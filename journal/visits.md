@@ -79,7 +79,35 @@ Runs took 5 s, in turn. "Lost" is one killed and one frozen, which makes 1.5 dia
 - The first pair is at the edge of those four cores, where second dials fed an overload. At low rates a node's rounds cost far more than its handshakes.
 - Passing a frozen operator takes 10 ms longer, which is the price of the longer head start.
 - Dials rose in the last pair. They include the funding before the clock, when 1,500 wallets start at once in one starved process, and take over 35 ms to connect at all.
-- At 3,500/s with two lost, both builds collapsed on those four cores, and the checker called both `stalled`. In one run each, 4,608 of 21,000 notes were saved after, and 6,808 before. The cause was not traced.
+- At 3,500/s with two lost, both builds collapsed on those four cores, and the checker called both `stalled`. In one run each, 4,608 of 21,000 notes were saved after, and 6,808 before. The next section has the cause.
+
+## The collapse
+
+Six seconds of too many visits stopped all writes for a minute, even once all five operators were back.
+
+**Wrong guesses.** The budget was the first suspect, but one operator on one core saved 1,246 and 1,303 a second when it was offered 2,000 and 4,000.
+The second was that waiting clients look up too often. They already do so less as they wait.
+
+**How it was found.** The stalled run made 53 dials a visit. `ss` showed each node with 1,275 sockets, which is about the size of its lobby there, and as many that it had closed.
+A full lobby pushes out its oldest handshake. So once a handshake takes longer than the lobby takes to turn over, none finishes, and all dial again. It had two ways to get there:
+
+- **Slow dialers.** A starved client connects seconds before it speaks. Now the kernel keeps a socket until its first bytes have come (`TCP_DEFER_ACCEPT`).
+- **A slow node.** The budget counts on half of the cores. With less, handshakes queued for their turns inside the lobby, several times each. Now a socket is accepted only with a turn in hand.
+
+Besides, a starved client took its own lateness for a machine that is off, and dialled two more. Now it asks the kernel whether its dial has finished.
+
+Five operators with two lost, opaque notes, one run each on four cores of a shared machine. Each row adds one change.
+The last two also had clients look up less often, which was then dropped. The stalled runs on the right were ended after 45 to 50 s.
+
+| | 3,500/s; the load starves too | dials a visit | 1,800/s; all nodes on one core | dials a visit |
+| --- | --- | --- | --- | --- |
+| Before | 31% saved; stalled for 61 s | 53 | 52%; stalled for 28 s | 30 |
+| Accept once heard | 100%, at 821/s | 5.2 | 68%; stalled for 27 s | 31 |
+| A client's own lateness | 100%, at 1,373/s | 2.1 | 78%; stalled for 27 s | 17 |
+| Accept with a turn | 100%, at 1,380/s | 1.7 | 100%, at 1,491/s | 3.8 |
+
+The cores were full in the last row, so those rates are the capacity. The dials include those that the killed operator refused.
+The port for browsers has only the first change, since Go's HTTP server runs its handshakes.
 
 ## On a quiet machine
 

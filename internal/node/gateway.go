@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"net"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -113,7 +112,7 @@ func RunGateway(ctx context.Context, cfg GatewayConfig) error {
 	})()
 	group.Go(func() error { return g.Run(running) })
 	group.Go(func() error {
-		listener, err := net.Listen("tcp", cfg.Listen)
+		listener, err := transport.Listen(cfg.Listen)
 		if err != nil {
 			return err
 		}

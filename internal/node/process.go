@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net"
 
 	"golang.org/x/sync/errgroup"
 
@@ -91,7 +90,7 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 	if err != nil {
 		return fmt.Errorf("serve browsers: %w", err)
 	}
-	listener, err := net.Listen("tcp", cfg.Listen)
+	listener, err := transport.Listen(cfg.Listen)
 	if err != nil {
 		return err
 	}

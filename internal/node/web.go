@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"net"
 	"net/http"
 	"time"
 
@@ -20,7 +19,7 @@ func (cfg Config) serveWeb(ctx context.Context, room transport.Room, pages http.
 	if err != nil {
 		return fmt.Errorf("serve browsers: %w", err)
 	}
-	listener, err := net.Listen("tcp", cfg.Web)
+	listener, err := transport.Listen(cfg.Web)
 	if err != nil {
 		return fmt.Errorf("serve browsers: %w", err)
 	}

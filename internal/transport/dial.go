@@ -58,6 +58,7 @@ func DialWith(ctx context.Context, connect func(context.Context) (net.Conn, erro
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
 	done := func() {}
 	if self != nil {
+		nodeDials.take()
 		done = s.takeTurns(nodeDials, func(time.Duration) {})
 	}
 	in, binding, err := open(stream, addr)

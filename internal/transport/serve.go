@@ -70,6 +70,8 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 			_ = raw.Close()
 		case err == nil:
 			s.budget.admit(ctx) // once ctx ends, so does the handshake
+			// The queue stays in the kernel, where it costs nothing. In the lobby, all could be pushed out half done.
+			s.computing.take()
 			s.running.Go(func() { s.open(ctx, newSocket(raw)) })
 		case ctx.Err() != nil:
 			return nil
@@ -108,7 +110,7 @@ func newServer(config *tls.Config, room Room, share float64, handle func(*Conn))
 	}
 }
 
-// open takes an accepted socket through its handshakes and starts its handler.
+// open takes an accepted socket through its handshakes and starts its handler. It is given a place to compute.
 func (s *server) open(ctx context.Context, raw *socket) {
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
 	leave := s.opening.Enter(raw)

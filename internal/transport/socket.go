@@ -64,6 +64,8 @@ func newTurns(share float64) turns {
 	return make(turns, int(math.Ceil(share*float64(runtime.GOMAXPROCS(0)))))
 }
 
+func (t turns) take() { t <- struct{}{} }
+
 // A turn is one handshake's use of the places.
 type turn struct {
 	turns  turns
@@ -72,7 +74,7 @@ type turn struct {
 }
 
 func (t *turn) take() {
-	t.turns <- struct{}{}
+	t.turns.take()
 	t.began = time.Now()
 }
 
@@ -81,10 +83,9 @@ func (t *turn) give() {
 	<-t.turns
 }
 
-// takeTurns makes the socket's user hold a place, except while it reads or writes, until done is called.
+// takeTurns makes the socket's user hold the place that it has taken, except while it reads or writes, until done is called.
 func (s *socket) takeTurns(places turns, charge func(held time.Duration)) (done func()) {
-	t := &turn{turns: places, charge: charge}
-	t.take()
+	t := &turn{turns: places, charge: charge, began: time.Now()}
 	s.turn = t
 	return func() {
 		s.turn = nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"syscall"
 	"time"
 )
 
@@ -21,9 +22,26 @@ func DialTCP(ctx context.Context, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(hosts) == 1 {
+		return (&net.Dialer{ControlContext: showSocket}).DialContext(ctx, "tcp", net.JoinHostPort(hosts[0], port))
+	}
 	return firstToAnswer(ctx, hosts, func(ctx context.Context, host string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(host, port))
 	})
+}
+
+type watcherKey struct{}
+
+// WatchSocket returns a context under which DialTCP shows its socket before it connects, if the host has one address.
+func WatchSocket(ctx context.Context, watch func(syscall.RawConn)) context.Context {
+	return context.WithValue(ctx, watcherKey{}, watch)
+}
+
+func showSocket(ctx context.Context, _, _ string, socket syscall.RawConn) error {
+	if watch, found := ctx.Value(watcherKey{}).(func(syscall.RawConn)); found {
+		watch(socket)
+	}
+	return nil
 }
 
 // firstToAnswer starts each dial once the one before it has failed or had its head start.

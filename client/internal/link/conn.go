@@ -28,6 +28,7 @@ type conn struct {
 	state  *pool.Conn // only under the pool's lock, but for its exported fields
 	cancel context.CancelFunc
 
+	reach       reach
 	line        *line
 	socket      *transport.Conn
 	holder      *format.Tenure // whose key the node has proved
@@ -72,7 +73,12 @@ func carriesNotes(request wire.Request) bool {
 }
 
 // Held implements pool.Socket.
-func (c *conn) Held() time.Time { return c.line.held() }
+func (c *conn) Held() time.Time {
+	if c.line == nil {
+		return c.reach.held()
+	}
+	return c.line.held()
+}
 
 // Close implements pool.Socket. The pool calls it once, and writes nothing after it.
 func (c *conn) Close() {

@@ -68,7 +68,7 @@ func (c *conn) connectTo(ctx context.Context, address string) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.state.DialTime)
 	defer cancel()
 	connect := func(ctx context.Context) (net.Conn, error) {
-		raw, err := p.hooks.Dial(ctx, operator, address)
+		raw, err := p.hooks.Dial(c.reach.begin(ctx), operator, address)
 		if err != nil {
 			return nil, err
 		}

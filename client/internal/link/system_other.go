@@ -5,6 +5,7 @@ package link
 import (
 	"math"
 	"net"
+	"syscall"
 )
 
 // fileLimit is for a system on which sockets do not use up open files.
@@ -12,3 +13,6 @@ func fileLimit() int { return math.MaxInt32 }
 
 // hasInput cannot look into a socket here.
 func hasInput(net.Conn) bool { return false }
+
+// isConnected cannot either.
+func isConnected(syscall.RawConn) bool { return false }

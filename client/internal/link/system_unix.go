@@ -29,3 +29,12 @@ func hasInput(conn net.Conn) (waiting bool) {
 	}
 	return waiting
 }
+
+// isConnected reports whether the system has finished a dial.
+func isConnected(socket syscall.RawConn) (connected bool) {
+	_ = socket.Control(func(fd uintptr) { // a socket that is closed is not
+		_, err := syscall.Getpeername(int(fd))
+		connected = err == nil
+	})
+	return connected
+}

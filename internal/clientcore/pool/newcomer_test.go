@@ -52,6 +52,15 @@ func TestANewcomerOnALongLineBeginsOneHandshake(t *testing.T) {
 func TestANewcomerThatIsShortOfCPUDoesNotBlameTheNode(t *testing.T) {
 	r := newRig(t, 5, 5*time.Second)
 	r.slower = map[int]time.Duration{0: 220 * time.Millisecond}
+	dialsOnceWhileHeld(t, r)
+
+	unreached := newRig(t, 5, 5*time.Second)
+	unreached.handshake = 4 * 220 * time.Millisecond // of which the rig takes a quarter to reach the machine
+	dialsOnceWhileHeld(t, unreached)
+}
+
+func dialsOnceWhileHeld(t *testing.T, r *rig) {
+	t.Helper()
 	r.Post([]format.Note{{}}, false, func(int, Verdict) {})
 	for range 200 {
 		r.sockets[r.conns[0]].held = r.Now

@@ -59,10 +59,10 @@ func (c *Conn) cutOff() bool {
 
 func (c *Conn) hangs() bool { return c.owner.dialing == c && c.waited() >= c.grace() }
 
-// waited returns how long a dial has taken. A newcomer does not count what its own process took over the handshake.
+// waited returns how long a dial has taken. A newcomer does not count what its own process took.
 func (c *Conn) waited() time.Duration {
 	p := c.pool
-	if p.opened || c.roundTrip == 0 {
+	if p.opened {
 		return p.since(c.began)
 	}
 	return min(p.since(c.began)-c.roundTrip, p.since(c.socket.Held())) + c.roundTrip
