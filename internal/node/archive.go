@@ -38,6 +38,6 @@ func (cfg Config) tiers() (host.Tiers, error) {
 	bucket, err := archive.Open(cfg.archivePlace())
 	return host.Tiers{
 		Bucket: bucket, Window: cmp.Or(cfg.HotWindow, tier.DefaultWindow), Boot: time.Now().Add(cfg.ClockShift),
-		Run: tier.Run, Pinned: tier.Pinned, PackBytes: int(min(tier.PackBytes, cfg.ownMemory()/32)),
+		Run: tier.Run, Pinned: tier.Pinned, BaseIDs: tier.BaseIDs, PackBytes: int(min(tier.PackBytes, cfg.ownMemory()/32)),
 	}, err
 }

@@ -86,6 +86,7 @@ type ChainState struct {
 	Summary
 	Promised    bool                 // this answers the Prepare of Summary.Promise
 	More        bool                 // the next page is on its way, unasked
+	Base        *Base                // in place of the entries before these
 	Entries     []*format.Transition // committed, ending at the certificate
 	Certificate format.Certificate   // without a proof if nothing was ever committed, or the asker has one as good
 	Uncommitted []*format.Transition // the tail, if the certificate is the last
@@ -105,6 +106,7 @@ func (m *ChainState) Code(c *codec.Coder) {
 	m.Summary.Code(c)
 	c.Bool(&m.Promised)
 	c.Bool(&m.More)
+	codec.Option(c, &m.Base)
 	codeTransitions(c, &m.Entries, format.MaxHeaders)
 	m.Certificate.Code(c)
 	codeTransitions(c, &m.Uncommitted, format.MaxHeaders)
@@ -124,10 +126,14 @@ func (m *ChainState) Check(net *format.Network) error {
 	if cert.Partition != m.Tail.Partition {
 		return errors.New("a certificate is of another chain")
 	}
-	return errors.Join(
+	err := errors.Join(
 		m.Summary.Check(net),
 		checkLinks(net, m.Entries, &cert.Ballot, (*format.Transition).CheckCommitted),
 		checkLinks(net, m.Uncommitted, &m.Tail, (*format.Transition).Check))
+	if err != nil || m.Base == nil {
+		return err
+	}
+	return m.Base.check(net, m.Entries)
 }
 
 func checkLinks(net *format.Network, entries []*format.Transition, end *format.Ballot, check func(*format.Transition, *format.Network) error) error {

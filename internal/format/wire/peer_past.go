@@ -7,19 +7,21 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 )
 
-// These two fetch the history that an archive has lost. That carries its own proof, so they go
+// These two fetch the history that a replica has skipped, or its archive has lost. That carries its own proof, so they go
 // from node to node with no epochs, and even a replica that is frozen or outranked can be mended.
 
 // AskPast asks for a chain's committed transitions from a number on.
 type AskPast struct {
 	Partition format.Address
 	From      uint64
+	Shared    bool // it asks instead where they are in the archive, which a sibling may share
 }
 
 // Code implements codec.Value.
 func (m *AskPast) Code(c *codec.Coder) {
 	m.Partition.Code(c)
 	codec.Uint(c, &m.From)
+	c.Bool(&m.Shared)
 }
 
 // Past answers it, up to the next certificate. It has no entries if the sender cannot give them.
@@ -27,6 +29,7 @@ type Past struct {
 	AskPast
 	Entries     []*format.Transition
 	Certificate format.Certificate
+	Refs        []byte // for Shared
 }
 
 // Code implements codec.Value.
@@ -34,6 +37,7 @@ func (m *Past) Code(c *codec.Coder) {
 	m.AskPast.Code(c)
 	codeTransitions(c, &m.Entries, format.MaxHeaders)
 	m.Certificate.Code(c)
+	c.Bytes(&m.Refs, MaxFrame)
 }
 
 // Check checks the entries against the question and the certificate.

@@ -26,6 +26,7 @@ type Stakes struct {
 	Promised ShardSet // it has a ticket, for which a source may have frozen
 	Frozen   ShardSet // it has frozen for a ticket
 	Rivals   ShardSet // it has lately heard a sibling of the asker say that it votes
+	Owing    ShardSet // it lacks some history
 }
 
 // Code implements codec.Value.
@@ -36,6 +37,7 @@ func (m *Stakes) Code(c *codec.Coder) {
 	m.Promised.Code(c)
 	m.Frozen.Code(c)
 	m.Rivals.Code(c)
+	m.Owing.Code(c)
 }
 
 // A Hearsay tells the heir of a shard how long ago its source last heard from each operator there. Its next stop mark rests on that.

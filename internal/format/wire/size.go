@@ -60,7 +60,9 @@ func SizeOf(body codec.Value) (bytes int) {
 	case *Accept:
 		bytes = sizeOfTransitions(m.Entries)
 	case *ChainState:
-		bytes = sizeOfTransitions(m.Entries) + sizeOfTransitions(m.Uncommitted)
+		bytes = sizeOfTransitions(m.Entries) + sizeOfTransitions(m.Uncommitted) + m.Base.Size()
+	case *Past:
+		bytes = sizeOfTransitions(m.Entries) + len(m.Refs)
 	}
 	return bytes + 1024
 }

@@ -124,6 +124,10 @@ func (u *CatchUp) inherit(r *shard, source wire.NodeID) {
 			r.retryAt = u.h.Now + wire.DoubtAfter
 			u.ask(r, source)
 		}
+	case r.Ticket() == 0 && u.h.Owes(r.ID): // the source can serve the past meanwhile, and this node could not
+		if u.h.Now-r.pass.began >= shortPass {
+			r.vouched, r.pass = host.Tally[*peerState]{}, pass{}
+		}
 	case r.Ticket() == 0 && r.pass.again(u.h.Now):
 		r.vouched = host.Tally[*peerState]{}
 		u.ask(r, source)

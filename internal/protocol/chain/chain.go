@@ -25,6 +25,8 @@
 //	cold.go    reading the transitions that have left for the archive
 //	horizon.go and the spent ids
 //	tidy.go    deleting both from the store
+//	base.go    what stands for a chain's past, for a replica that is far behind
+//	skip.go    taking that, and owing the past
 //	resting.go the records of the wallets that wrote last
 //	rota.go    the turns that chains take in place of timers
 //	foresee.go what other goroutines can read ahead
@@ -35,6 +37,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/feed"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/lane"
@@ -59,6 +62,8 @@ type Chains struct {
 	OnAmend func(format.Hash)
 	// OnClosed is told of a chain that has the closing claim. Set it, and then call ResumeClosed.
 	OnClosed func(format.Address)
+	// OnSkip is told of a chain whose past is now owed, and who sent the base.
+	OnSkip func(*host.Replica, format.Address, wire.NodeID)
 
 	h        *host.Host
 	boxes    *mailbox.Boxes
@@ -132,6 +137,8 @@ type chain struct {
 
 	callBytes int           // of the transitions in queue and waiters
 	restUntil time.Duration // after a costly check that failed
+
+	noBaseUntil time.Duration // after one that did not fit
 
 	used, progress time.Duration // when anything touched it, and when its log last moved
 	patience       time.Duration // how long the log may stand still before this replica acts

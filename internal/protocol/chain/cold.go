@@ -15,11 +15,12 @@ import (
 //
 // A spent id is in the spent set, or else it is below Horizon, and a transition up to Searched consumed it.
 type cold struct {
-	Archived uint64 // the chain's forest ends here
+	Archived uint64 // the chain's forest ends here, with what is skipped
 	Dropped  uint64 // the store lacks the transitions up to here, but for the one with the binding
 	Horizon  pack.Rank
 	Searched uint64
-	Untidy   bool // the store still has what was archived last
+	Untidy   bool   // the store still has what was archived last
+	Remnant  uint64 // unless 0, it still has some from here to Dropped, which were there before a skip
 }
 
 // Code implements codec.Value.
@@ -29,6 +30,7 @@ func (k *cold) Code(c *codec.Coder) {
 	codec.Uint(c, &k.Horizon)
 	codec.Uint(c, &k.Searched)
 	c.Bool(&k.Untidy)
+	codec.Uint(c, &k.Remnant)
 }
 
 const (
@@ -44,10 +46,10 @@ func unreadable() *wire.Problem {
 	return wire.Problemf(wire.NotReady, "this operator cannot read that far back just now")
 }
 
-// Forest returns what the archive has of a chain.
+// Forest returns what the archive has of a chain, and what it is owed.
 func (cs *Chains) Forest(name format.Address) (f pack.Forest) {
 	cs.h.Disk.Load(cs.key(host.TableForest, name), &f)
-	return f
+	return f.Through(cs.peek(name).Cold.Archived)
 }
 
 // search has work read a chain's forest, and calls then once, with why it could not.
@@ -101,6 +103,10 @@ func (cs *Chains) Recall(s *host.Replica, name format.Address, from uint64, toke
 		then(nil, nil)
 		return
 	}
+	if block := cs.remnant(name, from); block != nil && block.First() == from {
+		then(block, nil)
+		return
+	}
 	var read, block *pack.Block
 	cs.search(s, name, token, func(r *pack.Reading, f pack.Forest) (err error) {
 		read, err = r.Block(f, from)
@@ -122,15 +128,17 @@ func (c *chain) replyWithStretch(caller host.Caller, token format.TokenID, from 
 	})
 }
 
-// withPage calls send with the page that follows a number: at once if the store has it, and then it returns send's cost.
+// withPage calls send with the page that follows a number, or a later one with a base: at once if the store has it, and then it returns send's cost.
 // Otherwise the page is read from the archive, and then waits for the peer's credit like any other.
 func (c *chain) withPage(to wire.NodeID, after uint64, m *wire.AskChain, send func(c *chain, page *wire.ChainState, cost int) int) int {
+	base, after := c.baseFor(after, m)
 	if after >= c.Cold.Dropped {
 		page, cost := c.page(after, m)
-		return send(c, page, cost)
+		page.Base = base
+		return send(c, page, cost+base.Size())
 	}
 	cs, s, name := c.Chains, c.shard, c.name
-	cs.Recall(s, name, after+1, format.TokenID{}, func(block *pack.Block, _ *wire.Problem) {
+	cs.nextBlock(name, after+1, m.Last, func(block *pack.Block) {
 		cs.h.ServePage(to, coldPage{to, *m, name, after}, func() int {
 			if s.Erased() {
 				return 0
@@ -141,6 +149,32 @@ func (c *chain) withPage(to wire.NodeID, after uint64, m *wire.AskChain, send fu
 		})
 	})
 	return 0
+}
+
+// Block gives then this node's block of a chain from a number on, out of its store or its archive, or nil.
+func (cs *Chains) Block(name format.Address, from uint64, then func(*pack.Block)) {
+	s := cs.h.ShardOf(name)
+	if s == nil || from == 0 || from > cs.Committed(name) {
+		then(nil)
+		return
+	}
+	cs.Recall(s, name, from, format.TokenID{}, func(block *pack.Block, problem *wire.Problem) {
+		if block == nil && problem == nil {
+			block = cs.HotBlock(name, from)
+		}
+		then(block)
+	})
+}
+
+// nextBlock is Block for a peer whose tail ends at last. If that block is owed, it gives the next that could join on to the tail.
+func (cs *Chains) nextBlock(name format.Address, from, last uint64, then func(*pack.Block)) {
+	cs.Block(name, from, func(block *pack.Block) {
+		if next := cs.pastHole(name, from); block == nil && next > from && next <= last+1 {
+			cs.Block(name, next, then)
+		} else {
+			then(block)
+		}
+	})
 }
 
 type coldPage struct {

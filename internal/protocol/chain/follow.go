@@ -216,6 +216,9 @@ func (cs *Chains) OnChainState(from host.Source, m *wire.ChainState) {
 	}
 	before := c.committed()
 	cs.MergeSummary(c.shard, &m.Summary)
+	if m.Base != nil {
+		c.skip(m, from.NodeID)
+	}
 	if len(m.Certificate.Proof) > 0 {
 		c.learn(&m.Certificate, m.Entries)
 	}

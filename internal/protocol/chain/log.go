@@ -56,7 +56,7 @@ func (c *chain) spentSet() *spent.Set {
 func (c *chain) mergeSpent(number uint64) {
 	c.Top, c.merging = c.spentSet().Merge(number)
 	if !c.merging {
-		c.Merged = number
+		c.Merged = max(c.Merged, number) // a skip may have overtaken it
 		return
 	}
 	c.h.Background(func() int {

@@ -50,7 +50,7 @@ func (cs *Chains) Sweep(name format.Address) {
 func (cs *Chains) OnFiled(r *format.Run) {
 	name := r.Mailbox()
 	if cs.loaded[name] == nil && !cs.aboveTop(name, r.Notes[0].ID) {
-		if s := new(state); cs.read(name, s) && (s.Merged < s.committed() || r.Notes[0].ID.Compare(s.Top) <= 0) {
+		if s := new(state); cs.read(name, s) && (s.Merged < s.committed() || r.Notes[0].ID.Compare(s.bound()) <= 0) {
 			cs.get(cs.h.ShardOf(name), name)
 		}
 	}

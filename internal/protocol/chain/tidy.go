@@ -1,16 +1,16 @@
 package chain
 
 import (
-	"encoding/binary"
 	"math"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/mailbox"
 	"noterelay.example/noterelay/internal/protocol/pack"
 )
 
-// This is what package tier does to a chain. It works on one at a time, and nothing else changes a forest.
+// This is what package tier does to a chain. It works on one at a time, and nothing else changes a stored forest.
 
 // due lists the chains that have enough to archive, or something to tidy. A start finds them again.
 type due struct {
@@ -79,7 +79,7 @@ func (cs *Chains) UpToHead(name format.Address, b *pack.Block) *pack.Block {
 func (cs *Chains) SetForest(s *host.Replica, name format.Address, f pack.Forest) {
 	c := cs.get(s, name)
 	cs.h.Disk.Save(cs.key(host.TableForest, name), &f)
-	c.Cold.Archived, c.Cold.Untidy = f.Last(), true
+	c.Cold.Archived, c.Cold.Untidy = max(c.Cold.Archived, f.Last()), true
 	c.touch()
 	cs.listIfDue(name, &c.state)
 }
@@ -101,7 +101,7 @@ func (cs *Chains) Tidy(s *host.Replica, name format.Address, upTo uint64, below 
 			cs.h.Background(step)
 			return cost
 		}
-		c.Cold.Untidy = upTo < c.Cold.Archived || c.merging
+		c.Cold.Untidy = upTo < c.Cold.Archived || c.merging || c.Cold.Remnant > 0
 		cs.listIfDue(name, &c.state)
 		done()
 		return cost
@@ -114,6 +114,7 @@ type tidying struct {
 	below pack.Rank
 
 	begun  bool
+	drops  uint64                 // as far as nothing needs them
 	seen   uint64                 // the transitions from the forest's end up to here have been read,
 	recent map[format.NoteID]bool // and these are their ids below the rank
 	from   format.NoteID          // the first page that is left
@@ -128,38 +129,42 @@ func (c *chain) tidy(t *tidying) (cost int, more bool) {
 			c.mergeSpent(c.committed())
 		}
 		t.begun, t.seen, t.below = true, c.Cold.Archived, min(t.below, c.oldestWaiting())
-		t.upTo = min(t.upTo, c.droppable())
+		t.drops = min(t.upTo, c.firstNeeded(c.h.Tiers.Pinned)-1, c.Cold.Archived, c.Merged)
 	}
-	if c.Cold.Dropped < t.upTo {
-		return c.drop(t.upTo), true
+	if c.Cold.Dropped < t.drops {
+		c.Cold.Dropped, cost = c.drop(c.Cold.Dropped+1, t.drops)
+		return cost, true
+	}
+	if c.Cold.Dropped <= t.upTo {
+		if cost := c.dropRemnant(); cost > 0 {
+			return cost, true
+		}
 	}
 	return c.prune(t)
 }
 
-// droppable returns how far the archived transitions are read by nothing that cannot wait for the archive.
-func (c *chain) droppable() uint64 {
+// firstNeeded returns the first transition that is read by something which cannot wait for the archive. A start from the key may pin so many.
+func (c *chain) firstNeeded(pinned uint64) uint64 {
 	head := c.loadBare(c.name, c.committed())
 	if head.Amends() { // every desk reads its account's rosters
-		return 0
+		return 1
 	}
 	start := head.Checkpoint // a start from the key reads from here, which should need no archive
 	if public := head.Public(); head.Account == (format.Hash{}) && public.Custody == (format.Custody{}) {
 		start = min(start, public.Snapshot)
 	}
-	first := max(start, head.Number-min(head.Number, c.h.Tiers.Pinned), 1)
+	first := max(start, head.Number-min(head.Number, pinned), 1)
 	if kept, _ := c.nextKept(1); kept > 0 {
 		first = min(first, kept)
 	}
-	return min(first-1, c.Cold.Archived, c.Merged)
+	return first
 }
 
-// drop deletes a round's share of the transitions up to a number, and their waypoints.
-func (c *chain) drop(upTo uint64) (cost int) {
-	from, to := c.Cold.Dropped+1, min(upTo, c.Cold.Dropped+host.RoundBudget/host.KeyCost)
-	var binding uint64
-	if head := c.committedHead(); head.account != (format.Hash{}) {
-		binding = max(head.roster.Number, 1)
-	}
+// drop deletes a round's share of the transitions between two numbers, and their waypoints. It returns the last of them.
+// It spares the binding that the rest of the log begins with.
+func (c *chain) drop(from, upTo uint64) (to uint64, cost int) {
+	to = min(upTo, from-1+host.RoundBudget/host.KeyCost)
+	binding := wire.BindingBefore(c.loadBare(c.name, max(to, c.Cold.Dropped)+1))
 	for number := from; number <= to; number++ {
 		if number != binding {
 			c.h.Disk.Delete(c.key(host.TableTransition, c.name).Uint(number))
@@ -174,8 +179,7 @@ func (c *chain) drop(upTo uint64) (cost int) {
 	for _, number := range waypoints {
 		c.h.Disk.Delete(prefix.Uint(number))
 	}
-	c.Cold.Dropped = to
-	return int(to-from+1) * host.KeyCost
+	return to, int(to-from+1) * host.KeyCost
 }
 
 // oldestWaiting returns about the lowest rank that waits in the mailbox, so that a backlog needs no search. It looks only at the first to arrive.
@@ -196,7 +200,7 @@ func (c *chain) prune(t *tidying) (cost int, more bool) {
 	if t.below == 0 {
 		return 0, false
 	}
-	for ; t.seen < c.committed() && cost < host.RoundBudget; t.seen++ {
+	for t.seen = max(t.seen, c.Cold.Archived); t.seen < c.committed() && cost < host.RoundBudget; t.seen++ {
 		unarchived := c.loadBare(c.name, t.seen+1)
 		cost += host.KeyCost + unarchived.Size()
 		for _, id := range unarchived.Consumed {
@@ -208,9 +212,7 @@ func (c *chain) prune(t *tidying) (cost int, more bool) {
 	if t.seen < c.committed() {
 		return cost, true
 	}
-	var to format.NoteID
-	binary.BigEndian.PutUint64(to[:], uint64(t.below)<<1)
-	greatest, next := c.spentSet().Forget(t.from, to, func(id format.NoteID) bool { return !t.recent[id] })
+	greatest, next := c.spentSet().Forget(t.from, t.below.FirstID(), func(id format.NoteID) bool { return !t.recent[id] })
 	if greatest != (format.NoteID{}) {
 		c.Cold.Horizon, c.Cold.Searched = max(c.Cold.Horizon, pack.RankOf(greatest)+1), c.Cold.Archived
 	}

@@ -25,6 +25,14 @@ type tops struct {
 
 func topOf(id format.NoteID) uint64 { return binary.BigEndian.Uint64(id[:]) }
 
+// bound returns an id that none consumed up to Merged is above. A skip leaves those below the horizon unknown.
+func (s *state) bound() format.NoteID {
+	if first := s.Cold.Horizon.FirstID(); first.Compare(s.Top) > 0 {
+		return first
+	}
+	return s.Top
+}
+
 // slotOf takes a part of the address that does not choose its shard.
 func slotOf(name format.Address, bounds []uint64) *uint64 {
 	return &bounds[int(binary.BigEndian.Uint16(name[16:]))%len(bounds)]
@@ -35,7 +43,7 @@ func (cs *Chains) raiseTop(name format.Address, s *state) {
 	if s.committed() == 0 {
 		return
 	}
-	top := topOf(s.Top)
+	top := topOf(s.bound())
 	if s.Merged < s.committed() { // its record does not say what it consumed last
 		top = math.MaxUint64
 	}

@@ -19,6 +19,7 @@ type Tiers struct {
 	Run       uint64 // a chain is archived once it has so many new transitions, which then share a certificate
 	Pinned    uint64 // the most transitions that stay in the store because a start from the key reads them
 	PackBytes int    // of memory, for the transitions of one pack
+	BaseIDs   int    // the newest spent ids, which a replica is given when it skips a chain's past
 }
 
 // ErrArchiveHung stands for the error of an errand that has not ended in time.
@@ -36,7 +37,7 @@ func (h *Host) Errand(work func(*pack.Reading) error, done func(*pack.Reading, e
 	reading := &pack.Reading{Archive: h.archive}
 	var err error
 	h.Tiers.Beside(func() { err = work(reading) }, func() {
-		if err != nil {
+		if err != nil && !errors.Is(err, pack.ErrSkipped) {
 			h.OnArchiveError(err)
 		}
 		done(reading, err)

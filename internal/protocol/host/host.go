@@ -35,7 +35,9 @@ type Host struct {
 
 	Tiers          Tiers
 	OnArchiveError func(error) // is told why any Errand failed
-	archive        *pack.Archive
+	// Owes reports whether a shard lacks some of its history.
+	Owes    func(format.Shard) bool
+	archive *pack.Archive
 
 	Trusted  bool // the administrator has vouched for the disk
 	Stopping bool // a clean stop has begun

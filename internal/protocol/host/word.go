@@ -15,6 +15,7 @@ const wordLasts = 3 * time.Second
 // A Word is what a node has lately said of its replica of a shard, on its own link. It is zero if the node is silent.
 type Word struct {
 	Heard, Votes bool
+	MayOwe       bool // it has not said that it holds all the history
 
 	Told                     bool          // the rest is known
 	Age                      time.Duration // of the question
@@ -44,11 +45,12 @@ func (h *Host) Word(id wire.NodeID, shard format.Shard) (w Word) {
 	if !h.heard(h.peer(id)) {
 		return Word{}
 	}
-	w.Heard, w.Votes = true, h.Votes(id, shard)
+	w.Heard, w.Votes, w.MayOwe = true, h.Votes(id, shard), true
 	if told.toldFor != 0 && h.Now-told.toldFor < wordLasts {
 		w.Told, w.Age = true, h.Now-told.toldFor
 		w.Sound, w.Claimed, w.Promised = told.Sound.Has(shard), told.Claimed.Has(shard), told.Promised.Has(shard)
 		w.Frozen, w.Rival = told.Frozen.Has(shard), told.Rivals.Has(shard)
+		w.MayOwe = told.Owing.Has(shard)
 	}
 	return w
 }
@@ -103,6 +105,9 @@ func (h *Host) ownStakes(asker wire.NodeID, asked uint64) *wire.Stakes {
 		}
 		if s.Ticket() != 0 {
 			m.Promised.Add(s.ID)
+		}
+		if !s.Current() || h.Owes(s.ID) { // one that is catching up may yet skip
+			m.Owing.Add(s.ID)
 		}
 	}
 	return m

@@ -15,6 +15,7 @@
 //	index.go  index pages
 //	write.go  making a pack
 //	read.go   finding a number, ids, or what is lost
+//	share.go  taking over what a sibling has archived
 package pack
 
 import (
@@ -58,6 +59,9 @@ type Pack struct {
 type Fault struct{ Pack ID }
 
 func (f *Fault) Error() string { return fmt.Sprintf("pack %x is missing or damaged", f.Pack) }
+
+// ErrSkipped is why history cannot be read that the replica has skipped, and has yet to fetch.
+var ErrSkipped = errors.New("that history has not been fetched yet")
 
 // ErrForeign is why nothing is written to an archive that another seat has marked.
 var ErrForeign = errors.New("the archive belongs to another operator or network, so give this node one of its own")

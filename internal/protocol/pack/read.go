@@ -38,6 +38,9 @@ func (r *Reading) decode(at Place, v codec.Value) error {
 
 // children returns a node's Refs, which must not be changed.
 func (r *Reading) children(node Ref) (Forest, error) {
+	if node.kind == skippedKind {
+		return nil, ErrSkipped
+	}
 	if refs, found := r.nodes.Get(node.Place); found {
 		return refs, nil
 	}

@@ -18,6 +18,12 @@ func RankOf(id format.NoteID) Rank { return Rank(binary.BigEndian.Uint64(id[:]) 
 // RankAt returns the lowest rank of the notes made at a time, in Unix milliseconds.
 func RankAt(milliseconds int64) Rank { return Rank(max(milliseconds, 0)) << 15 }
 
+// FirstID returns the lowest id of a rank.
+func (r Rank) FirstID() (id format.NoteID) {
+	binary.BigEndian.PutUint64(id[:], uint64(r)<<1)
+	return id
+}
+
 // A span is the ranks in [Low, End). The zero span is empty.
 type span struct{ Low, End Rank }
 
@@ -42,8 +48,9 @@ type kind uint8
 const (
 	blockKind kind = iota
 	indexKind
-	extentKind // a node of blocks and index pages, all in its own pack
-	upperKind  // a node of extents, or of other such nodes
+	extentKind  // a node of blocks and index pages, all in its own pack
+	upperKind   // a node of extents, or of other such nodes
+	skippedKind // stands for transitions that the replica has never had
 )
 
 // A Ref points to a piece, and says what is under it.
@@ -91,6 +98,14 @@ func (f Forest) Last() uint64 {
 		return 0
 	}
 	return f[len(f)-1].Last
+}
+
+// Through returns the forest with all that it lacks up to a number as lost. Those may have consumed any id.
+func (f Forest) Through(last uint64) Forest {
+	if f.Last() >= last {
+		return f
+	}
+	return append(f, Ref{First: f.Last() + 1, Last: last, Lost: true, ids: span{0, math.MaxUint64}, kind: skippedKind})
 }
 
 // Owed returns the first Ref that is lost and ends after a number, or nil.

@@ -156,7 +156,11 @@ func (p *Planner) leftOver(now time.Duration, id format.Shard, replicas Replicas
 		return false
 	}
 	later := s.Last() > held.Epoch && !replica.MereClaim(held.Epoch, s.Last()) // than the holder, which has yet to hear of it
-	return !later && replicas.Word(held.Node, id).Votes
+	if later {
+		return false
+	}
+	word := replicas.Word(held.Node, id)
+	return word.Votes && !word.MayOwe
 }
 
 // HandedOver reports whether the node has no replica, and siblings say that they vote in every shard.

@@ -1,9 +1,11 @@
 package tier
 
 import (
+	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/pack"
@@ -13,7 +15,7 @@ import (
 // still be read of this archive, or else from a peer. It goes into new packs. The replica votes all the while.
 
 const (
-	mendedAtOnce = 16 // chains
+	mendedAtOnce = 32 // chains
 	answerWithin = wire.DoubtAfter
 )
 
@@ -24,6 +26,7 @@ type mending struct {
 	open    int  // chains that are being fetched
 	lapped  bool // it has come to the end of the list
 	storing bool
+	gained  bool // some history, with no pack
 }
 
 // A debt is what is being fetched of one chain.
@@ -34,13 +37,19 @@ type debt struct {
 	forest     pack.Forest
 	next, last uint64
 	part       int
-	source     uint8 // how many have failed: first this node, and then each other operator
+	sources    []source // that have not failed yet
+}
+
+// A source is a node that may have a chain's history.
+type source struct {
+	wire.NodeID
+	shared bool // in this node's own archive
 }
 
 // A question is a request for a page that is out to a peer.
 type question struct {
-	from     uint64
-	answered func(*pack.Block)
+	wire.AskPast
+	answered func(*wire.Past) // or nil
 }
 
 func (k *Keeper) mend() { (&mending{Keeper: k}).fill() }
@@ -57,8 +66,9 @@ func (m *mending) fill() {
 	}
 	m.storing = true
 	if len(m.parts) == 0 {
-		if m.lapped {
-			m.mendAt = m.h.Now + m.pause()
+		if m.lapped && !m.gained {
+			m.mendWait = min(max(2*m.mendWait, time.Second), m.pause())
+			m.mendAt = m.h.Now + m.mendWait
 		}
 		m.busy = false
 		return
@@ -88,40 +98,60 @@ func (m *mending) takeNext() {
 		forest := m.chains.Forest(name)
 		lost := forest.Owed(0)
 		m.open++
-		(&debt{mending: m, shard: s, name: name, forest: forest, next: lost.First, last: lost.Last, part: -1}).soon()
+		(&debt{mending: m, shard: s, name: name, forest: forest, next: lost.First, last: lost.Last, part: -1, sources: m.sourcesOf(s, name)}).soon()
 	}
 }
 
 func (d *debt) soon() { d.h.Background(d.step) }
 
+// sourcesOf lists where to look for a chain's history. Chains begin with different operators, so that all four serve.
+// The other siblings come last: one that was outranked keeps its copy for as long as this one owes.
+func (k *Keeper) sourcesOf(s *host.Replica, name format.Address) (sources []source) {
+	lender, moving := k.lenders[s.ID]
+	if moving {
+		sources = append(sources, source{NodeID: lender, shared: true})
+	}
+	sources = append(sources, source{NodeID: k.h.Self})
+	if moving {
+		sources = append(sources, source{NodeID: lender})
+	}
+	for i := range k.h.Operators() {
+		if operator := (name[len(name)-1]%k.h.Operators() + i) % k.h.Operators(); k.h.Others(operator) {
+			sources = append(sources, source{NodeID: k.h.Home(operator, s.ID)})
+		}
+	}
+	for _, index := range k.h.Met(k.h.Self.Operator) {
+		if sibling := (source{NodeID: wire.NodeID{Operator: k.h.Self.Operator, Index: index}}); !slices.Contains(sources, sibling) {
+			sources = append(sources, sibling)
+		}
+	}
+	return sources
+}
+
 func (d *debt) step() (cost int) {
-	if d.next > d.last || d.full() || d.shard.Erased() || d.source == d.h.Operators() {
+	if d.next > d.last || d.full() || d.shard.Erased() || len(d.sources) == 0 {
 		d.open--
 		d.fill()
 		return 0
 	}
 	before := d.bytes
-	if d.source == 0 {
-		d.own(d.name, d.next, d.take)
-	} else {
-		d.ask(d.h.Home((d.h.Self.Operator+d.source)%d.h.Operators(), d.shard.ID))
+	switch from := d.sources[0]; {
+	case from.NodeID == d.h.Self:
+		d.chains.Block(d.name, d.next, d.take)
+	case from.shared:
+		d.ask(from, d.share)
+	default:
+		d.ask(from, d.takePast)
 	}
 	return d.bytes - before
 }
 
-// own gives then this node's block of a chain from a number on, out of its store or its archive, or nil.
-func (k *Keeper) own(name format.Address, from uint64, then func(*pack.Block)) {
-	s := k.h.ShardOf(name)
-	if s == nil || from == 0 || from > k.chains.Committed(name) {
-		then(nil)
-		return
+func (d *debt) takePast(m *wire.Past) {
+	if m == nil || len(m.Entries) == 0 {
+		d.take(nil)
+	} else {
+		d.take(&pack.Block{Transitions: m.Entries, Certificate: m.Certificate})
 	}
-	k.chains.Recall(s, name, from, format.TokenID{}, func(block *pack.Block, problem *wire.Problem) {
-		if block == nil && problem == nil {
-			block = k.chains.HotBlock(name, from)
-		}
-		then(block)
-	})
 }
 
 // take goes on after a block, or with nil to the next source. A forest never holds what its own replica has not committed.
@@ -131,7 +161,7 @@ func (d *debt) take(block *pack.Block) {
 		block = d.chains.UpToHead(d.name, block)
 	}
 	if block == nil || d.shard.Erased() {
-		d.source++
+		d.sources = d.sources[1:]
 		return
 	}
 	if d.part < 0 {
@@ -141,31 +171,27 @@ func (d *debt) take(block *pack.Block) {
 	d.next = block.Certificate.Number + 1
 }
 
-func (d *debt) ask(peer wire.NodeID) {
-	q := &question{from: d.next}
-	q.answered = func(block *pack.Block) {
+func (d *debt) ask(from source, then func(*wire.Past)) {
+	q := &question{AskPast: wire.AskPast{Partition: d.name, From: d.next, Shared: from.shared}}
+	q.answered = func(m *wire.Past) {
 		if d.asked[d.name] == q {
 			delete(d.asked, d.name)
-			d.take(block)
+			then(m)
 		}
 	}
 	d.asked[d.name] = q
 	var wait time.Duration
-	if d.h.Reach(peer) {
+	if d.h.Reach(from.NodeID) {
 		wait = answerWithin
-		d.h.SendNode(peer, &wire.AskPast{Partition: d.name, From: d.next})
+		d.h.SendNode(from.NodeID, &q.AskPast)
 	}
 	d.h.After(wait, func() { q.answered(nil) })
 }
 
 // OnPast takes a peer's answer.
 func (k *Keeper) OnPast(m *wire.Past) {
-	switch q := k.asked[m.Partition]; {
-	case q == nil || q.from != m.From:
-	case len(m.Entries) == 0:
-		q.answered(nil)
-	default:
-		q.answered(&pack.Block{Transitions: m.Entries, Certificate: m.Certificate})
+	if q := k.asked[m.Partition]; q != nil && q.AskPast == m.AskPast {
+		q.answered(m)
 	}
 }
 
@@ -176,7 +202,12 @@ type pastAsked struct {
 
 // OnAskPast answers a peer that is owed, behind live traffic.
 func (k *Keeper) OnAskPast(from wire.NodeID, m *wire.AskPast) {
-	k.own(m.Partition, m.From, func(block *pack.Block) {
+	if m.Shared {
+		forest := k.chains.Forest(m.Partition)
+		k.h.SendNode(from, &wire.Past{AskPast: *m, Refs: codec.Encode(&forest)})
+		return
+	}
+	k.chains.Block(m.Partition, m.From, func(block *pack.Block) {
 		k.h.ServePage(from, pastAsked{from, *m}, func() (cost int) {
 			past := &wire.Past{AskPast: *m}
 			if block != nil {

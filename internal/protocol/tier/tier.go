@@ -2,12 +2,13 @@
 //
 // The archive is part of a replica's disk, so no other operator is asked or waited for. Once in each hot window
 // a node checks its packs, archives what is new, and drops from the store what it had archived a window before.
-// What it finds missing is owed, and is fetched again. It does one of these at a time.
+// What it finds missing, or a chain has skipped, is owed, and is fetched again. It does one of these at a time.
 //
 //	tier.go   what is next, and the list of packs
 //	pass.go   archiving and dropping
 //	check.go  finding packs that are gone, and the history that is owed for them
 //	mend.go   getting that back
+//	share.go  finding it in the archive that a sibling shares
 package tier
 
 import (
@@ -16,6 +17,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/chain"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/lane"
@@ -28,6 +30,7 @@ const (
 	Run           = 16
 	Pinned        = 1024
 	PackBytes     = 32 << 20
+	BaseIDs       = 256
 )
 
 const leastPatience = 10 * time.Second
@@ -49,8 +52,10 @@ type Keeper struct {
 
 	verifyFrom host.Key
 
-	owed     map[format.Shard]int // chains
+	owed     map[format.Shard]int         // chains
+	lenders  map[format.Shard]wire.NodeID // the sibling that a shard is moving from
 	mendAt   time.Duration
+	mendWait time.Duration // after the last try that gained nothing
 	mendFrom host.Key
 	asked    map[format.Address]*question
 }
@@ -80,14 +85,15 @@ func New(h *host.Host, chains *chain.Chains, lanes *lane.Lanes) *Keeper {
 	k := &Keeper{
 		h: h, chains: chains, lanes: lanes, gone: map[pack.ID]bool{}, owed: map[format.Shard]int{},
 		verifyFrom: packKey(pack.ID{byte(h.Session >> 8), byte(h.Session >> 16)}), // so that frequent starts do not read the same ones
-		mendFrom:   host.TableOwed.Key(0), asked: map[format.Address]*question{},
+		mendFrom:   host.TableOwed.Key(0), asked: map[format.Address]*question{}, lenders: map[format.Shard]wire.NodeID{},
 	}
 	h.Disk.Load(recordKey(), &k.record)
 	for s := range h.Shards {
 		h.Disk.ScanAll(host.TableOwed.Key(s.ID), func(_, _ []byte) { k.owed[s.ID]++ })
 	}
 	h.OnErase = append(h.OnErase, func(s *host.Replica) { delete(k.owed, s.ID) })
-	h.OnArchiveError = k.onError
+	h.OnArchiveError, chains.OnSkip = k.onError, k.onSkip
+	h.Owes = func(shard format.Shard) bool { return k.owed[shard] > 0 }
 	if h.Tiers.Window > 0 {
 		h.Repeat(min(h.Tiers.Window/4, time.Second), k.tick)
 	}
@@ -131,7 +137,7 @@ func (k *Keeper) fail(err error) { k.busy, k.trouble, k.retryAt = false, err, k.
 // onError hears of every errand that fails, whoever sent it. A check then tells whether the archive is at fault.
 func (k *Keeper) onError(err error) {
 	fault, ok := errors.AsType[*pack.Fault](err)
-	if ok && k.h.Disk.Get(packKey(fault.Pack)) != nil {
+	if ok && k.lists(fault.Pack) {
 		k.gone[fault.Pack] = true
 	} else if !ok && k.h.Now >= k.doubtAt {
 		k.checked, k.doubtAt = false, k.h.Now+k.pause()
@@ -160,14 +166,22 @@ func (k *Keeper) store(b *batch, done func(error)) {
 			done(err)
 			return
 		}
-		k.h.Disk.Save(packKey(written.ID), new(host.Count(written.Size)))
-		k.record.Packs, k.record.Bytes = k.record.Packs+1, k.record.Bytes+written.Size
-		k.h.Disk.Save(recordKey(), &k.record)
+		k.list(written)
 		k.each(len(forests), func(i int, next func()) {
 			k.setForest(b.shards[i], b.parts[i].Chain, forests[i])
 			next()
 		}, func() { done(nil) })
 	})
+}
+
+func (k *Keeper) lists(id pack.ID) bool { return k.h.Disk.Get(packKey(id)) != nil }
+
+func (k *Keeper) list(p pack.Pack) {
+	if !k.lists(p.ID) {
+		k.h.Disk.Save(packKey(p.ID), new(host.Count(p.Size)))
+		k.record.Packs, k.record.Bytes = k.record.Packs+1, k.record.Bytes+p.Size
+		k.h.Disk.Save(recordKey(), &k.record)
+	}
 }
 
 // each calls do for the numbers below count, as background work, each once the one before has called next.
@@ -186,14 +200,26 @@ func (k *Keeper) each(count int, do func(i int, next func()), done func()) {
 	from(0)
 }
 
-// setForest also keeps the list of the chains that are owed.
 func (k *Keeper) setForest(s *host.Replica, name format.Address, f pack.Forest) {
 	if s.Erased() {
 		return
 	}
 	k.chains.SetForest(s, name, f)
+	k.reckon(s, name)
+}
+
+func (k *Keeper) onSkip(s *host.Replica, name format.Address, from wire.NodeID) {
+	k.reckon(s, name)
+	k.mendAt, k.mendWait = 0, 0
+	if !k.h.Others(from.Operator) {
+		k.lenders[s.ID] = from
+	}
+}
+
+// reckon keeps the list of the chains that are owed.
+func (k *Keeper) reckon(s *host.Replica, name format.Address) {
 	key := host.TableOwed.Key(s.ID).Name(name)
-	switch listed, owed := k.owed[s.ID] > 0 && k.h.Disk.Get(key) != nil, f.Owed(0) != nil; {
+	switch listed, owed := k.owed[s.ID] > 0 && k.h.Disk.Get(key) != nil, k.chains.Forest(name).Owed(0) != nil; {
 	case owed && !listed:
 		k.h.Disk.Save(key, new(host.Count))
 		k.owed[s.ID]++
@@ -202,6 +228,7 @@ func (k *Keeper) setForest(s *host.Replica, name format.Address, f pack.Forest) 
 		k.owed[s.ID]--
 		if k.owed[s.ID] == 0 {
 			delete(k.owed, s.ID)
+			delete(k.lenders, s.ID)
 		}
 	}
 }

@@ -1,8 +1,10 @@
 package oracle
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/protocol/host"
@@ -16,9 +18,23 @@ func (r *Replica) checkDropped(w disk.Write) {
 	if w.New != nil || !r.holdsShard(name) || number > r.Chain(name).Committed || r.Entry(name, number) != (format.Hash{}) {
 		return
 	}
-	if _, err := r.archived(r.EverArchived, name, number); err != nil {
+	_, err := r.archived(r.EverArchived, name, number)
+	if errors.Is(err, pack.ErrSkipped) && !r.votedFor(w.Old) { // one round can hold both the beating of a tail and a skip
+		return
+	}
+	if err != nil {
 		Fail("history lost", "node %v dropped transition %d of %s: %v", r.id, number, Short(name), err)
 	}
+}
+
+// votedFor reports whether a stored transition was committed with this operator's vote.
+func (r *Replica) votedFor(stored []byte) bool {
+	var t format.Transition
+	if stored == nil {
+		return false
+	}
+	host.MustDecode(stored, &t)
+	return slices.ContainsFunc(r.o.submitted(t.Hash(r.o.net)).voters, func(a format.Attestation) bool { return a.Operator == r.id.Operator })
 }
 
 // hadEntry reports whether a transition is in this replica's log. One long round can hold both a vote and the dropping of what it was for.

@@ -12,6 +12,7 @@ type transition struct {
 	attempts int          // submits that reached a node, and were not declined
 	claim    format.Claim // the highest that it was submitted under
 	stored   bool
+	voters   []format.Attestation      // of the first certificate that covered it
 	needs    map[format.Address]uint64 // once committed: what the chain has consumed of its own account's outputs
 }
 
@@ -88,6 +89,11 @@ func (o *Oracle) Certified(cert *format.Certificate) {
 			Fail("bad certificate", "for transition %d of %s: %v", cert.Number, Short(c.name), err)
 		}
 		defer o.checkKept(c)
+		defer func(before uint64) {
+			for _, t := range c.log[before:] {
+				t.voters = cert.Proof
+			}
+		}(c.head())
 	}
 	o.extend(c, cert.Number, cert.Hash)
 }

@@ -7,6 +7,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/catchup"
+	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/lane"
 	"noterelay.example/noterelay/internal/sim"
 	"noterelay.example/noterelay/internal/sim/disk"
@@ -225,7 +226,7 @@ func (o *operator) gossip(p *spot, n *sim.Node) {
 			n.Outrank(p.shard, s.Mine())
 		}
 	}
-	if n != p.home && p.source == nil && o.voting(p) {
+	if n != p.home && p.source == nil && o.voting(p) && p.home.Durable.Keys(host.TableOwed, p.shard) == 0 {
 		o.Counts["replica erased"]++
 		n.Erase(p.shard)
 	}

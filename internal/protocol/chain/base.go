@@ -1,0 +1,96 @@
+package chain
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/pack"
+)
+
+// A replica that is far behind gets a late page, with a base in place of all before it. This is the sender's part, and skip.go the receiver's.
+
+const (
+	baseReads   = 64 << 20 // bytes of transitions that making a base may read
+	baseOutputs = 16 << 20 // and of outputs that it may hold
+	baseAgain   = 10 * time.Second
+)
+
+// baseFor returns a base for a replica that has committed up to after, and the number that the page then follows. Without one, that is after.
+func (c *chain) baseFor(after uint64, m *wire.AskChain) (*wire.Base, uint64) {
+	tiers := &c.h.Tiers
+	switch behind := c.committed() - min(after, c.committed()); {
+	case tiers.Window == 0 || c.h.Now < c.noBaseUntil,
+		m.Last > after,      // it must settle its tail first
+		c.shard.Heir() != 0: // an heir takes over with no debt
+		return nil, after
+	case after < c.Cold.Dropped:
+	case behind <= tiers.Run || after >= c.Cold.Archived && behind <= tiers.Pinned: // not worth a debt
+		return nil, after
+	}
+	last := max(c.firstNeeded(tiers.Pinned)-1, c.Cold.Dropped)
+	if after >= c.Cold.Dropped && last < after+tiers.Run {
+		return nil, after
+	}
+	base := &wire.Base{After: after}
+	if !c.addOutputs(base, last) || !c.addSpent(base, last) {
+		c.noBaseUntil = c.h.Now + baseAgain
+		return nil, after
+	}
+	if number := wire.BindingBefore(c.loadBare(c.name, last+1)); number > 0 {
+		base.Binding = c.loadBare(c.name, number)
+	}
+	return base, last
+}
+
+// addOutputs reports whether those that wait, of the transitions up to last, fit in the base.
+func (c *chain) addOutputs(base *wire.Base, last uint64) (fit bool) {
+	prefix, size := c.key(host.TableOutputs, c.name), 0
+	fit = true
+	c.h.Disk.Scan(prefix.Uint(base.After+1), prefix.Uint(last+1), func(key, _ []byte) bool {
+		outputs := c.outputs.Load(c.name, host.LastUint(key))
+		base.Outputs, size = append(base.Outputs, outputs...), size+format.SizeOf(outputs)
+		fit = size <= baseOutputs && len(base.Outputs) <= wire.MaxBaseItems
+		return fit
+	})
+	return fit
+}
+
+// addSpent reports whether the newest ids that the transitions up to last consumed fit in the base.
+// It gives none that were consumed later: the receiver would delete those notes before it learned that they are to be kept.
+func (c *chain) addSpent(base *wire.Base, last uint64) (fit bool) {
+	horizon, end := c.horizonOfBase(), format.NoteID(bytes.Repeat([]byte{0xff}, len(format.NoteID{})))
+	ids, fit := c.spentSet().Between(horizon.FirstID(), end, c.committed(), wire.MaxBaseItems)
+	later := map[format.NoteID]bool{}
+	for number, read := last+1, 0; fit && len(later) < len(ids) && number <= c.committed(); number++ {
+		t := c.loadBare(c.name, number)
+		for _, id := range t.Consumed {
+			if pack.RankOf(id) >= horizon {
+				later[id] = true
+			}
+		}
+		read += t.Size()
+		fit = read <= baseReads
+	}
+	base.Horizon, base.Spent = uint64(horizon), slices.DeleteFunc(ids, func(id format.NoteID) bool { return later[id] })
+	return fit
+}
+
+// horizonOfBase returns the lowest that leaves only a few spent ids between it and the present.
+// It never passes the present, or notes dated in the future would make every new one unknown.
+func (c *chain) horizonOfBase() pack.Rank {
+	now := c.h.Clock()
+	at := func(milliseconds int) pack.Rank { return max(pack.RankAt(int64(milliseconds)), c.Cold.Horizon) }
+	few := func(milliseconds int) bool {
+		_, fit := c.spentSet().Between(at(milliseconds).FirstID(), pack.RankAt(now).FirstID(), c.committed(), c.h.Tiers.BaseIDs)
+		return fit
+	}
+	if few(0) {
+		return at(0)
+	}
+	return at(sort.Search(int(now), few))
+}

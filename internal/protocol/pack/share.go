@@ -1,0 +1,61 @@
+package pack
+
+// An operator's nodes may use one archive. A shard that moves between them then needs no copy of its packs.
+
+// Graft returns a forest whose first lost Ref is replaced by those of another node's forest, as far as they are whole, and
+// the packs that those need. It returns nil if they do not join on. The other's nodes must be in this archive.
+func (r *Reading) Graft(own, other Forest) (grafted Forest, packs []ID, err error) {
+	lost := *own.Owed(0)
+	for len(other) > 0 && other[0].First <= lost.Last && err == nil {
+		ref := other[0]
+		other = other[1:]
+		switch {
+		case ref.Last < lost.First:
+		case !ref.Lost && ref.kind == upperKind && (ref.First < lost.First || ref.Last > lost.Last): // only an extent can be cut short
+			var children Forest
+			children, err = r.children(ref)
+			other = append(children[:len(children):len(children)], other...)
+		case ref.Lost || ref.First < lost.First:
+			return grafted, packs, nil
+		default:
+			own = own.with(ref)
+			grafted = own
+			packs, err = r.appendPacks(packs, ref)
+		}
+		if own == nil {
+			return nil, nil, nil
+		}
+	}
+	return grafted, packs, err
+}
+
+func (r *Reading) appendPacks(packs []ID, ref Ref) ([]ID, error) {
+	packs = append(packs, ref.Pack)
+	if ref.kind != upperKind {
+		return packs, nil
+	}
+	children, err := r.children(ref)
+	for i := 0; i < len(children) && err == nil; i++ {
+		packs, err = r.appendPacks(packs, children[i])
+	}
+	return packs, err
+}
+
+// Find returns packs with their sizes, or a Fault for one that is not there.
+func (a *Archive) Find(ids []ID) (packs []Pack, err error) {
+	folders := map[byte]map[string]uint64{}
+	for _, id := range ids {
+		if folders[id[0]] == nil {
+			folders[id[0]], err = a.bucket.List(a.folder(id[0]))
+			if err != nil {
+				return nil, err
+			}
+		}
+		size := folders[id[0]][a.Name(id)]
+		if size == 0 {
+			return nil, &Fault{id}
+		}
+		packs = append(packs, Pack{id, size})
+	}
+	return packs, nil
+}
