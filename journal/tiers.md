@@ -95,8 +95,6 @@ Built and on by default: the folder and the bucket, packs, dropping and pruning,
 
 These limits remain.
 
-- **A catch-up or a move still reads the whole history before it votes,** a block at a time for each chain, and archives it again. So its time still grows with age, it needs an operator whose archive works, and a move doubles that shard's bytes in the archive.
-  Because the target holds everything, a move's source never has to wait for a debt.
 - **The store still grows with chains.** A chain keeps its record, its last transition, up to 15 that are not archived, and up to 1,024 since its checkpoint or snapshot. Side chains have one transition, so an id of a wallet's own and the pages of a desk's archives stay hot.
   The list of packs takes about 50 bytes for each.
 - A note that waits for ever at the front of a mailbox holds that horizon still. The chain's ids then stay, at 32 bytes each.
@@ -106,7 +104,7 @@ These limits remain.
 - A lost pack that held upper nodes makes all under them owed, though most of that is intact. Finding what is owed walks every chain's tree.
 - A pack is never deleted: not after a wipe, a move, a repair, or a write whose reading back failed.
 - Damage inside a pack is found when it is read, or in its turn at 16 packs an hour.
-- If every archive has lost the same history, reads of it and catch-ups wait for good. There is no command that gives it up.
+- If every archive has lost the same history, reads of it wait for good. There is no command that gives it up.
 - A liar that owns a term can now have a pruned note consumed twice, since voters take its word. The writer need not cheat: it remembers no old ids, and so credits the note again if the liar serves it.
   That is from reading `chain/check.go` and `client/intake.go`. No test has a lying operator.
 - A pass reads and deletes on the loop, as background work. An hour of the peak may take minutes of rounds, and its cost to the p99 is not measured.
@@ -115,10 +113,8 @@ These limits remain.
 
 ## The plan for the rest
 
-1. **Catch up from the hot state.** A page that begins at a peer's first hot transition gives the replica a forest of one lost `Ref` for all before it, with a span of every rank. Mending then fills that as it does today, and searches answer `NotReady` until it has.
-   The page must also bring the binding, and the spent pages with their horizon. Mending needs a window of several blocks for each chain first.
-2. **Move a shard without copying it.** Packs' names have no node in them, so a sibling in the same archive can take the forest as it is, and list those packs. With another archive it owes them, and the source must not erase until that is paid.
-3. **Voting without the past** is the same hole, between `Archived` and a base. `Forest` already allows a lost range in its middle, and `AskPast` serves by number.
-4. **Side chains.** Let a plain chain's last transition leave too. Extending it reads no transition already, so only `peek`, `Standing` and the reply to a claim need `Recall`.
-5. **Fewer transitions,** which is what 128 bytes a note needs at low rates.
-6. **Collect packs that no store lists,** which needs all of an operator's nodes to agree.
+Catch-ups, moves and laggards now [skip the past](skipping.md).
+
+1. **Side chains.** Let a plain chain's last transition leave too. Extending it reads no transition already, so only `peek`, `Standing` and the reply to a claim need `Recall`.
+2. **Fewer transitions,** which is what 128 bytes a note needs at low rates.
+3. **Collect packs that no store lists,** which needs all of an operator's nodes to agree.

@@ -94,7 +94,7 @@ func (n *Node) watchStorage() {
 		case f.Trouble != nil && was.Trouble == nil:
 			n.Log.Error("cannot use the archive; history stays in the store meanwhile", "error", f.Trouble)
 		case f.Owed > 0 && was.Owed == 0:
-			n.Log.Error("the archive has lost history; fetching it from the other operators", "chains", f.Owed)
+			n.Log.Warn("history is owed, since it was skipped or the archive has lost it; fetching it from the other operators", "chains", f.Owed)
 		case f.Trouble == nil && f.Owed == 0 && (was.Trouble != nil || was.Owed > 0):
 			n.Log.Info("the archive is whole again")
 		}

@@ -166,6 +166,11 @@ func TestARetiringNodeKeepsEachShardUntilItsHeirIsCurrent(t *testing.T) {
 	if b.shards[own[0]] == nil {
 		t.Fatal("it erased a shard on the table's word alone")
 	}
+	b.words[1] = host.Word{Heard: true, Votes: true, MayOwe: true}
+	b.after(time.Second)
+	if b.shards[own[0]] == nil {
+		t.Fatal("it erased history that the new holder lacks")
+	}
 	b.words[1] = host.Word{Heard: true, Votes: true}
 	b.after(time.Second)
 	if b.shards[own[0]] != nil {
