@@ -84,7 +84,7 @@ groups:
         expr: noterelay_archive_owed_chains > 0
         for: 5m
         labels: {severity: page}
-        annotations: {summary: "The archive of {{ $labels.instance }} has lost history. It counts as a lost disk until that is back."}
+        annotations: {summary: "The archive of {{ $labels.instance }} lacks history. It counts as a lost disk until that is back."}
 
       - alert: NoterelayArchiveFailing
         expr: noterelay_archive_failing == 1
