@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"time"
 
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -105,4 +106,11 @@ func (c *Client) DropStaleState(ctx context.Context, key Key, state string) erro
 	dir := c.storePath(state, key, "writer")
 	stale := dir + ".stale" // a crash must not leave half a folder in use
 	return errors.Join(os.RemoveAll(stale), os.Rename(dir, stale), os.RemoveAll(stale))
+}
+
+// SetStateAside renames the part of a state folder that key's Writer uses, and returns its new path. No Writer may have it open.
+func (c *Client) SetStateAside(key Key, state string) (string, error) {
+	dir := c.storePath(state, key, "writer")
+	aside := fmt.Sprint(dir, ".", time.Now().UnixMilli())
+	return aside, os.Rename(dir, aside)
 }

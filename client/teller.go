@@ -112,9 +112,10 @@ func (w *Writer) flushSoon(number uint64) {
 
 // HasMail reports whether a note waits for key. It is far cheaper than Inbox.
 func (c *Client) HasMail(ctx context.Context, key Key) (bool, error) {
+	const glanceBytes = 64 << 10 // so that consumed notes, which count until they are swept, take few pages
 	box := mailbox{pool: c.pool, key: key, operator: link.None}
 	for {
-		call := link.Call{Body: &wire.Fetch{Cursor: box.cursor, MaxBytes: 1}, Key: &key, Prefer: &box.operator}
+		call := link.Call{Body: &wire.Fetch{Cursor: box.cursor, MaxBytes: glanceBytes}, Key: &key, Prefer: &box.operator}
 		page, operator, err := link.Do(ctx, c.pool, call, func(page *wire.Page) error { return box.check(page, 0) })
 		switch {
 		case err != nil:

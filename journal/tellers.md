@@ -1,21 +1,11 @@
-# Tellers: the rules, what attacked them, and the wiring that is left
+# Tellers: the rules, and what attacked them
 
 **Problem.** A wallet's payment waits for the desk that owes it the money, and desks are offline for hours. With the payroll desk stopped, 6,380 purchases said "saved" and reached no shop.
 Each also costs the nodes 880 µs, as a transition of a balance that nobody believes. So wallets' money moves to always-on tellers. [docs/tellers.md](../docs/tellers.md) has the rules.
 
-## State
+In the rules alone, an order takes 9 to 11 µs of the serial draft and 109 bytes of change, with 250,000 accounts in memory. [Running them](teller-hosts.md) has a page of its own.
 
-Nothing below moves money for any command, library or page. Half a model would be worse than either whole one, since both clients use the same keys.
-
-| part | where | state |
-| --- | --- | --- |
-| Slips, their sealing, enclosures, drawn ids | `internal/format/{slip,seal}`, `keyed/source.go` | Done, with vectors and fuzzers. See [slips.md](slips.md). |
-| The rules, for tellers, desks and lone keys, with the sweep | `internal/money` | Done. An order takes 9 to 11 µs of the serial draft and 109 bytes of change, with 250,000 accounts in memory. |
-| The random economy and its oracle | `internal/sim/economy`, `breaks/money_test.go` | Done. |
-| Tellers in rosters, account files, network files and `/network.json` | `format/tellers.go`, `internal/files` | Nodes enforce them. No command adds them. |
-| Hosts and standbys | `internal/teller`, `clientcore/standby` | Done, around today's `client.Writer`. Under 4,000 notes a second, four takeovers left gaps of 1.4 to 1.7 s between commits (`BenchmarkTakeover`, with five nodes in the process, on four shared cores). A teller's 250,000 accounts were not in that register. |
-| TypeScript | `ts/src/slips` | Codecs, sealing, ids and a lone key's bookings pass the vectors. `Choose` and `Convert` are not ported. The bundle imports none of it. |
-| Closing the books | | Not begun. Each member's flows follow from the slips that it sends and consumes, so running totals need no new rule. A transfer that is turned down counts both ways, and a bounce against its payer's total. |
+Closing the books is not begun. Each member's flows follow from the slips that it sends and consumes, so running totals need no new rule. A transfer that is turned down counts both ways, and a bounce against its payer's total.
 
 ## What changed from the plan, and why
 
@@ -36,7 +26,7 @@ The price is that a bank can return one payout twice if it was paid twice, which
 Each account keeps the latest time among its own ids instead. A named id gets such a `Ref` from its record on the side chain, so a teller knows only one kind.
 
 **"A debt to a key that has joined is void" loses money.** A key that joins after the upgrade no longer credits its old payments, and a desk that has not yet swept would void the debt.
-So a debt is void only if its key joined under a release without tellers. That fact has no source yet: see the first track below.
+So a debt is void only if its key joined under a release without tellers. [The sweep](sweep.md) has the source of that fact.
 
 **A desk turns down its own treasury's advices too.** A payer with a stale roster pays a new desk as a wallet. Passing that credit on to the desk was the other choice, but a transfer would then need a second sender for its return.
 
@@ -66,18 +56,3 @@ Its desks leave by the client's steps, but with no farewell.
 - A slip has no countersignature, so a desk whose key was replaced cannot order from an account that it had before it joined.
 - An heir cannot recall its leaver's payments. A desk that is abandoned before it sweeps takes its debts with it.
 - [A model's review](tellers-review.md) has since mended ten faults, and lists those that it left.
-
-## The wiring
-
-Track 1 is the longest, and the others need only its names. So it lands those first: `Payment`'s route, `Incoming`'s new fields, and `Client.Order`. Until the last step,
-the new path runs only for a treasury that has tellers, which no released one has. Then the old one is deleted, and a treasury without tellers pays no wallet.
-
-| track | its files | work |
-| --- | --- | --- |
-| 1. The writer | `client/{draft*,build,sign,receive,intake,returns,bounces,standin,precedence,movements,note,event}.go`, `format/movement` | Replace `draft` with `money.Draft`, and `unseal` and `interpret` with `money.Open`. Answer each `Need` off the loop, and offer its note again, in place of `postponeFor`. Seal with `seal.Bundles`, and go on stating the salt's tag, without which operators pass no bounce to an heir. Postpone a payment by its output's mailbox. Derive a desk's `Ref` from its seed and the id. Open enclosures before `Accept`. Add movements for orders and advices. |
-| 2. The teller | `client/{duties,keep,archive,skip,snapshot,prefetch}.go`, `client/internal/archive`, `internal/teller`, a new `cli/teller.go` | `teller run`, with health, metrics and alerts. A teller's writer has no `pollEvery` or `consumeEvery`, keeps no notes or events, and commits every `standby.Beat` while notes wait: without that, one note that waits for a fact makes the hosts take turns. Add `money.Lasting` to the archive. Prefetch accounts. Pace `Facts.Strangers`. Ask `KeyReplaced` about an order from a key in the roster, and set its `Refusal`: otherwise a desk's thief can spend that key's account. |
-| 3. The wallet in Go | a new `client/orders.go`, `client/{pay,reserve,id,balance,fate,trace,mailbox}.go`, `cli/{pay,balance,fate,receive}.go`, a new `cli/recall.go` | Bind the source, enclose, send, and wait for an advice that `Answers`. Each try is a fresh note. "Refused" comes only from a verdict. Show a `View` from a draft that is never committed. Inquire while it is not open, or is stale. Clear about 16 advices at once. The nodes must admit the wait with the order. |
-| 4. TypeScript and the page | `ts/src`, `ts/example` | The same, on `ts/src/slips`. Take `tellers` from `/network.json` only where `trusted_accounts` is believed. Delete `backing`, `choose` and `departures`. |
-| 5. Set-up | `cli/{account,amend,network,dev,demo,total}.go`, `cli/demo`, `internal/devnet`, `files/account.go` | A teller's card, `found`, `propose`, `network trust`, `dev up` and the demo. Each teller needs a recovery key. `majorityOf` and the lists of desks must use `Account.Desks`. |
-| 6. Upgrade and leaving | `client/{convert,suspense,handover,leave,bequest,removal,heirs,owed}.go`, `client/internal/upgrade`, `wire/version.go` | Raise the client version and the ledger version again if this one has been released: its clients discard a slip, and the money in it. Give `Elder` a source that every member can read, such as a public tag in a new desk's first transition. Sweep after an empty mailbox, and whenever a debt appears. Convert wallets, and held returns under `"h"`. Set `Note.Tagged`, and open old bounces. The conversion's judge must see an earlier return before `Book` calls it unpaid. Hand over with `Estate`, and the conversion's entries with the old note. One command settles both kinds of suspense. |
-| 7. Proof | `internal/bench`, `workloads`, `promisecheck`, `e2e`, the manual | The benchmark's tellers and checker, the four releases with desks that upgrade days apart, and an attack by someone who wrote none of it. Then `docs/tellers.md` becomes `docs/money.md`. |

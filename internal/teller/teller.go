@@ -5,8 +5,10 @@
 package teller
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -72,14 +74,31 @@ func (h *Host) Crash() {
 // Lasts reports whether an error needs a person, as a replaced key or a revoked token does. A host outwaits any other.
 func Lasts(err error) bool {
 	problem, _ := errors.AsType[*client.Problem](err)
-	return problem != nil && problem.Reason == wire.Denied || errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrClosed)
+	return problem != nil && problem.Reason == wire.Denied || errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrClosed) || spoilsFolder(err)
 }
 
-// Run returns when ctx ends, or with an error that no other try could mend.
+func spoilsFolder(err error) bool {
+	return errors.Is(err, client.ErrAstray) || errors.Is(err, client.ErrDamaged)
+}
+
+// Run returns when ctx ends, or with an error that no other try could mend. A teller needs only its chain,
+// so once it sets aside a folder that is damaged, or has transitions that the operators have lost.
 func (h *Host) Run(ctx context.Context) error {
 	defer h.locked(func() { h.status.Ended = true })
+	cause := h.takeTurns(ctx, nil)
+	if !spoilsFolder(cause) || h.Options.State == "" {
+		return cause
+	}
+	aside, err := h.Client.SetStateAside(h.Key, h.Options.State)
+	if err != nil {
+		return errors.Join(cause, err)
+	}
+	return h.takeTurns(ctx, fmt.Errorf("its folder was moved to %s: %w", aside, cause))
+}
+
+func (h *Host) takeTurns(ctx context.Context, cause error) error {
 	var watch *standby.Watch
-	for cause := error(nil); ; watch.Lost(time.Now()) {
+	for ; ; watch.Lost(time.Now()) {
 		w, err := h.open(ctx)
 		if err != nil {
 			return err
@@ -138,13 +157,19 @@ func (h *Host) takeTurn(ctx context.Context, w *client.Writer, watch *standby.Wa
 
 // standBy follows the chain, and returns nil when it is time to take over.
 func (h *Host) standBy(ctx context.Context, w *client.Writer, watch *standby.Watch) error {
-	prepare := func(ctx context.Context) { _, _ = w.Prepare(ctx) } // the claim reads what this misses, and reports what lasts
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	prepare := func(ctx context.Context) {
+		if _, err := w.Prepare(ctx); Lasts(err) { // otherwise the claim reads what this misses
+			fail(err)
+		}
+	}
 	// A host that is far behind would make a short stall a long one.
 	prepare(ctx)
 	defer repeat(ctx, prepareEvery, prepare)()
 	for ; ; pause.For(ctx, standby.LookEvery) {
 		due, err := h.look(ctx, watch)
-		if err := errors.Join(err, ctx.Err(), w.Err()); due || err != nil {
+		if err := cmp.Or(context.Cause(ctx), w.Err(), err); due || err != nil {
 			return err
 		}
 	}

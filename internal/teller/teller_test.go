@@ -1,8 +1,11 @@
 package teller_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -44,7 +47,9 @@ func (s *site) connect() *client.Client {
 	return c
 }
 
-func (s *site) start() *host {
+func (s *site) start() *host { return s.startIn(s.t.TempDir()) }
+
+func (s *site) startIn(state string) *host {
 	ctx, cancel := context.WithCancel(context.Background())
 	h, ended := new(host), make(chan error, 1)
 	run := teller.Host{
@@ -56,7 +61,7 @@ func (s *site) start() *host {
 			}
 		},
 	}
-	run.Options.State = s.t.TempDir()
+	run.Options.State = state
 	h.stop = sync.OnceValue(func() error { cancel(); return <-ended })
 	go func() { ended <- run.Run(ctx) }()
 	s.t.Cleanup(func() {
@@ -145,6 +150,24 @@ func TestHostsOutlastAnOutageOfTheOperators(t *testing.T) {
 	s.deposit(50)
 	s.awaitBalance()
 	t.Logf("the outage cost %d takeovers", len(s.active))
+}
+
+func TestAHostDoesWithoutAFolderThatIsDamaged(t *testing.T) {
+	s, state := newSite(t), t.TempDir()
+	first := s.startIn(state)
+	s.deposit(5)
+	s.awaitBalance()
+	_ = first.stop()
+	manifests := try.Value(filepath.Glob(filepath.Join(state, "*", "*", "writer", "MANIFEST-*")))
+	for _, path := range manifests {
+		try.OK(t, os.WriteFile(path, bytes.Repeat([]byte("garbled"), 100), 0o600))
+	}
+	s.startIn(state)
+	s.deposit(5)
+	s.awaitBalance()
+	if aside := try.Value(filepath.Glob(filepath.Join(state, "*", "*", "writer.*"))); len(aside) != 1 {
+		t.Errorf("these folders were set aside: %q", aside)
+	}
 }
 
 func TestAHostThatCanNeverWriteEnds(t *testing.T) {

@@ -143,3 +143,15 @@ func TestHostsBackOffWhileOperatorsTakeNoWrites(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAHostThatWroteTheHeadStartsAtOnce(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	for head, want := range map[uint64]bool{7: true, 8: false} {
+		w := New(rand.New(rand.NewPCG(1, 1)))
+		w.Wrote(7)
+		look := Look{Began: now, Ended: now, Head: head}
+		if w.Saw(Look{Began: now, Ended: now, Failed: true}) || w.Saw(look) != want || w.Saw(look) {
+			t.Errorf("with the head at %d, it must take over at the first answer alone: %v", head, want)
+		}
+	}
+}
