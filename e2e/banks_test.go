@@ -52,7 +52,7 @@ func TestACashOutOfTwoDesksWagesLeavesTheTreasuryForGood(t *testing.T) {
 		Banks  []string
 		Former []string `json:"former_banks"`
 	}](n.member(desks[0], "show").exits(0))
-	if len(shown.Banks) != 0 || len(shown.Former) != 1 || shown.Former[0] != bank {
+	if len(shown.Banks) != 1 || shown.Banks[0] != n.address(n.bankKey()) || len(shown.Former) != 1 || shown.Former[0] != bank {
 		t.Fatalf("the account shows %+v", shown)
 	}
 	n.startTransfer("pay", desks[0], "bank.key", 1).wait().exits(3, "no longer a bank")
