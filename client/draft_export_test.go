@@ -3,8 +3,10 @@ package client
 import (
 	"context"
 
+	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/money"
 )
 
@@ -39,4 +41,10 @@ func (w *Writer) SendSlip(ctx context.Context, to Address, s slip.Slip) error {
 		return money.Verdict{}
 	})
 	return err
+}
+
+// IsSending reports whether an output of key's chain may still be on its way to a mailbox.
+func (c *Client) IsSending(ctx context.Context, key Key, to Address) (bool, error) {
+	standing, _, err := link.Do[*wire.Standing](ctx, c.pool, link.Call{Body: &wire.AskStanding{Mailbox: key.Address(), Towards: &to}, Key: &key}, nil)
+	return err == nil && standing.Sending, err
 }

@@ -258,6 +258,17 @@ func (f *federation) atTellers(fi *firm) (sum client.Amount) {
 	return sum
 }
 
+// unclog has a wallet collect until nothing waits for room in its mailbox. Its history is whole only then, and its tellers' answers get through.
+func (f *federation) unclog(p *purse) {
+	f.eventually("nothing waits for room", func() bool {
+		sending := slices.ContainsFunc(slices.Concat(f.desks(), f.gone, f.firms[0].tellers), func(member client.Key) bool {
+			return try.Value(f.client.IsSending(f.t.Context(), member, p.key.Address()))
+		})
+		f.receive(p.key, 0)
+		return !sending
+	})
+}
+
 // expectTrueFates holds a wallet's balance to what it was paid, less the payments that are not said to have come back.
 // Both clients must say the same.
 func (f *federation) expectTrueFates(p *purse) {
@@ -297,6 +308,7 @@ func TestTwoTreasuriesKeepTheirBooksWhileTheirDesksChange(t *testing.T) {
 				t.Errorf("the tellers keep %v, and the wallets hold %v", kept, inWallets)
 			}
 			for _, wallet := range f.wallets {
+				f.unclog(wallet)
 				f.expectTrueFates(wallet)
 				for !f.balance(wallet.key).IsZero() {
 					f.shop(wallet, f.firms[0].desks[0], math.MaxUint64)

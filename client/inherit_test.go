@@ -80,7 +80,9 @@ func TestATakeoverOfALargeChainEndsWithItsLastEdits(t *testing.T) {
 		try.OK(t, standby.Claim(t.Context()))
 		want := map[string]string{ledger.OwedKey(wallet(0), "USD"): string(codec.Encode(&ledger.Sum{Lo: transitions}))}
 		got := try.Value(standby.Register())
-		want[upgrade.VersionKey] = got[upgrade.VersionKey]
+		for _, converted := range []string{upgrade.VersionKey, upgrade.UnsweptKey} {
+			want[converted] = got[converted]
+		}
 		if !maps.Equal(got, want) {
 			t.Errorf("the register has %d records, and the first is %q", len(got), got[ledger.OwedKey(wallet(0), "USD")])
 		}
