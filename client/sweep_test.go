@@ -268,3 +268,40 @@ func TestAnyFolderOfALoneKeyTakesBackAnEarlierPaymentOnce(t *testing.T) {
 	w.returnTo(payer, friend, returnOfOutput(x, 70, client.Route{}))
 	w.expectBalance(payer, 70)
 }
+
+func TestTheFateOfAnEarlierPaymentShowsThatItCameBack(t *testing.T) {
+	tr, folder := newBareTreasury(newWorld(t), 2), t.TempDir()
+	desk, shop := tr.desks[0], tr.desks[1]
+	wallet, through := tr.earlierWallet(desk), client.Route{PassTo: new(shop.Address())}
+	var legs []client.Leg
+	pay := func(via client.Key, route client.Route) forgery {
+		back := tr.payAsEarlier(tagged, folder, wallet, via, 1, route)
+		paid := back.route.Returns
+		legs = append(legs, client.Leg{Part: client.Part{Via: via.Address(), Amount: 1, NoteID: paid.Note}, To: shop.Address(), Number: paid.Number, Saved: true})
+		return back
+	}
+	pay(desk, through) // it arrives
+	tr.receive(desk, 1)
+	tr.receive(shop, 1)
+	tr.payAsEarlier(tagged, "", desk, wallet, 1, pay(desk, client.Route{PassTo: new(desk.Address())}).route)
+	pay(desk, through)
+	pay(shop, client.Route{})
+	tr.addTellers()
+	tr.receive(desk, 2)
+	tr.receiveWith(shop, client.WriterOptions{Accept: func(*client.Incoming) bool { return false }}, 2)
+	pay(desk, through) // after the sweep
+	tr.receive(desk, 2)
+	tr.eventually("the four answers", func() bool {
+		return len(slices.DeleteFunc(tr.inbox(wallet, 0), func(n client.Incoming) bool { return n.Returns == nil })) == 4
+	})
+	for _, when := range []string{"before", "after"} {
+		traced := slices.Clone(legs)
+		try.OK(t, tr.client.Trace(t.Context(), wallet, 0, traced))
+		for i, leg := range traced {
+			if (leg.Fate == client.Returned) != (i > 0) {
+				t.Errorf("%s the wallet collects, payment %d is %s", when, i, leg.Fate)
+			}
+		}
+		tr.receiveWith(wallet, client.WriterOptions{State: folder}, 0)
+	}
+}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -24,6 +25,7 @@ type Leg struct {
 	later    uint16 // these are as in a place
 	treasury Hash
 	unlisted bool
+	viaDesk  bool // an earlier release paid it to a trusted desk, whose word shows that it came back
 }
 
 // Leg returns the one leg of a note that goes straight to its recipient.
@@ -39,6 +41,9 @@ func (leg *Leg) Direct() bool {
 	return leg.Number == 0 && !leg.unlisted && leg.Ref == Ref{} && leg.NoteID != NoteID{}
 }
 
+// returnRef returns the Ref by which a slip gives the leg back. For an earlier release's payment, that is the start of its note's id.
+func (leg *Leg) returnRef() Ref { return cmp.Or(leg.Ref, Ref(leg.NoteID[:])) }
+
 // Trace sets the Fate of each leg. It finds the returns that wait in key's mailbox, and those that key's chain has
 // consumed after transition number after. The caller finds the others in its events. A payment's leg must have a Number, or be from Find.
 func (c *Client) Trace(ctx context.Context, key Key, after uint64, legs []Leg) error {
@@ -52,10 +57,11 @@ func (c *Client) Trace(ctx context.Context, key Key, after uint64, legs []Leg) e
 			continue
 		}
 		sent := Sent{To: leg.Via, Result: Result{NoteID: leg.NoteID, payer: payer{key.Address(), leg.Number}}}
-		closed, err := c.HasLeft(ctx, leg.Via) // first, since such a desk consumes no more
+		via, err := c.standing(ctx, leg.Via, true) // first, since a closed desk consumes no more
 		if err != nil {
 			return err
 		}
+		leg.viaDesk = leg.Ref == Ref{} && !leg.Direct() && slices.Contains(c.net.Trusted, via.Account)
 		leg.Fate, err = c.Fate(ctx, sent)
 		if err == nil {
 			err = c.traceAtHome(ctx, key, leg)
@@ -64,7 +70,7 @@ func (c *Client) Trace(ctx context.Context, key Key, after uint64, legs []Leg) e
 			return err
 		}
 		leg.Saved = leg.Fate != Unknown
-		if closed && leg.Fate == Waiting {
+		if via.Closed && leg.Fate == Waiting {
 			leg.Fate, leg.Reason = Returned, reasonDeskLeft
 		}
 		if leg.Fate == Consumed && leg.Via != leg.To {
@@ -91,7 +97,7 @@ func (c *Client) findWaitingReturns(ctx context.Context, key Key, legs []*Leg) e
 			return err
 		}
 		if note.Kind == KindReturn && !note.Stamp.IsBounce() {
-			if i := slices.IndexFunc(legs, func(leg *Leg) bool { return leg.Ref == note.Ref }); i >= 0 {
+			if i := slices.IndexFunc(legs, func(leg *Leg) bool { return leg.returnRef() == note.Ref && !leg.Direct() }); i >= 0 {
 				if good, err := c.mayReturn(ctx, &note, legs[i]); err != nil {
 					return err
 				} else if good {
@@ -121,11 +127,19 @@ func (c *Client) findWaitingReturns(ctx context.Context, key Key, legs []*Leg) e
 
 // mayReturn reports whether a return is of the whole leg, and from the key that got it or a colleague of that, such as its heir.
 func (c *Client) mayReturn(ctx context.Context, note *Incoming, leg *Leg) (bool, error) {
-	if whole := note.Payee == leg.To && note.For == nil && note.Asset == leg.Asset && note.Amount == leg.Amount; !whole || note.From == leg.Via {
+	if whole := note.Payee == leg.To && note.For == nil && leg.isOf(note); !whole || note.From == leg.Via {
 		return whole, nil
 	}
 	payee, err := c.standing(ctx, leg.Via, true)
 	return err == nil && note.byDesk() && note.Stamp.Account == payee.Account, err
+}
+
+// isOf reports whether a note has the leg's asset and amount. An earlier release's record may lack those.
+func (leg *Leg) isOf(note *Incoming) bool {
+	if leg.Ref == (Ref{}) {
+		return cmp.Or(leg.Asset, note.Asset) == note.Asset && cmp.Or(leg.Amount, note.Amount) == note.Amount
+	}
+	return note.Asset == leg.Asset && note.Amount == leg.Amount
 }
 
 const (
@@ -206,6 +220,9 @@ func (c *Client) overdraws(ctx context.Context, key Key, note *Incoming, drawn d
 }
 
 func (n *Incoming) returnsLeg(leg *Leg) bool {
+	if leg.viaDesk && n.Kind == KindDeclined {
+		return n.From == leg.Via && Ref(n.Returns.Note[:]) == leg.returnRef()
+	}
 	if n.Returns == nil || n.Declines() != leg.Direct() || n.Returns.Number != leg.Number && !leg.unlisted {
 		return false
 	}
@@ -260,10 +277,10 @@ func (c *Client) findCreditedReturns(ctx context.Context, key Key, after uint64,
 			}
 			for _, edit := range change.Edits {
 				for _, leg := range legs {
-					if leg.Ref == (Ref{}) {
-						leg.heed(edit.Key, listsPayments)
-					} else if edit.Key == ledger.CameBackKey(leg.Ref) {
+					if edit.Key == ledger.CameBackKey(leg.returnRef()) {
 						leg.Fate, leg.Reason = Returned, ""
+					} else if leg.Ref == (Ref{}) {
+						leg.heed(edit.Key, listsPayments)
 					}
 				}
 			}
@@ -276,7 +293,8 @@ func (c *Client) findCreditedReturns(ctx context.Context, key Key, after uint64,
 func (leg *Leg) heed(record string, listsPayments map[uint64]bool) {
 	number, index := ledger.ReturnedOutput(record)
 	if number == 0 {
-		if leg.Direct() && record == ledger.DeclinedKey(leg.Via, leg.NoteID) {
+		if (leg.Direct() || leg.viaDesk) && record == ledger.DeclinedKey(leg.Via, leg.NoteID) ||
+			leg.viaDesk && record == ledger.DeclinedKey(leg.Via, noteIDOf(leg.returnRef())) {
 			leg.Fate = Returned
 		}
 		return
@@ -284,7 +302,7 @@ func (leg *Leg) heed(record string, listsPayments map[uint64]bool) {
 	inPlace := number == leg.Number && index >= leg.Index && index-leg.Index <= leg.later
 	if inPlace && leg.later == 0 {
 		leg.Fate, leg.Reason = Returned, "" // which was that of a doubt
-	} else if inPlace || leg.unlisted && !listsPayments[number] {
+	} else if leg.Fate != Returned && (inPlace || leg.unlisted && !listsPayments[number]) {
 		leg.Fate = Unknown
 	}
 }

@@ -115,6 +115,7 @@ func (d *Draft) undoPayment(r *slip.Return) Verdict {
 		credited = d.credit(r.Asset, sum, ledger.MaxAssets)
 	default: // a desk passed it on for a wallet, and must sweep it again
 		d.add(debtKey(payer, r.Asset), sum)
+		d.tellPayer(r)
 	}
 	if !credited {
 		return d.suspend(payer, r.Asset, sum, slip.ManyAssets)
@@ -167,4 +168,13 @@ func (d *Draft) sendToHeir(bounce *Note, r *slip.Return) Verdict {
 		return d.suspend(slip.WalletOf(r.Payer), r.Asset, amountOf(&r.Payment), slip.NoHeir)
 	}
 	return because(Read, slip.NoHeir) // it was never this key's money
+}
+
+// tellPayer lets a wallet know that its earlier payment has come back, since the advice of a sweep names none.
+func (d *Draft) tellPayer(r *slip.Return) {
+	if !d.facts.Full(r.Payer) && unusable(r.Payer) == slip.None {
+		declined := &slip.Declined{Asset: r.Asset, Amount: r.Amount, Why: r.Why}
+		copy(declined.Note[:], r.Ref[:])
+		d.send(r.Payer, declined)
+	}
 }

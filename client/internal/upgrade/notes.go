@@ -91,7 +91,7 @@ func (c Chain) returnIn(note *money.Note) (r Return, returns bool) {
 		}
 		return r, true
 	}
-	if note.Plain == nil || note.Plain.Amount == 0 || note.Plain.Route.PassTo != nil || r.Bounce == (note.Plain.Route.Returns != nil) {
+	if note.Plain == nil || note.Plain.Amount == 0 || r.Bounce == (note.Plain.Route.Returns != nil) {
 		return r, false
 	}
 	r.Asset, r.Amount, r.Route = note.Plain.Asset, note.Plain.Amount, note.Plain.Route
@@ -107,7 +107,7 @@ func (c Chain) bookReturn(d *money.Draft, facts *money.Facts, note money.Note, r
 	payer := r.Returns.Partition
 	own := payer == c.Key.Address()
 	paid := own && r.Bounce
-	if out, origin, shown := c.Shown(slip.Ref(r.Returns.Note[:])); shown && own && !r.Bounce && facts.Account == nil {
+	if out, origin, shown := c.Shown(slip.Ref(r.Returns.Note[:])); shown && own && !r.Bounce && r.PassTo == nil && facts.Account == nil {
 		// A lone key kept no sums of what it paid, so a slip is read as the earlier return. At first it kept no tags either.
 		paid, r.Route = out == Output{origin.Note, note.From, r.Asset, r.Amount, seal.Route{}}, seal.Route{Returns: &origin}
 		note.Plain = &seal.Content{Asset: r.Asset, Amount: r.Amount, Route: r.Route}
@@ -127,7 +127,7 @@ func (c Chain) bookReturn(d *money.Draft, facts *money.Facts, note money.Note, r
 		}
 	}
 	verdict := d.Book(&note)
-	if r.Proved && moved(verdict) {
+	if r.Proved && (moved(verdict) || r.PassTo != nil && verdict.Done()) { // the second moves nothing, and is recorded for its fate
 		d.Set(cameBack, []byte{1})
 	}
 	return verdict
