@@ -42,6 +42,16 @@ A disclosure now counts such a debt until it is swept. So it needs no old roster
 - `fate` did not know the slips that bring an old payment back, so the upgrade under load from the first release found four balances that their payments' fates did not explain. A desk now also tells a wallet when what it passed on comes back.
 - I had an heir inherit the owners of payments out of suspense. Seed 46 showed the leaver itself taking such a bounce after it had handed those over, so I took that out. The heir still keeps such money as its own.
 
+## Speed
+
+One desk, two tellers and five nodes shared one process and four shared cores. Each time is of one run, until the tellers had it all.
+The register looked through all its unstored edits for each key that it listed, which was 70% of the CPU. It now does that once for a listing.
+
+| debts | transitions | at first | now |
+| --- | --- | --- | --- |
+| 30,000 | 6 | 3.4 s | 0.8 s |
+| 300,000 | 51 | 46.6 s | 8.7 s |
+
 ## Limits
 
 - A debt to another treasury's desk is swept like any, since half an address cannot be asked about. That desk has no command that orders.

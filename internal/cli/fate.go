@@ -132,8 +132,9 @@ func emitFate(cmd *cobra.Command, found foundNote) error {
 // A foundNote is a note that was sent or paid, and what this machine's events tell of it.
 type foundNote struct {
 	client.Sent
-	legs  []client.Leg
-	known uint64 // the events tell of every return up to this transition
+	legs     []client.Leg
+	viaDesks bool   // a wallet paid it under an earlier release
+	known    uint64 // the events tell of every return up to this transition
 	// astray says that the events have a transition which the chain has lost, so that they prove nothing.
 	astray bool
 }
@@ -215,6 +216,7 @@ func foundOf(sent client.Sent) foundNote {
 func (f *foundNote) addLegs(event *deskd.Event, id string) {
 	var index uint16
 	for _, paid := range event.Paid {
+		f.viaDesks = f.viaDesks || paid.ID == id && len(paid.Parts) > 0
 		if len(paid.Parts) == 0 {
 			paid.Parts = []client.Part{{Via: cmp.Or(paid.Via, paid.To), Amount: paid.Amount, NoteID: paid.NoteID}}
 		}
@@ -243,7 +245,7 @@ func (s *session) findCollectedReturns(found foundNote) error {
 			gap = last
 		}
 		for i := range found.legs {
-			markReturn(&found.legs[i], event.Received)
+			found.markReturn(&found.legs[i], event.Received)
 		}
 	}
 	if first.Number > 0 || found.legs[0].Fate != client.Consumed {
@@ -257,10 +259,11 @@ func (s *session) findCollectedReturns(found foundNote) error {
 	return err
 }
 
-func markReturn(leg *client.Leg, received []deskd.Received) {
+func (f *foundNote) markReturn(leg *client.Leg, received []deskd.Received) {
+	ref := cmp.Or(leg.Ref, client.Ref(leg.NoteID[:])) // by which a slip names an earlier release's payment
 	for _, note := range received {
-		if note.Returns != (client.NoteID{}) && leg.Ref != (client.Ref{}) && note.Ref == leg.Ref ||
-			note.From == leg.Via && (note.Returns == leg.NoteID || leg.Direct() && note.Declines == leg.NoteID) {
+		declines := leg.Direct() && note.Declines == leg.NoteID || f.viaDesks && client.Ref(note.Declines[:]) == ref
+		if note.Returns != (client.NoteID{}) && note.Ref == ref || note.From == leg.Via && (note.Returns == leg.NoteID || declines) {
 			leg.Fate, leg.Reason = client.Returned, string(note.Raw())
 		}
 	}

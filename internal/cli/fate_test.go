@@ -12,7 +12,7 @@ func TestOnlyADirectNoteIsReturnedByItsRecipientsWord(t *testing.T) {
 	notice := deskd.Received{From: part.Via, Route: deskd.Route{Declines: part.NoteID}}
 	for number, want := range map[uint64]client.Fate{0: client.Returned, 3: client.Consumed} {
 		leg := client.Leg{Part: part, Number: number, Fate: client.Consumed}
-		markReturn(&leg, []deskd.Received{notice})
+		new(foundNote).markReturn(&leg, []deskd.Received{notice})
 		if leg.Fate != want {
 			t.Errorf("a note of transition %d is %v, want %v", number, leg.Fate, want)
 		}

@@ -150,7 +150,11 @@ func (r *Register) GetAll(keys []string) (Edits, error) {
 
 // NextKey returns the first key in [from, to), or "".
 func (r *Register) NextKey(from, to string) (string, error) {
-	first := r.firstUnstored(from, to)
+	return r.nextBefore(r.firstUnstored(from, to), from, to)
+}
+
+// nextBefore is NextKey, given the first such key that is not stored yet.
+func (r *Register) nextBefore(first, from, to string) (string, error) {
 	if first != "" {
 		to = first
 	}
@@ -185,8 +189,12 @@ func (r *Register) firstUnstored(from, to string) (first string) {
 // Keys yields the keys in [from, to), in order. An error ends the sequence.
 func (r *Register) Keys(from, to string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
+		unstored := r.firstUnstored(from, to) // which looks at every edit that waits, so it is not done for each key
 		for from := from; ; {
-			key, err := r.NextKey(from, to)
+			if unstored != "" && unstored < from {
+				unstored = r.firstUnstored(from, to)
+			}
+			key, err := r.nextBefore(unstored, from, to)
 			if key == "" && err == nil || !yield(key, err) || err != nil {
 				return
 			}
