@@ -34,6 +34,11 @@ func (w *Writer) Recall(ctx context.Context, id string) (Result, error) {
 	} else if err != nil {
 		return inDoubt(NoteID{}, err).pair()
 	}
+	if left, err := w.client.HasLeft(ctx, w.key.Address()); err != nil {
+		return inDoubt(legs[0].NoteID, err).pair()
+	} else if left {
+		return refused(legs[0].NoteID, errors.New("this desk has left its treasury, so nobody can recall its payments")).pair()
+	}
 	var refusal Reason
 	result := Result{NoteID: legs[0].NoteID, Ref: legs[0].Ref}
 	for i := range legs {

@@ -83,3 +83,13 @@ func TestARecallTakesBackTheUnclaimedPartOfABatch(t *testing.T) {
 	expect(t, result(desk.Recall(t.Context(), "payroll")), client.Saved)
 	tr.awaitUSD(tr.desks[0], deposit-100)
 }
+
+func TestADeskThatHasLeftIsRefusedARecall(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	desk := tr.desks[0]
+	expect(t, result(tr.device(desk).Pay(t.Context(), "astray", usd(client.GenerateKey(), 30))), client.Saved)
+	tr.awaitFate(desk, "astray", client.Unclaimed)
+	tr.succeed(desk, tr.desks[1])
+	tr.endClaimPeriod()
+	expect(t, result(tr.device(desk).Recall(t.Context(), "astray")), client.Refused)
+}
