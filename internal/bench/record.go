@@ -104,8 +104,8 @@ func (r *run) recordSigned(e *client.Event) {
 
 // recordPosted notes a direct note that the library has sent by itself, such as an order.
 func (r *run) recordPosted(p client.Posted) {
-	note := wordOf(p.Result.NoteID, p.To, p.Ref)
-	r.record.Sends.Add(history.Send{Note: note, Start: history.At(p.Began), End: history.Now(), Outcome: outcomes[p.Result.Outcome]})
+	note := wordOf(p.NoteID, p.To, p.Ref)
+	r.record.Sends.Add(history.Send{Note: note, Start: history.At(p.Began), End: history.Now(), Outcome: outcomes[p.Outcome]})
 }
 
 // recordTry notes the outcome of a call that paid under an id.
