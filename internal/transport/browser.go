@@ -1,7 +1,7 @@
 package transport
 
 import (
-	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"io"
@@ -9,6 +9,7 @@ import (
 	"net/http"
 
 	"github.com/gobwas/ws"
+	"golang.org/x/sync/semaphore"
 )
 
 // sockets puts a socket under each connection of an HTTP server, so that a Worker can take it over later.
@@ -25,43 +26,45 @@ func (l sockets) Accept() (net.Conn, error) {
 // browsers serves the same frames to browsers, as anonymous clients of an HTTP/1.1
 // server that listens on sockets. It accepts any origin, since no cookie grants anything.
 //
-// The HTTP server supplies TLS and limits the number of connections. A
-// connection is closed when handle returns or the server's BaseContext ends.
-func browsers(handle func(*Conn)) http.Handler {
+// The HTTP server supplies TLS. A connection is closed when handle returns
+// or the server's BaseContext ends, unless a Worker has adopted it.
+func browsers(most int, handle func(*Conn)) http.Handler {
+	places := semaphore.NewWeighted(int64(most))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		stream, buffered, _, err := ws.HTTPUpgrader{Timeout: handshakeTimeout}.Upgrade(r, w)
-		if stream == nil {
-			return // the upgrader has answered
-		}
-		under := stream
-		if secured, ok := stream.(*tls.Conn); ok {
-			under = secured.NetConn() // closing TLS itself waits for the other end
-		}
-		s := under.(*socket)
-		defer func() { _ = s.Close() }()
-		if err != nil {
+		if !places.TryAcquire(1) {
+			http.Error(w, ErrFull.Error(), http.StatusServiceUnavailable)
 			return
 		}
-		stop := context.AfterFunc(r.Context(), func() { _ = s.Close() })
-		defer stop()
-		c := newConn(s, afterBuffer{buffered.Reader, stream}, stream, ws.StateServerSide, nil)
-		c.asksChallenge = r.URL.Query().Has("challenge")
-		handle(c)
+		c := upgradeBrowser(w, r)
+		if c == nil {
+			places.Release(1)
+			return
+		}
+		defer context.AfterFunc(r.Context(), func() { _ = c.Close() })()
+		c.hand(handle, places)
 	})
+}
+
+// upgradeBrowser returns nil if it has refused the request.
+func upgradeBrowser(w http.ResponseWriter, r *http.Request) *Conn {
+	stream, buffered, _, err := ws.HTTPUpgrader{Timeout: handshakeTimeout}.Upgrade(r, w)
+	if stream == nil {
+		return nil
+	}
+	under := stream
+	if secured, ok := stream.(*tls.Conn); ok {
+		under = secured.NetConn() // closing TLS itself waits for the other end
+	}
+	s := under.(*socket)
+	if err != nil {
+		_ = s.Close()
+		return nil
+	}
+	ahead, _ := buffered.Peek(buffered.Reader.Buffered())
+	c := newConn(s, io.MultiReader(bytes.NewReader(bytes.Clone(ahead)), stream), stream, ws.StateServerSide, nil)
+	c.asksChallenge = r.URL.Query().Has("challenge")
+	return c
 }
 
 // AsksChallenge reports whether a browser wants its challenge right behind the upgrade, since it has no Binding.
 func (c *Conn) AsksChallenge() bool { return c.asksChallenge }
-
-// afterBuffer reads what the HTTP server had read ahead, and then the stream itself.
-type afterBuffer struct {
-	buffer *bufio.Reader
-	stream io.Reader
-}
-
-func (a afterBuffer) Read(p []byte) (int, error) {
-	if a.buffer.Buffered() > 0 {
-		return a.buffer.Read(p)
-	}
-	return a.stream.Read(p)
-}

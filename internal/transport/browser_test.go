@@ -18,7 +18,7 @@ import (
 // openAsBrowser connects from a foreign origin, and sends the
 // frames under random masks as a browser does.
 func openAsBrowser(t *testing.T, handle func(*Conn), frames ...ws.Frame) net.Conn {
-	server := httptest.NewUnstartedServer(browsers(handle))
+	server := httptest.NewUnstartedServer(browsers(100, handle))
 	server.Listener = sockets{server.Listener}
 	server.StartTLS()
 	t.Cleanup(server.Close)
@@ -75,7 +75,7 @@ func TestBadFramesAreRefused(t *testing.T) {
 }
 
 func TestPlainRequestIsRefused(t *testing.T) {
-	server := httptest.NewUnstartedServer(browsers(func(*Conn) { t.Error("handler ran") }))
+	server := httptest.NewUnstartedServer(browsers(100, func(*Conn) { t.Error("handler ran") }))
 	server.Listener = sockets{server.Listener}
 	server.Start()
 	defer server.Close()

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/gobwas/ws"
+	"golang.org/x/sync/semaphore"
 )
 
 // DefaultReadLimit is the largest frame that a new Conn reads.
@@ -39,6 +40,9 @@ type Conn struct {
 
 	asksChallenge bool
 
+	users atomic.Int32        // the server's call of its handler, and a worker
+	place *semaphore.Weighted // that it has one of until both are done; or nil
+
 	in       io.Reader
 	incoming incoming
 	lends    bool
@@ -53,6 +57,21 @@ func newConn(s *socket, in io.Reader, out io.Writer, side ws.State, peer ed25519
 	c := &Conn{socket: s, in: in, out: out, side: side, peer: peer}
 	c.limit.Store(DefaultReadLimit)
 	return c
+}
+
+// hand has a server's handler use the connection, and then closes it unless a worker has adopted it.
+func (c *Conn) hand(handle func(*Conn), place *semaphore.Weighted) {
+	c.place = place
+	c.users.Add(1)
+	defer c.letGo()
+	handle(c)
+}
+
+func (c *Conn) letGo() {
+	if c.users.Add(-1) == 0 && c.place != nil {
+		c.place.Release(1)
+		_ = c.socket.Conn.Close()
+	}
 }
 
 // PeerKey returns the key that the other end proved, or nil for an anonymous

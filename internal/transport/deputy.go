@@ -41,7 +41,7 @@ type Deputy struct {
 func (d *Deputy) Renew(der []byte) error {
 	leaf, err := x509.ParseCertificate(der)
 	if err == nil {
-		d.current.Store(&tls.Certificate{Certificate: [][]byte{der}, PrivateKey: d.Key, Leaf: leaf})
+		d.current.Store(&tls.Certificate{Certificate: [][]byte{der}, PrivateKey: quickSigner{d.Key}, Leaf: leaf})
 	}
 	return err
 }

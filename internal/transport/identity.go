@@ -1,13 +1,17 @@
 package transport
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
+
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
 // tlsConfig returns the settings that both ends share. With a key, it presents
@@ -28,8 +32,17 @@ func tlsConfig(self ed25519.PrivateKey) (*tls.Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("make certificate: %w", err)
 	}
-	config.Certificates = []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: self}}
+	config.Certificates = []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: quickSigner{self}}}
 	return config, nil
+}
+
+// A quickSigner makes the same signatures as the standard library, with vector instructions.
+type quickSigner struct{ key ed25519.PrivateKey }
+
+func (s quickSigner) Public() crypto.PublicKey { return s.key.Public() }
+
+func (s quickSigner) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]byte, error) {
+	return voi.Sign(voi.PrivateKey(s.key), message), nil
 }
 
 // certificates holds one for each public key. A node dials a dead peer again and again, and should not sign each time.

@@ -45,23 +45,37 @@ type line struct {
 
 	watched uint32 // the events that its poll reports
 	ended   bool
-	over    chan error
+	over    chan<- error // or nil
 }
 
+// noConn stands in for a connection that a worker has taken over, so that its memory can go. All its methods fail.
+var noConn = new(net.TCPConn)
+
 // takeOver moves a connection's socket out of Go's poller, which would wake a thread for every packet.
-func takeOver(c *Conn) (*line, error) {
-	l := &line{conn: c, over: make(chan error, 1), readable: true}
-	l.faulty, _ = c.socket.Conn.(Faulty)
-	err := withDescriptor(c.socket.Conn, func(fd int) (err error) {
+func (w *Worker) takeOver(c *Conn, handler Handler, over chan<- error) error {
+	s, l := c.socket, &line{worker: w, conn: c, handler: handler, poll: w.anonymous, over: over, readable: true}
+	if c.peer != nil {
+		l.poll = w.keyed
+	}
+	s.owner.Lock()
+	defer s.owner.Unlock()
+	l.faulty, _ = s.Conn.(Faulty)
+	err := withDescriptor(s.Conn, func(fd int) (err error) {
 		l.fd, err = unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	_ = c.socket.Conn.Close() // the copy keeps the connection open
-	c.socket.stream = l
-	return l, nil
+	_ = s.Conn.Close() // the copy keeps the connection open
+	s.Conn, s.stream = noConn, l
+	c.users.Add(1)
+	if !w.Post(func() { w.add(l) }) {
+		c.users.Add(-1)
+		return errors.Join(net.ErrClosed, unix.Close(l.fd))
+	}
+	s.line = l
+	return nil
 }
 
 // transfer makes a call that cannot wait, so the scheduler need not be told of it.
@@ -211,7 +225,10 @@ func (l *line) end(cause error) {
 	l.unsent = backlog{}
 	_ = l.poll.control(unix.EPOLL_CTL_DEL, l.fd, 0) // a child process may hold a copy for a moment
 	_ = unix.Close(l.fd)
-	l.over <- cause
+	l.conn.letGo()
+	if l.over != nil {
+		l.over <- cause
+	}
 }
 
 // Unsent is the bytes that wait for the other end to read. Only the goroutine of the Worker that serves the connection may ask.

@@ -34,7 +34,7 @@ var rejectFull = ws.RejectConnectionError(
 	ws.RejectionStatus(http.StatusServiceUnavailable), ws.RejectionReason(ErrFull.Error()))
 
 // Serve accepts connections on l and calls handle for each in a goroutine of
-// its own. A connection is closed when handle returns or ctx ends.
+// its own. A connection is closed when handle returns or ctx ends, unless a Worker has adopted it.
 //
 // At most room.Clients anonymous connections are served at once; further dialers
 // get ErrFull. Dialers with a key have places of their own, so handle
@@ -116,21 +116,18 @@ func (s *server) open(ctx context.Context, raw *socket) {
 	leave := s.opening.Enter(raw)
 	c, place, err := s.handshake(raw)
 	leave()
-	finish := func() {
+	if err != nil {
 		if place != nil {
 			place.Release(1)
 		}
 		stop()
 		_ = raw.Close()
-	}
-	if err != nil {
-		finish()
 		return
 	}
 	// A new goroutine gives back the deep stack that the handshake grew.
 	s.running.Go(func() {
-		defer finish()
-		s.handle(c)
+		defer stop()
+		c.hand(s.handle, place)
 	})
 }
 

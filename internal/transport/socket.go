@@ -21,9 +21,10 @@ var gatherBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 
 // every 16 KiB record of a long frame, and it lets a Worker take the reads and writes over.
 type socket struct {
 	net.Conn
-	stream  io.ReadWriter // the Conn, and then the worker's line
-	closed  chan struct{}
-	closing sync.Once
+	stream io.ReadWriter // the Conn, and then the worker's line
+
+	owner sync.Mutex
+	line  *line // once a worker has taken it over
 
 	turn *turn // nil once the handshake is over
 
@@ -32,11 +33,17 @@ type socket struct {
 }
 
 func newSocket(raw net.Conn) *socket {
-	return &socket{Conn: raw, stream: raw, closed: make(chan struct{})}
+	return &socket{Conn: raw, stream: raw}
 }
 
 func (s *socket) Close() error {
-	s.closing.Do(func() { close(s.closed) })
+	s.owner.Lock()
+	defer s.owner.Unlock()
+	if l := s.line; l != nil {
+		s.line = nil
+		l.worker.Post(func() { l.end(net.ErrClosed) }) // a worker that has stopped has ended it already
+		return nil
+	}
 	return s.Conn.Close()
 }
 

@@ -9,8 +9,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-
-	"golang.org/x/sync/semaphore"
 )
 
 // RelayPath is where ServeWeb serves frames.
@@ -24,17 +22,9 @@ func ServeWeb(ctx context.Context, l net.Listener, secure *tls.Config, room Room
 	if secure != nil {
 		l = tls.NewListener(l, secure)
 	}
-	places, relay := semaphore.NewWeighted(int64(room.Clients)), browsers(handle)
 	mux := http.NewServeMux()
 	mux.Handle("/", pages)
-	mux.HandleFunc(RelayPath, func(w http.ResponseWriter, r *http.Request) {
-		if !places.TryAcquire(1) {
-			http.Error(w, ErrFull.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		defer places.Release(1)
-		relay.ServeHTTP(w, r)
-	})
+	mux.Handle(RelayPath, browsers(room.Clients, handle))
 	server := &http.Server{
 		Handler: mux, MaxHeaderBytes: maxUpgradeBytes, ConnState: seat(&Lobby{Size: room.Handshakes}),
 		BaseContext: func(net.Listener) context.Context { return ctx },

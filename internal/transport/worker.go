@@ -120,25 +120,16 @@ func (w *Worker) runPosted() {
 
 // Serve gives a connection's frames to a handler, and returns why that ended. The connection is then closed.
 func (w *Worker) Serve(c *Conn, handler Handler) error {
-	l, err := takeOver(c)
-	if err != nil {
+	over := make(chan error, 1)
+	if err := w.takeOver(c, handler, over); err != nil {
 		return err
 	}
-	l.worker, l.handler, l.poll = w, handler, w.anonymous
-	if c.peer != nil {
-		l.poll = w.keyed
-	}
-	if !w.Post(func() { w.add(l) }) {
-		return errors.Join(net.ErrClosed, unix.Close(l.fd))
-	}
-	select {
-	case err := <-l.over:
-		return err
-	case <-c.socket.closed:
-		w.Post(func() { l.end(net.ErrClosed) }) // a worker that has stopped has ended it already
-		return <-l.over
-	}
+	return <-over
 }
+
+// Adopt is Serve that returns at once. The connection outlives the server's call of its handler,
+// so it needs no goroutine, whose stack each garbage collection would have to scan.
+func (w *Worker) Adopt(c *Conn, handler Handler) error { return w.takeOver(c, handler, nil) }
 
 func (w *Worker) add(l *line) {
 	w.lines[int32(l.fd)], l.watched = l, unix.EPOLLIN

@@ -315,3 +315,21 @@ func TestClosesAtAnyMomentLeaveNothingBehind(t *testing.T) {
 	stopWorker()
 	eventually(t, "all is released", func() bool { return descriptors() <= files && runtime.NumGoroutine() <= goroutines })
 }
+
+func TestAnAdoptedConnectionKeepsItsPlaceUntilItEnds(t *testing.T) {
+	w, returned := runWorker(t), make(chan error, 2)
+	s := serve(t, listen(t), 1, func(c *Conn) { returned <- w.Adopt(c, echoer{c, nil}) })
+	first := s.dial(t, nil)
+	try.OK(t, <-returned)
+	roundTrip(t, first, 10)
+	_, err := Dial(t.Context(), s.addr, s.key, nil)
+	wantError(t, err, ErrFull)
+
+	try.OK(t, first.Close())
+	eventually(t, "the place is free", func() bool {
+		first, err = Dial(t.Context(), s.addr, s.key, nil)
+		return !errors.Is(err, ErrFull)
+	})
+	try.OK(t, err)
+	try.OK(t, first.Close())
+}

@@ -44,12 +44,12 @@ type Conn struct {
 	deadline *time.Timer // for its holder's key, for the large frame that it sends, or for reading its replies
 }
 
-// Serve passes a client's frames to the session that open returns, until the connection ends. It calls open on the counter's goroutine.
-func (k *Counter) Serve(conn *transport.Conn, caller *Caller, open func(*Conn) Session) {
+// Adopt has the counter call open, and pass the client's frames to that session until the connection ends. It reports whether it will.
+func (k *Counter) Adopt(conn *transport.Conn, caller *Caller, open func(*Conn) Session) bool {
 	c := &Conn{Caller: caller, front: k.front, counter: k, conn: conn, share: k.front.shares.Of(caller.Token), open: open}
 	c.place = place{tenant: &c.share.tenant, evict: c.Close}
 	conn.LendFrames()
-	_ = k.Worker.Serve(conn, c) // clients come and go
+	return k.Worker.Adopt(conn, c) == nil
 }
 
 // Begin implements transport.Handler.

@@ -140,7 +140,7 @@ func (g *Gateway) Explain(context.Context) error {
 	return err
 }
 
-// Accept serves a new connection until it ends.
+// Accept greets a new connection, and leaves it to a link.
 func (g *Gateway) Accept(conn *transport.Conn) {
 	if conn.PeerKey() != nil {
 		return
@@ -161,8 +161,9 @@ func (g *Gateway) Accept(conn *transport.Conn) {
 	}
 	g.counts.opened.Add(1)
 	l.clients.Add(1)
-	defer l.clients.Add(-1)
-	l.counter.Serve(conn, caller, l.open)
+	if !l.counter.Adopt(conn, caller, l.open) {
+		l.clients.Add(-1)
+	}
 }
 
 // Door has a listener fail as the nodes do. A client sends its first request right behind the handshake, so it

@@ -69,6 +69,7 @@ func (s *session) vouches(frame []byte) bool {
 func (s *session) Expel(why *wire.Problem) { s.link.Put(parcel.Expel, s.number, codec.Encode(why)) }
 
 func (s *session) End() {
+	s.link.clients.Add(-1)
 	delete(s.link.sessions, s.number)
 	s.link.Put(parcel.End, s.number, nil)
 }

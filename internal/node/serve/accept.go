@@ -6,7 +6,7 @@ import (
 	"noterelay.example/noterelay/internal/transport"
 )
 
-// Accept serves a new connection, of a client, a gateway or a peer, until it ends.
+// Accept serves a new connection, of a gateway or a peer until it ends. It leaves a client's to a station.
 func (s *Server) Accept(conn *transport.Conn) {
 	proved, key := func() {}, conn.PeerKey()
 	if key != nil && !s.Network.InOffice(format.Address(key)) { // anyone can make a key, and it has a peer's place
@@ -43,7 +43,7 @@ func (s *Server) Accept(conn *transport.Conn) {
 			proved()
 			s.AwaitLists()
 			st := s.stationOf(s.clientsMet.Add(1))
-			st.Serve(conn, caller, func(c *front.Conn) front.Session { return st.open(caller, c, nil) })
+			st.Adopt(conn, caller, func(c *front.Conn) front.Session { return st.open(caller, c, nil) })
 		}
 	}
 }
