@@ -13,11 +13,7 @@ import (
 	"time"
 )
 
-const (
-	deputyName = "noterelay gateway"
-	// deputyShare is the part of a deputy's cores that new connections may take. It has little else to do.
-	deputyShare = 0.9
-)
+const deputyName = "noterelay gateway"
 
 // Certify returns an X.509 certificate with which another key passes for self until it expires. Only clients
 // accept it: a dialer with a key of its own does not, and nor does any server.
@@ -59,5 +55,5 @@ func (d *Deputy) Serve(ctx context.Context, l net.Listener, room Room, handle fu
 		return errors.Join(err, l.Close())
 	}
 	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return d.current.Load(), nil }
-	return newServer(config, room, deputyShare, handle).serve(ctx, l)
+	return newServer(config, room, fullShare, handle).serve(ctx, l) // it has little else to do
 }

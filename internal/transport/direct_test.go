@@ -52,14 +52,33 @@ func TestOnlyClientsGiveUpThePostQuantumExchange(t *testing.T) {
 func TestCheaperHandshakesAreAdmittedFaster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const cores, span = 2, 4 * time.Second
+		start := time.Now()
+		full := func() time.Duration { return cores * time.Since(start) }
 		for _, cost := range []time.Duration{0, 100 * time.Microsecond, time.Millisecond} {
-			b, spent := newBudget(nodeShare*cores), time.Duration(0)
+			b, spent := newBudget(cores, nodeShare, full), time.Duration(0)
 			for began := time.Now(); time.Since(began) < span; spent += socketCost + cost {
 				b.admit(t.Context())
 				b.charge(cost)
 			}
 			if share := float64(spent) / float64(cores*span); share < 0.49 || share > 0.51 {
 				t.Errorf("handshakes of %v took %.2f of the cores", cost, share)
+			}
+		}
+	})
+}
+
+func TestNewConnectionsAlsoGetTheCoresThatStandIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const span = 20 * time.Second
+		for other, want := range map[float64]float64{0: 0.9, 0.2: 0.7, 0.5: 0.5} {
+			began, spent := time.Now(), time.Duration(0)
+			b := newBudget(1, nodeShare, func() time.Duration { return spent + time.Duration(other*float64(time.Since(began))) })
+			for ; time.Since(began) < span; spent += socketCost + time.Millisecond {
+				b.admit(t.Context())
+				b.charge(time.Millisecond)
+			}
+			if share := float64(spent) / float64(span); share < want-0.01 || share > want+0.01 {
+				t.Errorf("beside other work of %.1f, they took %.2f of the core", other, share)
 			}
 		}
 	})

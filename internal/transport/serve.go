@@ -16,6 +16,8 @@ import (
 	"github.com/gobwas/ws"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
+
+	"noterelay.example/noterelay/internal/node/cputime"
 )
 
 // acceptPause is the wait after a failed accept, such as for lack of files.
@@ -89,11 +91,11 @@ type server struct {
 	anonymous, keyed *semaphore.Weighted
 	opening          Lobby
 	computing        turns
-	budget           budget
+	budget           *budget
 	running          sync.WaitGroup
 }
 
-// newServer returns a server whose new connections take at most a share of the cores.
+// newServer returns a server whose new connections can count on a share of the cores.
 func newServer(config *tls.Config, room Room, share float64, handle func(*Conn)) *server {
 	direct := config.Clone()
 	direct.NextProtos = []string{directProtocol}
@@ -101,7 +103,7 @@ func newServer(config *tls.Config, room Room, share float64, handle func(*Conn))
 	return &server{
 		config:    config,
 		direct:    direct,
-		budget:    newBudget(share * float64(runtime.GOMAXPROCS(0))),
+		budget:    newBudget(runtime.GOMAXPROCS(0), share, cputime.Used),
 		handle:    handle,
 		anonymous: semaphore.NewWeighted(int64(room.Clients)),
 		keyed:     semaphore.NewWeighted(int64(room.Peers)),
