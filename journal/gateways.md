@@ -56,7 +56,22 @@ The machine was shared and the load was near its limit, so trust the CPU and not
 | The node's CPU to mark one collection at 12,000/s, ms | 23, 22, 25 | 15, 15, 17 |
 | Most visits a second, with one core for both | 1,892; 1,969 | 1,840 |
 
-**A node alone is the default.** A gateway costs the same for a visit, an eighth more for a direct note, and 1.5 ms. It takes two thirds of a visit
+Five operators with two lost then ran on a quiet machine of 32 cores, three times in turn, with sealed notes and no violation.
+That was `f0028fec`, which has only the first change of the next section. Times are in ms.
+
+| | node alone | with a gateway |
+| --- | --- | --- |
+| `peak-two-lost.json` for 20 s, on 2 cores: worst window | 112, 73, 62 | 81, 83, 66 |
+| Longest stall | 176, 160, 119 | 184, 161, 184 |
+| The first second's p99 | 161, 107, 90 | 55, 64, 61 |
+| µs a note | 146, 140, 137 | 155, 160, 154 |
+| `visits.json` with 15,000 wallets at 4,000/s for 22 s, on 3 cores: worst window | 81, 78, 77 | 84, 84, 85 |
+| `purchase_ms` p99 | 322, 336, 321 | 369, 586, 562 |
+| µs a payment | 1,837; 1,793; 1,762 | 2,030; 2,078; 1,994 |
+
+We had guessed that a node with a few links would hold the peak far better, since 90 connections did. It does not once the gateway's CPU comes out of the same two cores.
+
+**A node alone is the default.** A gateway costs up to an eighth more for a visit, an eighth more for a direct note, and 1.5 ms. It takes two thirds of a visit
 and three tenths of a direct note off the node, which pays once it has a machine of its own. With five operators those parts are smaller, since replication stays.
 
 ## What each change to the node gained
@@ -73,6 +88,8 @@ The last came from the comparison. A gateway first seemed to serve 1.65 times as
 
 ## What is left
 
+- The peak on two cores still misses 50 ms, either way. Its slow seconds are the first, the third, that of the freeze, and one near 17 s. They were not traced.
+  Only the first improves with a gateway, which points to the spares that all clients dial then. A smaller share for handshakes was not timed.
 - The largest source of garbage is now peers' frames, at a fifth. Notes and certificates point into them, so they cannot be used again. No other lasting source passes 5%.
 - Loops by shard were not built. With up to two cores for each node, the loop was 28% of the CPU, and did not bind.
 - Each gateway has its own allowance for the bytes that a token sends, so more gateways let a token have more bytes declined.

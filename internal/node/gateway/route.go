@@ -80,6 +80,6 @@ func (r *route) serve(conn *transport.Conn) error {
 	defer r.gateway.counts.linksLost.Add(1)
 	l := &link{route: r, sessions: map[uint64]*session{}, pages: map[uint64]chan<- []byte{}}
 	l.Line = parcel.NewLine(conn, l.take)
-	err := r.counter.Worker.Serve(conn, l)
+	err := r.counter.Serve(conn, l)
 	return cmp.Or(l.cause, err)
 }

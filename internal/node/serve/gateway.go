@@ -67,7 +67,7 @@ func (s *Server) serveGateway(conn *transport.Conn) {
 	defer g.silence.Stop()
 	s.links.Add(1)
 	defer s.links.Add(-1)
-	err := g.station.Worker.Serve(conn, g)
+	err := g.station.Serve(conn, g)
 	s.Log.Debug("a gateway's link has ended", "gateway", g.key, "error", cmp.Or(g.Err(), err))
 }
 
