@@ -16,6 +16,8 @@ import (
 	"github.com/gobwas/ws"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
+
+	"noterelay.example/noterelay/internal/node/cputime"
 )
 
 // acceptPause is the wait after a failed accept, such as for lack of files.
@@ -34,7 +36,7 @@ var rejectFull = ws.RejectConnectionError(
 	ws.RejectionStatus(http.StatusServiceUnavailable), ws.RejectionReason(ErrFull.Error()))
 
 // Serve accepts connections on l and calls handle for each in a goroutine of
-// its own. A connection is closed when handle returns or ctx ends.
+// its own. A connection is closed when handle returns or ctx ends, unless a Worker has adopted it.
 //
 // At most room.Clients anonymous connections are served at once; further dialers
 // get ErrFull. Dialers with a key have places of their own, so handle
@@ -89,11 +91,11 @@ type server struct {
 	anonymous, keyed *semaphore.Weighted
 	opening          Lobby
 	computing        turns
-	budget           budget
+	budget           *budget
 	running          sync.WaitGroup
 }
 
-// newServer returns a server whose new connections take at most a share of the cores.
+// newServer returns a server whose new connections can count on a share of the cores.
 func newServer(config *tls.Config, room Room, share float64, handle func(*Conn)) *server {
 	direct := config.Clone()
 	direct.NextProtos = []string{directProtocol}
@@ -101,7 +103,7 @@ func newServer(config *tls.Config, room Room, share float64, handle func(*Conn))
 	return &server{
 		config:    config,
 		direct:    direct,
-		budget:    newBudget(share * float64(runtime.GOMAXPROCS(0))),
+		budget:    newBudget(runtime.GOMAXPROCS(0), share, cputime.Used),
 		handle:    handle,
 		anonymous: semaphore.NewWeighted(int64(room.Clients)),
 		keyed:     semaphore.NewWeighted(int64(room.Peers)),
@@ -116,21 +118,18 @@ func (s *server) open(ctx context.Context, raw *socket) {
 	leave := s.opening.Enter(raw)
 	c, place, err := s.handshake(raw)
 	leave()
-	finish := func() {
+	if err != nil {
 		if place != nil {
 			place.Release(1)
 		}
 		stop()
 		_ = raw.Close()
-	}
-	if err != nil {
-		finish()
 		return
 	}
 	// A new goroutine gives back the deep stack that the handshake grew.
 	s.running.Go(func() {
-		defer finish()
-		s.handle(c)
+		defer stop()
+		c.hand(s.handle, place)
 	})
 }
 
