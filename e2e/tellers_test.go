@@ -108,6 +108,24 @@ func TestATreasuryGetsTellersByOneChangeAndRecoversOne(t *testing.T) {
 	n.awaitBalance(n.wallet, 45)
 }
 
+func TestALocalNetworkFromBeforeTellersGetsThem(t *testing.T) {
+	u := newUser(t)
+	n := &network{u, filepath.Join(u.home, "net"), "wallet.key"}
+	n.up("--desks", "2", "--tellers", "0")
+	n.newWallet(n.wallet)
+	n.fund(n.desk(0), 100)
+	n.down()
+	shape := filepath.Join(n.dir, "devnet.json")
+	try.OK(t, os.WriteFile(shape, []byte(strings.Replace(readText(t, shape), `"tellers": 0,`, "", 1)), 0o600))
+	for range 2 {
+		n.up("--tellers", "2")
+		n.transfer("pay", n.desk(0), n.wallet, 30)
+	}
+	n.awaitBalance(n.wallet, 60)
+	n.down()
+	equal(t, "the pid of the tellers' host", try.Value(n.devnet().TellerHost().PID()), 0)
+}
+
 func TestATreasuryIsFoundedWithTellersThatHaveNoVote(t *testing.T) {
 	n := newNetwork(t)
 	n.newDesk("fx")
