@@ -269,9 +269,14 @@ func (n *network) settle() root {
 	n.Helper()
 	var committed uint64
 	var latest root
+	var audited audit
 	eventually(n.T, "a root covers every commit", func() bool {
 		latest = object[root](n.account("root").exits(0))
-		committed = 0 // after the root, since the tellers go on
+		if latest.Height == 0 {
+			return false
+		}
+		audited = object[audit](n.account("audit").exits(0))
+		committed = 0 // after both, since the tellers go on
 		for _, key := range append(n.tellerKeys(), n.desk(0), n.desk(1), n.desk(2)) {
 			_, number := n.balance(key)
 			committed += number
@@ -279,6 +284,6 @@ func (n *network) settle() root {
 		return latest.Height >= committed
 	})
 	equal(n.T, "root height", latest.Height, committed)
-	equal(n.T, "audit", object[audit](n.account("audit").exits(0)), audit{true, committed})
+	equal(n.T, "audit", audited, audit{true, committed})
 	return latest
 }

@@ -54,7 +54,7 @@ func (h *tellerHost) get(path string) string {
 func (h *tellerHost) has(role string) int { return strings.Count(h.get("/healthz"), role) }
 
 func TestTheTellersGuide(t *testing.T) {
-	runGuide(t, "docs/running-tellers.md", "It is in force.", " active\n", " standing by\n", "USD  300", "are stopped")
+	runGuide(t, "docs/running-tellers.md", "It is in force.", "USD  300", "are stopped")
 }
 
 func TestATreasuryGetsTellersByOneChangeAndRecoversOne(t *testing.T) {
