@@ -167,7 +167,7 @@ func TestLivePageNamesTheDesksAndMarksOneThatLeft(t *testing.T) {
 		n.member(n.desk(desk), "sign", "--change", "exit", "--abandon", "--out", apply[len(apply)-1]).exits(0)
 	}
 	n.member(n.desk(0), "apply", apply...).exits(0)
-	b.shows("#account", "2 desks under one root, and 1 that left")
+	b.shows("#account", "2 desks and 2 tellers under one root, and 1 that left")
 	b.shows("#partitions .left", "left")
 	eval[chromedp.Void](b, `document.querySelector("#terms summary").click()`)
 	b.shows("#terms", "Root age")
