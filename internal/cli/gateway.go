@@ -107,7 +107,7 @@ func gatewayRevokeCommand(path *string) *cobra.Command {
 		Short: "Shut one of this operator's gateways out, for good",
 		Long: `Shut one of this operator's gateways out, for good. Every node closes its links.
 Whoever has its key can still pass for this operator with clients, for up to three days.`,
-		Example: "  noterelay gateway revoke --config node.toml --gateway 5f3c...",
+		Example: "  noterelay gateway revoke --config node.toml --gateway $(noterelay address --key gateway.key)",
 	}
 	cmd.Flags().String("gateway", "", "the `address` of the gateway's key, from "+issuedName+" (required)")
 	require(cmd, "gateway")

@@ -43,17 +43,34 @@ func (n *Net) createGateways(network *format.Network) error {
 			Network: "../../../network.toml", Key: "gateway.key", PIDFile: pidName, SharesMachine: !n.Shape.AsDeployed,
 			Listen: nodeconf.Endpoint{Address: "127.0.0.1:1"}, // until assignPorts
 		}
-		key, keyErr := newKey(filepath.Join(g.Dir, config.Key))
-		operator, operatorErr := files.ReadKey(n.OperatorKeyFile(g.Operator))
-		if err := errors.Join(keyErr, operatorErr); err != nil {
+		key, err := newKey(filepath.Join(g.Dir, config.Key))
+		if err != nil {
 			return err
 		}
-		config.Appointment = format.Appoint(network, operator, key.Address())
-		if err := config.Save(g.ConfigFile()); err != nil {
+		if err := n.appoint(network, g, key.Address(), &config); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (n *Net) appoint(network *format.Network, g Node, key format.Address, config *nodeconf.Gateway) error {
+	operator, err := files.ReadKey(n.OperatorKeyFile(g.Operator))
+	if err != nil {
+		return err
+	}
+	config.Appointment = format.Appoint(network, operator, key)
+	return config.Save(g.ConfigFile())
+}
+
+// reappoint lets a gateway start although its operator's key has been replaced.
+func (n *Net) reappoint(g Node) error {
+	network, networkErr := files.ReadNetwork(n.NetworkFile())
+	config, configErr := nodeconf.LoadGateway(g.ConfigFile())
+	if err := errors.Join(networkErr, configErr); err != nil || config.Appointment.Verify(network) == nil {
+		return err
+	}
+	return n.appoint(network, g, config.Appointment.Gateway, config)
 }
 
 // assignGatewayPorts puts the gateways on the card, for browsers too.

@@ -112,6 +112,11 @@ func (n *Net) end(ctx context.Context, signal syscall.Signal, nodes []Node) erro
 
 // spawn starts a node's process. The channel gets its end.
 func (n *Net) spawn(node Node) (<-chan error, error) {
+	if node.Gateway {
+		if err := n.reappoint(node); err != nil {
+			return nil, err
+		}
+	}
 	log, err := os.OpenFile(node.LogFile(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
