@@ -19,7 +19,7 @@ func TestThePromisesHoldThroughALongOutageAndRecoveriesWithTwoNodesEach(t *testi
 }
 
 func TestThePromisesHoldThroughGateways(t *testing.T) {
-	checkLocally(t, localOptions{nodes: 1, gateways: 1, only: []string{"kill", "pause", "lose gateways", "pause gateways"}})
+	checkLocally(t, localOptions{nodes: 1, gateways: 1, only: []string{"kill", "pause", "replace an operator", "lose gateways", "pause gateways"}})
 }
 
 func checkLocally(t *testing.T, o localOptions) {
