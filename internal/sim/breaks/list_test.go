@@ -89,7 +89,9 @@ var chains = []breakage{
 	broken("a higher claim does not let a lower one finish", "TestWritersThatOutbidEachOtherAtOneOperatorAreGranted", "a claim is granted",
 		edit{"protocol/chain/admit.go", " && c.grantingClaim():", " && false:"}),
 	broken("nobody finishes a stranded tail", "TestAStrandedTailFinishesWithoutItsWriterOrOwner", "the others finished the tail",
-		edit{"protocol/chain/lead.go", "c.rescue(still)", ""}),
+		edit{"protocol/chain/lead.go", "still >= strandedAfter", "false"}),
+	broken("a fetch waits out a dead owner", "TestAFetchDoesNotWaitOutAnOwnerThatIsGone", "long before it counts as stranded",
+		edit{"protocol/chain/lead.go", "still >= orphanedAfter", "false"}),
 	broken("no index of tails", "TestAStrandedTailFinishesWithoutItsWriterOrOwner", "the others finished the tail",
 		edit{"protocol/chain/chain.go", "has := len(c.tail) > 0 || c.sweeping", "has := false"}),
 }
