@@ -40,6 +40,8 @@ raises `Searched` to the hole's end, which voids earlier searches. The hole span
 
 **No payment or kept note is lost.** The base has the outputs that its sender has not seen delivered, and ends before the first transition whose notes its sender keeps. It has no id that was consumed after its end, or a sweep would delete that note early.
 
+**A vote without the notes** is built, and not yet merged. A laggard that lacks a transition's notes takes the owner's word for them and for the marks. It could already take any tail from a page unchecked, so this saves only a round trip and a second copy.
+
 These are the places to attack:
 
 - The third argument assumes that the survivors have lost no disk since the commit, and can read their archives. A replica with an old tail can otherwise wait for a fourth operator.
@@ -49,10 +51,38 @@ These are the places to attack:
 ## What was checked
 
 `internal/sim/model` visits every state of a small model of the first three arguments. Without the empty tail or the remnant it finds a lost entry, and without the block past a hole a stuck majority.
+The largest have 1,501,601 states (three replicas, two terms, three entries) and 581,476 (five, one, three). Three terms, or two with five replicas, did not end in 40 s and were not run further.
 The simulator's operators skip after one to three transitions, in the four seeds of five that have a hot window. Its oracle fails a node that deletes a transition which its own vote committed.
+
+## On real processes
+
+These are single runs on four cores of a busy machine, with five nodes and the load on them, and no violation.
+
+| aged.json with 2,000 wallets and 400 notes a second | history | before | after |
+| --- | --- | --- | --- |
+| A wiped operator votes after | 20,000 payments | 1.15 s | 0.78 s |
+| | 200,000 | 3.90 s | 1.20 s |
+| A killed one | 20,000 | 0.54 s | 0.87 s |
+| | 200,000 | 0.93 s | 1.12 s |
+
+The next runs have two more rules, which are not yet merged: a needed laggard skips to the head from 17 transitions behind, and votes without the notes.
+
+| the longest stall | before | after |
+| --- | --- | --- |
+| Two disks of 1 MiB/s fall behind for 36 s at 3,000 notes a second. The load drops to 200, and a healthy operator is cut off for 15 s. | 16.0 s | 3.4 s |
+| ailing-needed.json at an eighth of its rates, with a disk of 1 MiB/s | 5.7 s | 5.7 and 6.9 s |
+| The same, and a peer that is not needed is left out once it owes twice its credit and is 300 ms late | | 7.6 s |
+| The same as the second, with a peer's pages held to 300 ms of what it finished in the last 2 s | | 7.0 and 5.0 s |
+
+Neither bound gained anything, so neither is in. No rule of flow control became needless.
+
+**A wrong guess** was that the past is what stops ailing-needed.json. A throwaway build logged every page for a needed voter, and every call that a chain answered. Nearly all bases left within 2.5 s of the cut, at about 10 KB each.
+In the longest stalls no call of that desk was at any chain, and the next that came was committed within a second. So the time goes before the chain: the load is above what the ailing majority can save, nodes declined
+over 17,000 calls as overloaded, and desks wait for admission or in their own pauses. Which of those two was not traced. The slow disk also answers in bursts, with pauses of 3 s and more, which no bound on bytes shortened.
 
 ## Limits
 
+- A base cannot pass a transition whose notes are kept. A desk whose software is far behind with them gains little.
 - A horizon never falls. After a skip, notes that had been waiting since before it need a search of the archive at that replica.
 - History is fetched oldest first, one block of a chain for each round trip, so a year of a busy desk takes days.
 - If three operators lose their disks, what the other two had skipped and not yet fetched is gone, though the chain goes on.

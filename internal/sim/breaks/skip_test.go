@@ -8,7 +8,7 @@ const (
 )
 
 var skips = []breakage{
-	broken("a skip leaves the horizon where it was", owesAndVotes, "consumed twice",
+	broken("a skip leaves the horizon where it was", futureIDs, "stale read",
 		edit{"protocol/chain/skip.go", "max(c.Cold.Horizon, pack.Rank(base.Horizon))", "max(c.Cold.Horizon)"}),
 	broken("what is skipped has consumed nothing", owesAndVotes, "consumed twice",
 		edit{"protocol/pack/ref.go", "ids: span{0, math.MaxUint64}, ", ""}),
@@ -24,6 +24,7 @@ var skips = []breakage{
 		edit{"protocol/chain/tidy.go", "first = min(first, kept)", ""}),
 	broken("a skip drops the tail", lastCopy, "history lost",
 		edit{"protocol/chain/base.go", "m.Last > after,", ""},
+		edit{"protocol/chain/follow.go", "held = m.Last", ""},
 		edit{"protocol/chain/skip.go", "if len(c.tail) > 0 ||", "if c.truncate(c.committed());"}),
 	broken("a replica with a hole gives nothing past it", lastCopy, "not a *format.Stretch",
 		edit{"protocol/chain/cold.go", "next <= last+1", "false"}),

@@ -81,6 +81,10 @@ func TestAReplicaThatOwesThePastVotesAndMissesNoDuplicate(t *testing.T) {
 
 func TestABaseHoldsTheIDsThatAreDatedInTheFuture(t *testing.T) {
 	p, n := allHot(t)
+	for range 4 { // more than any base has
+		p.notes = append(p.notes, p.Save(n[0], p.owner.Address))
+		p.Run(time.Second)
+	}
 	ahead := p.postdated(p.owner.Address)
 	p.Commit(n[0], p.owner, p.owner.Next(p.Fetch(n[0], p.owner.Client)))
 	p.extend(n[0], 8)
@@ -88,6 +92,7 @@ func TestABaseHoldsTheIDsThatAreDatedInTheFuture(t *testing.T) {
 	restart(n[2])
 	p.Run(time.Second)
 	p.want(scene.Reply[*wire.Fate](p.Scene, p.lookUp(n[2], ahead.ID)).Consumed, "the note is consumed")
+	p.fails(p.lookUp(n[2], p.notes[0].ID), wire.NotReady)
 	p.waiting(n[2], p.owner, p.Save(n[0], p.owner.Address))
 }
 
@@ -163,6 +168,7 @@ func TestATailThatIsTheLastCopyIsNotSkipped(t *testing.T) {
 	p.Heal()
 	p.untilOwing(true, n[3], n[4])
 	p.extend(n[0], 8)
+	p.Run(time.Second) // or their own tails would join on to its
 	each(crash, n[0], n[1])
 	n[2].Start()
 	p.Run(2 * time.Second)
