@@ -86,19 +86,18 @@ No node has to run, or to restart.`,
 	return cmd
 }
 
-// listGateway adds an address to the operator's card, and reports whether it is new there.
+// listGateway adds an address to the operator's gateways, and reports whether it is new there.
 func listGateway(operator node.Config, address string) (added bool, _ error) {
-	card := operator.Network.Seat(operatorOf(operator))
+	card, listed := operator.Network.Seat(operatorOf(operator)), operator.Network.Gateways
 	if slices.Contains(card.Seeds, address) {
 		return false, errors.New("that is a seed, at which the other operators must reach a node: give the gateway another host or port")
-	} else if slices.Contains(card.Gateways, address) {
+	} else if slices.Contains(listed[card.Key], address) {
 		return false, nil
+	} else if files.CheckSeeds(format.Operator{Seeds: []string{address}}) != nil {
+		return false, fmt.Errorf("%q names no host that clients can dial: give one such as \"wallets.example.org:7400\"", address)
 	}
-	card.Gateways = append(slices.Clip(card.Gateways), address)
-	if err := files.CheckSeeds(format.Operator{Gateways: []string{address}}); err != nil {
-		return false, err
-	}
-	return true, operator.Network.Readdress(operatorOf(operator), card)
+	listed[card.Key] = append(listed[card.Key], address)
+	return true, nil
 }
 
 func gatewayRevokeCommand(path *string) *cobra.Command {

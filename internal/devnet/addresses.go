@@ -67,7 +67,7 @@ func (n *Net) assignPorts(ctx context.Context, network *format.Network) error {
 		if err := n.assignOperatorPorts(ctx, &network.Operators[operator], n.Operators(operator)); err != nil {
 			return err
 		}
-		if err := assignGatewayPorts(ctx, &network.Operators[operator], n.GatewaysOf(operator)); err != nil {
+		if err := assignGatewayPorts(ctx, network, &network.Operators[operator], n.GatewaysOf(operator)); err != nil {
 			return err
 		}
 	}

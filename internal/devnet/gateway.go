@@ -73,9 +73,10 @@ func (n *Net) reappoint(g Node) error {
 	return n.appoint(network, g, config.Appointment.Gateway, config)
 }
 
-// assignGatewayPorts puts the gateways on the card, for browsers too.
-func assignGatewayPorts(ctx context.Context, card *format.Operator, gateways []Node) error {
-	card.Gateways = nil
+// assignGatewayPorts lists the gateways, and puts them on the card for browsers.
+func assignGatewayPorts(ctx context.Context, network *format.Network, card *format.Operator, gateways []Node) error {
+	holder := network.Tenure(network.OperatorOf(card.Key)).Key
+	delete(network.Gateways, holder)
 	for i, g := range gateways {
 		config, configErr := nodeconf.LoadGateway(g.ConfigFile())
 		ports, portsErr := FreeAddresses(ctx, 3)
@@ -83,7 +84,7 @@ func assignGatewayPorts(ctx context.Context, card *format.Operator, gateways []N
 			return err
 		}
 		config.Listen.Address, config.Web.Address, config.Admin.Address = ports[0], ports[1], ports[2]
-		card.Gateways = append(card.Gateways, config.Listen.Address)
+		network.Gateways[holder] = append(network.Gateways[holder], config.Listen.Address)
 		card.Web = slices.Insert(card.Web, i, "ws://"+config.Web.Address+transport.RelayPath)
 		if err := config.Save(g.ConfigFile()); err != nil {
 			return err

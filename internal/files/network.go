@@ -53,6 +53,26 @@ func (file *networkFile) readTellers(s source) (tellers map[format.Hash][]format
 type seatCard struct {
 	operatorCard
 	FoundingKey *format.Address `toml:"founding_key,omitempty"`
+	Gateways    []string        `toml:"gateways,omitempty"`
+}
+
+func (file *networkFile) readGateways(network *format.Network, s source) error {
+	for _, card := range file.Operators {
+		for _, address := range card.Gateways {
+			address = strings.TrimSpace(address)
+			if !hasPort(address) {
+				return s.blame(address, fmt.Errorf("gateway %q is not a host:port", address))
+			}
+			network.Gateways[card.Key] = append(network.Gateways[card.Key], address)
+		}
+	}
+	return nil
+}
+
+func hasPort(address string) bool {
+	_, port, _ := net.SplitHostPort(address)
+	n, err := strconv.ParseUint(port, 10, 16)
+	return err == nil && n != 0
 }
 
 type operatorCard struct {
@@ -60,29 +80,12 @@ type operatorCard struct {
 	Key   format.Address `toml:"key"`
 	Seeds []string       `toml:"seeds"`
 	Web   []string       `toml:"web,omitempty"`
-
-	Gateways []string `toml:"gateways,omitempty"`
 }
 
 // trimSeeds drops the spaces that come with a pasted address. Nothing that is signed or hashed covers these.
 func (c operatorCard) trimSeeds() {
-	for _, addresses := range [][]string{c.Seeds, c.Gateways} {
-		for i, address := range addresses {
-			addresses[i] = strings.TrimSpace(address)
-		}
-	}
-}
-
-// addresses yields each host:port, and what it is.
-func (c operatorCard) addresses(yield func(kind, address string) bool) {
-	for i, address := range slices.Concat(c.Seeds, c.Gateways) {
-		kind := "seed"
-		if i >= len(c.Seeds) {
-			kind = "gateway"
-		}
-		if !yield(kind, address) {
-			return
-		}
+	for i, seed := range c.Seeds {
+		c.Seeds[i] = strings.TrimSpace(seed)
 	}
 }
 
@@ -93,10 +96,9 @@ func (c operatorCard) check(s source) error {
 	if len(c.Seeds) == 0 {
 		return s.blame(c.Key.String(), fmt.Errorf("operator %q has no seeds: list the host:port of a node", c.Name))
 	}
-	for kind, seed := range c.addresses {
-		_, port, _ := net.SplitHostPort(seed)
-		if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 {
-			return s.blame(seed, fmt.Errorf("%s %q is not a host:port", kind, seed))
+	for _, seed := range c.Seeds {
+		if !hasPort(seed) {
+			return s.blame(seed, fmt.Errorf("seed %q is not a host:port", seed))
 		}
 	}
 	for _, web := range c.Web {
@@ -143,6 +145,9 @@ func ReadNetwork(path string) (*format.Network, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := file.readGateways(network, s); err != nil {
+		return nil, err
+	}
 	return network, file.handOver(network, s)
 }
 
@@ -169,7 +174,7 @@ func (file *networkFile) handOver(network *format.Network, s source) error {
 func WriteNetwork(path string, network *format.Network) error {
 	file := networkFile{Name: network.Name, Shards: network.Shards, Trusted: network.Trusted}
 	for seat, holder := range network.Seats() {
-		card := seatCard{operatorCard: operatorCard(holder)}
+		card := seatCard{operatorCard: operatorCard(holder), Gateways: network.Gateways[holder.Key]}
 		if founder := network.Operators[seat].Key; founder != holder.Key {
 			card.FoundingKey = &founder
 		}
@@ -202,9 +207,9 @@ func CheckOperator(op format.Operator) error {
 
 // CheckSeeds refuses a seed that nobody else can dial. A network file that has one is still read, since its other seeds serve.
 func CheckSeeds(op format.Operator) error {
-	for kind, seed := range operatorCard(op).addresses {
+	for _, seed := range op.Seeds {
 		if host, _, _ := net.SplitHostPort(seed); host == "" || net.ParseIP(host).IsUnspecified() || strings.ContainsFunc(host, unicode.IsSpace) {
-			return fmt.Errorf("%s %q names no host that others can dial: give one such as \"relay.example.org:7400\", with no spaces", kind, seed)
+			return fmt.Errorf("seed %q names no host that others can dial: give one such as \"relay.example.org:7400\", with no spaces", seed)
 		}
 	}
 	return nil

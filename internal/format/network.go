@@ -14,8 +14,6 @@ type Operator struct {
 	Key   Address
 	Seeds []string // host:port of some of its nodes; not part of the network's identity
 	Web   []string // ws:// or wss:// URLs for browsers; nor are these
-
-	Gateways []string // host:port, which clients try before the seeds; nor are these, and no handover has them
 }
 
 // A Network is a fixed number of seats, each held by one operator. It is safe for concurrent
@@ -30,6 +28,8 @@ type Network struct {
 	Trusted []Hash
 	// Tellers lists those accounts' tellers, in order, since a wallet may not read a roster.
 	Tellers map[Hash][]Address
+	// Gateways lists the host:ports that clients try before the seeds, by the operator's key, with which they lapse.
+	Gateways map[Address][]string
 	Scheme
 
 	seats  *seats
@@ -51,7 +51,7 @@ func NewNetwork(name string, shards int, operators []Operator) (*Network, error)
 		}
 		keys = append(keys, op.Key)
 	}
-	n := &Network{Name: name, Shards: shards, Operators: operators, Scheme: newZIP215(), seats: foundSeats(operators), rounds: new(roundCache)}
+	n := &Network{Name: name, Shards: shards, Operators: operators, Gateways: map[Address][]string{}, Scheme: newZIP215(), seats: foundSeats(operators), rounds: new(roundCache)}
 	count := uint32(shards)
 	n.ID = n.Digest("network", func(c *codec.Coder) {
 		c.Text(&name, len(name))

@@ -230,9 +230,9 @@ func TestOneWhoAsksForTooMuchDoesNotCostTheOthersTheirLink(t *testing.T) {
 
 func TestClientsUseAGatewayAndOutliveIt(t *testing.T) {
 	r, key := newRig(t, []int{2, 1, 1, 1, 1}), format.GenerateKey()
-	g, cards := r.first(0).startGateway(1), r.net.Seats()
-	cards[0].Gateways = []string{g.Listen}
-	c := try.Value(client.New(try.Value(format.NewNetwork(r.net.Name, r.net.Shards, cards)), *r.token(math.MaxUint32), client.Options{Via: []int{0}, Timeout: rigPatience}))
+	g, listing := r.first(0).startGateway(1), r.net.AsFounded()
+	listing.Gateways = map[format.Address][]string{r.Keys[0].Address(): {g.Listen}}
+	c := try.Value(client.New(listing, *r.token(math.MaxUint32), client.Options{Via: []int{0}, Timeout: rigPatience}))
 	defer c.Close()
 	outbox := try.Value(c.OpenOutbox(t.Context(), format.GenerateKey(), ""))
 	send := func() format.NoteID {

@@ -45,7 +45,7 @@ func (c *conn) serve(ctx context.Context) error {
 func (c *conn) connect(ctx context.Context) error {
 	card, first := c.pool.Network.Seat(c.state.Operator), int(c.pool.seed.Add(1)>>1)
 	var addresses []string
-	for _, listed := range [][]string{card.Gateways, card.Seeds} {
+	for _, listed := range [][]string{c.pool.Network.Gateways[card.Key], card.Seeds} {
 		for i := range listed {
 			addresses = append(addresses, listed[(first+i)%len(listed)])
 		}

@@ -99,7 +99,7 @@ func (o *operator) observe(took time.Duration) {
 // dialTime is how long to wait for one node's welcome. It grows with the pace,
 // or an overload would have every client dial again at once.
 func (o *operator) dialTime() time.Duration {
-	if card := o.pool.Network.Seat(o.number); len(card.Gateways)+len(card.Seeds) > 1 {
+	if card := o.pool.Network.Seat(o.number); len(o.pool.Network.Gateways[card.Key])+len(card.Seeds) > 1 {
 		return seedTime + 4*o.patience()
 	}
 	return deadTime
