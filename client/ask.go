@@ -215,13 +215,17 @@ func (l *lastAnswers) add(to Address, id NoteID) {
 	l.list = append(l.list[max(len(l.list)+1-maxLastAnswers, 0):], lastAnswer{to, id, time.Now()})
 }
 
+func (l *lastAnswers) of(to Address) []lastAnswer {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(l.list), func(a lastAnswer) bool { return a.to != to || time.Since(a.at) >= wire.DoubtAfter })
+}
+
 // awaitOwnAnswers returns once a fetch will find the answers that this client has just had for a key, so that it reads its own writes.
 func (c *Client) awaitOwnAnswers(ctx context.Context, to Address) {
-	c.answers.mu.Lock()
-	list := slices.Clone(c.answers.list)
-	c.answers.mu.Unlock()
+	list := c.answers.of(to)
 	for _, a := range list {
-		for wait := time.Millisecond; a.to == to && time.Since(a.at) < wire.DoubtAfter; wait *= 2 {
+		for wait := time.Millisecond; time.Since(a.at) < wire.DoubtAfter; wait *= 2 {
 			if fate, err := c.search(ctx, to, a.id, payer{}); fate != Unknown || err != nil || !pause.For(ctx, wait) {
 				break // the fetch will meet an error too
 			}
@@ -229,5 +233,5 @@ func (c *Client) awaitOwnAnswers(ctx context.Context, to Address) {
 	}
 	c.answers.mu.Lock()
 	defer c.answers.mu.Unlock()
-	c.answers.list = slices.DeleteFunc(c.answers.list, func(a lastAnswer) bool { return a.to == to && slices.Contains(list, a) })
+	c.answers.list = slices.DeleteFunc(c.answers.list, func(a lastAnswer) bool { return slices.Contains(list, a) })
 }

@@ -206,8 +206,21 @@ func (p *purse) choose(c *Client, key Key, payment *Payment, payees Hash) Hash {
 const skimBytes = 1 << 20
 
 // skim visits the pages of key's mailbox until they hold so many bytes, or for 0 all. It returns the last.
+// If that missed an answer which this client has just had, it visits them again.
 func (c *Client) skim(ctx context.Context, key Key, limit int, visit func(*wire.Page)) (*wire.Page, error) {
+	missed := c.answers.of(key.Address())
+	last, err := c.skimOnce(ctx, key, limit, func(page *wire.Page) {
+		missed = slices.DeleteFunc(missed, func(a lastAnswer) bool { return notesOf(page, func(n *Note) bool { return n.ID == a.id }) != nil })
+		visit(page)
+	})
+	if err != nil || last.More || len(missed) == 0 {
+		return last, err
+	}
 	c.awaitOwnAnswers(ctx, key.Address())
+	return c.skimOnce(ctx, key, limit, visit)
+}
+
+func (c *Client) skimOnce(ctx context.Context, key Key, limit int, visit func(*wire.Page)) (*wire.Page, error) {
 	box, seen := mailbox{pool: c.pool, key: key, operator: link.None}, map[NoteID]struct{}{}
 	defer box.close()
 	for read := 0; ; {

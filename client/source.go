@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"noterelay.example/noterelay/internal/clientcore/writer"
@@ -51,7 +52,7 @@ func RefOfID(id string) Ref { return keyed.RefOf(id) }
 type boundError keyed.Source
 
 func (e boundError) Error() string {
-	return fmt.Sprintf("the id pays from the key's account in the treasury %v, whose tellers the network file must list", e.Treasury)
+	return fmt.Sprintf("the id pays from the key's account in the treasury %v, so only a wallet whose network file lists those tellers can repeat it", e.Treasury)
 }
 
 // sourcing is what a wallet has read to choose sources. w.wallet.reading guards it.
@@ -59,6 +60,8 @@ type sourcing struct {
 	began, ended time.Time // the last look
 	err          error
 	hasOldIDs    bool // the store has every id that the chain paid without a record
+
+	recordsBind atomic.Bool
 }
 
 // sourceOf returns the source that an id is bound to. If that is the key's own balance, the binding is left to reserve.go.
@@ -86,6 +89,9 @@ func (w *Writer) sourceOf(ctx context.Context, id string, p *Payment, terms Hash
 	if paid, err := w.chainKnows(ctx, id); paid || err != nil {
 		return keyed.Source{}, err
 	}
+	if err := w.keepRecordsBinding(ctx); err != nil {
+		return source, err
+	}
 	record, err := c.appendRecord(ctx, c.appendSide, keyed.RecordKey(c.net, w.key, id), &Header{}, source.Bind(p.To, terms))
 	if err != nil || record.Treasury == (Hash{}) {
 		return keyed.Source{}, err
@@ -97,6 +103,16 @@ func (w *Writer) sourceOf(ctx context.Context, id string, p *Payment, terms Hash
 		return source, boundError(source)
 	}
 	return source, nil
+}
+
+// keepRecordsBinding is for a key whose chain has not begun. If it joins an account, that desk must read each id's record too.
+func (w *Writer) keepRecordsBinding(ctx context.Context) error {
+	if w.book.register.Known() > 0 || w.sourcing.recordsBind.Load() {
+		return nil
+	}
+	_, err := w.client.putRecord(ctx, keyed.AllIDsKey(w.client.net, w.key), &keyed.Record{})
+	w.sourcing.recordsBind.Store(err == nil)
+	return err
 }
 
 // newSource chooses by what the key had when the payment was asked for, or later.

@@ -19,7 +19,7 @@ Only the last was built. The others were judged by counting their steps.
 The ticket is 4 bytes of a digest of the wallet and the `Ref`. The salt's other 4 stay random: with none, twin tellers could seal two texts under one key. A right guess shows one sealed note, and nothing else.
 
 **What that cost.** The answer can reach the wallet before a majority has it, so a fetch just afterwards can miss it. Waiting for the majority would put a survey back on each purchase.
-A client instead remembers its last answers, and waits for those only when it next reads that mailbox. The `pay` command does so before it exits.
+A client instead remembers its last answers, and waits for those only when it next reads that mailbox, or when a collection has missed one. The `pay` command does so before it exits.
 
 ## Other decisions
 
@@ -42,6 +42,6 @@ That rate is too low to judge the 350 µs, since each round's signatures then do
 
 - A wallet whose mailbox is full gets no verdict, so its payments are in doubt until it has received.
 - A key whose register is too large for snapshots, as a busy bank's is, reads its chain from the last snapshot for each `Balance`.
-- A key that has paid only by orders can still join as a desk. That desk does not know those ids, and would pay one again.
+- A key that has paid only by orders can still join as a desk. That desk leaves their ids in doubt, and would pay an `nrpay1.` id again.
 - A device whose network file lists no tellers pays an `nrpay1.` id from its own balance with no record, although another device may have paid it from an account.
 - `fate` and `recall` of an order read the wallet's whole chain.

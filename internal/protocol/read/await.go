@@ -43,7 +43,7 @@ func NewAwaits(rs *Reads) *Awaits { return &Awaits{Reads: rs, open: map[format.A
 func (as *Awaits) Await(s *host.Replica, caller host.Caller, m *wire.Await) {
 	as.turn(as.boxes.Arrived())
 	a := &await{Await: *m, caller: caller, unseen: as.recent}
-	if as.boxes.Usage(a.Mailbox).End <= a.unseen { // as for most
+	if !as.boxes.HasSince(a.Mailbox, a.unseen) { // as for most
 		as.park(a)
 		return
 	}
