@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -205,5 +206,36 @@ func TestDebtsAndIDsAreReadFromTheRightArchive(t *testing.T) {
 		if sent := try.Value(w.client.Find(t.Context(), desk, id)); sent.NoteID != paid[i].NoteID {
 			t.Errorf("%q is %+v", id, sent)
 		}
+	}
+}
+
+// Only its tag shows whose money an earlier release passed on to a bank, and only until that has come back.
+func TestAnEarlierReturnIsJudgedByItsArchivedTag(t *testing.T) {
+	w, ctx := newWorld(t), t.Context()
+	desk := w.desk(100)
+	paid := w.payAndArchive(desk, soleBank, "first", "second")[0]
+	route := client.Route{For: &client.Origin{Partition: client.GenerateKey().Address(), Number: 1}, Payout: true}
+	var tags client.Hash
+	tag := ledger.TagOf(w.Network, desk, paid.NoteID, soleBank.Address(), "USD", 1, &route)
+	copy(tags[:], tag[:])
+	route.Returns = &client.Origin{Partition: desk.Address(), Number: paid.Number, Note: paid.NoteID}
+	writer := w.writer(w.client, desk, client.WriterOptions{})
+	try.OK(t, writer.SetRecord(ctx, ledger.TagsKey(paid.Number), &tags))
+	for range 300 { // or finding the tag would find its return on the same page
+		try.Value(writer.Pay(ctx, "", usd(client.GenerateKey(), 0)))
+	}
+	try.OK(t, writer.Close())
+	for _, proved := range []bool{true, false} {
+		try.OK(t, w.client.Archive(ctx, desk))
+		w.forge(soleBank, forgery{desk.Address(), 1, route})
+		w.inbox(desk, 1)
+		standby := w.skipper(desk, "")
+		try.OK(t, standby.Receive(ctx))
+		events := try.All(standby.Events(0))
+		back := events[slices.IndexFunc(events, func(e *client.Event) bool { return len(e.Received) > 0 })].Received[0]
+		if back.PassedOn() != proved || back.Suspended() == proved {
+			t.Fatalf("a return was misjudged: %s", back.Discarded)
+		}
+		try.OK(t, standby.Close())
 	}
 }

@@ -107,6 +107,11 @@ func (w *Writer) catchUp(c *writer.CatchUp) error {
 	if err := w.recheckFolder(w.life); err != nil {
 		return err
 	}
+	if joining := w.options.Account; joining != nil && c.Head == 0 {
+		if err := w.checkMayJoin(w.life, joining); err != nil {
+			return err
+		}
+	}
 	if !c.Foreign {
 		w.glanceAtAccount(c.Account)
 	} else if err := w.readForeign(c); err != nil {

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"testing"
 
 	"noterelay.example/noterelay/client"
@@ -75,4 +76,28 @@ func TestAFullTellerHoldsUpOnlyThePaymentsToItsWallets(t *testing.T) {
 		expect(t, <-results, client.Saved)
 	}
 	w.awaitUSD(idleTeller(desk), wallets)
+}
+
+func TestAKeyJoinsOnlyIfThatStrandsNoMoneyAndPaysNoIDAgain(t *testing.T) {
+	tr, ctx := newTreasury(newWorld(t), 2), t.Context()
+	looked, paid, abroad := tr.paidWallet(50), tr.paidWallet(50), tr.paidWallet(50)
+	for _, key := range []client.Key{looked, paid, abroad} {
+		tr.awaitUSD(key, 50) // which opens its account
+	}
+	tr.pay(paid, usd(tr.desks[1], 10))
+	for _, c := range []struct {
+		key     client.Key
+		account *client.Account
+	}{{paid, tr.add(paid)}, {abroad, soleDesk(abroad)}} {
+		if err := tr.writer(tr.client, c.key, client.WriterOptions{Account: c.account}).Claim(ctx); !errors.Is(err, client.ErrInvalid) {
+			t.Fatalf("joining gave %v", err)
+		}
+		tr.pay(c.key, usd(tr.desks[1], 40))
+	}
+
+	desk := tr.writer(tr.client, looked, client.WriterOptions{Account: tr.add(looked)})
+	tr.eventually("the desk has emptied its account", func() bool {
+		try.OK(t, desk.Receive(ctx))
+		return desk.State().Balances.Of("USD").Equals64(50)
+	})
 }

@@ -245,7 +245,8 @@ func TestTheReturnsThatAnEarlierReleaseHeldStillGoBack(t *testing.T) {
 	tr.record(elder, held(tr.payAsEarlier(tagged, "", desk, elder, 40, client.Route{})), held(tr.payAsEarlier(tagged, folder, lone, elder, 70, client.Route{})))
 	tr.list(wallet)
 	tr.list(elder)
-	if back := tr.receiveWith(lone, client.WriterOptions{State: folder}, 1)[0]; string(back.Memo) != "sold out" {
+	// The payment itself still waited for the elder, so that comes back too, and only one of the two counts.
+	if back := tr.receiveWith(lone, client.WriterOptions{State: folder}, 2); string(back[0].Memo) != "sold out" && string(back[1].Memo) != "sold out" {
 		t.Errorf("the payer saw %+v", back)
 	}
 	tr.expectBalance(lone, 70)

@@ -63,7 +63,7 @@ func EndSweep(d *money.Draft) money.Verdict {
 	return verdict
 }
 
-// AccountKey is present if an earlier release paid a desk as a wallet, before it joined. That money is swept to its account at a teller.
+// AccountKey is present if a desk was paid as a wallet and cannot turn that down: an earlier release paid it, or its account at a teller is open.
 const AccountKey = "za"
 
 // NoteAccount reports whether a note that a desk has booked tells of such money.
@@ -71,10 +71,10 @@ func (c Chain) NoteAccount(b Books, note *money.Note, verdict money.Verdict) boo
 	if c.Treasury == (format.Hash{}) || note.Stamp == nil || note.Stamp.Account != c.Treasury {
 		return false
 	}
-	if verdict.Reason == slip.AtHome {
-		b.Set(AccountKey, []byte{1})
-		return true
-	}
 	advice, is := note.Slip.(*slip.Advice)
-	return is && advice.Open && (advice.Event == slip.Swept || advice.Event == slip.Credited)
+	holds := verdict.Reason == slip.AtHome || is && advice.Open && (len(advice.Balances) > 0 || advice.Partial)
+	if holds {
+		b.Set(AccountKey, []byte{1})
+	}
+	return holds
 }

@@ -7,8 +7,8 @@ var archived = []breakage{
 		edit{"../client/skip.go", "putGap(0, number, horizon), ", ""}),
 	broken("an id is refused before the archive is searched", inClient+"TestAnIDIsInDoubtWhileTheArchiveCannotBeSearched", "want in_doubt",
 		edit{"clientcore/writer/refusal.go", `p.ID == "" || m.PrivateIDs`, "true || m.PrivateIDs"}),
-	broken("a return is judged without its archived tag", inClient+"TestAReturnOfAnArchivedPaymentIsCreditedOnce", "misjudged",
+	broken("a return is judged without its archived tag", inClient+"TestAnEarlierReturnIsJudgedByItsArchivedTag", "misjudged",
 		edit{"../client/lookup.go", "recordPrefix+ledger.TagsKey(origin.Number), ", ""}),
-	broken("a return is judged without the archived ones", inClient+"TestAReturnOfAnArchivedPaymentIsCreditedOnce", "misjudged",
+	broken("a return is judged without the archived ones", inClient+"TestAnEarlierReturnIsJudgedByItsArchivedTag", "misjudged",
 		edit{"../client/lookup.go", ", recordPrefix+ledger.ReturnedKey(origin.Number, origin.Index)", ""}),
 }

@@ -32,10 +32,10 @@ var moneyRules = []breakage{
 	inEconomy("a step that waits leaves its edits", "half a step", "draft.go", "if !verdict.Done() {", "if verdict.Outcome == NoRoom {"),
 
 	// One id
-	inEconomy("a paid order leaves no verdict", "not told", "teller.go", "d.put(key, &pastVerdict{this, reason, entry})\n\tif reason != slip.None {", "if reason != slip.None {\nd.put(key, &pastVerdict{this, reason, entry})"),
+	inEconomy("a paid order leaves no verdict", "an id paid twice", "teller.go", "d.put(key, &pastVerdict{this, reason, entry})\n\tif reason != slip.None {", "if reason != slip.None {\nd.put(key, &pastVerdict{this, reason, entry})"),
 	inEconomy("a repeat in time is paid again", "an id paid twice", "teller.go", "\t\t\treturn d.repeat(a, first, this, advice)\n",
 		"if first.reason != slip.None || first.order != this || d.facts.Now > o.Deadline || a.Balances.Of(o.Asset).Cmp64(o.Amount) < 0 {\nreturn d.repeat(a, first, this, advice)\n}\nkey += string(rune(a.Number))\n"),
-	inEconomy("a refusal leaves no verdict", "not told", "teller.go", "d.put(key, &pastVerdict{this, reason, entry})", "if reason == slip.None {\nd.put(key, &pastVerdict{this, reason, entry})\n}"),
+	inEconomy("a refusal leaves no verdict", "wrong account", "teller.go", "d.put(key, &pastVerdict{this, reason, entry})", "if reason == slip.None {\nd.put(key, &pastVerdict{this, reason, entry})\n}"),
 	inEconomy("a repeat's terms are not compared", "false advice", "teller.go", "if first.order != this {", "if false {"),
 	inEconomy("the latest id counts as new", "rewritten", "teller.go", "o.Ref.Time() <= a.Latest", "o.Ref.Time() < a.Latest"),
 	inEconomy("a slow clock lowers the latest id", "rewritten", "teller.go", "max(a.Latest, o.Ref.Time())", "o.Ref.Time()"),
@@ -55,9 +55,9 @@ var moneyRules = []breakage{
 
 	// Undo
 	inEconomy("a return goes to a full mailbox", "a note stops its recipient", "returns.go", "d.facts.Full(to) || ", ""),
-	inEconomy("a held return is sent and kept", "money made or lost", "returns.go", "\t\td.set(key, nil)\n", ""),
+	inEconomy("a held return is sent and kept", "return dropped", "returns.go", "\t\td.set(key, nil)\n", ""),
 	inEconomy("a stranger's money turns good at a member", "forgery credited", "returns.go", "case r.Treasury != f.Treasury || r.By != f.Self && !f.inRoster(r.By):", "case f.Account == nil && r.By != f.Self:"),
-	inEconomy("an outsider returns more than it was paid", "forgery credited", "returns.go", "return speaks && d.take(key, amountOf(&r.Payment))", "return speaks && (key[:1] == ledger.PaidOutPrefix || d.take(key, amountOf(&r.Payment)))"),
+	inEconomy("an outsider returns more than it was paid", "money made or lost", "returns.go", "return speaks && d.take(key, amountOf(&r.Payment))", "return speaks && (key[:1] == ledger.PaidOutPrefix || d.take(key, amountOf(&r.Payment)))"),
 	inEconomy("anyone returns a bank's payout", "forgery credited", "returns.go", "speaks := from == r.Payee ||", "speaks := true ||"),
 	inEconomy("a bank chooses whose payout it returns to a teller", "forgery credited", "returns.go", "by = p.Payer", "by = d.facts.Self"),
 	inEconomy("a bank chooses whose payout it returns to a desk", "forgery credited", "returns.go", "r.Payer != r.By && !note.Tagged", "false"),
@@ -78,7 +78,7 @@ var moneyRules = []breakage{
 	// Recall
 	inEconomy("an open account is recalled from", "wrongly recalled", "recall.go", "if a.Holder != nil {", "if a.Holder != nil && false {"),
 	inEconomy("an order does not open the account", "false advice", "teller.go", "a.Holder, a.Latest = &from, max(a.Latest, o.Ref.Time())\n\t\td.enter(a, nil, advice)", "a.Latest = max(a.Latest, o.Ref.Time())\nd.enter(a, &from, advice)"),
-	inEconomy("a credit is recalled twice", "false verdict", "recall.go", "\td.put(undoneKey, &back.Reason)\n", ""),
+	inEconomy("a credit is recalled twice", "false verdict", "recall.go", "d.put(undoneKey, &back.Reason)", "_ = undoneKey"),
 	inEconomy("a recall waits for no period", "wrongly recalled", "recall.go", "case asker != nil && d.facts.Now < credit.until:", "case false:"),
 	inEconomy("any member recalls a payment", "wrongly recalled", "recall.go", "asker != nil && *asker != credit.by", "false"),
 	inEconomy("any wallet recalls a payment", "recalled by another", "recall.go", "if r.Payer != note.From {", "if false {"),
