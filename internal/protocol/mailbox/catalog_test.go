@@ -228,6 +228,20 @@ func TestTheRunsThatFormat3HadSpilledStayBesideSheets(t *testing.T) {
 	}
 }
 
+func TestMergesKeepUpWithAFloodOfRuns(t *testing.T) {
+	m := newModel(t, 1, indexRuns)
+	for range 300 {
+		for range 600 {
+			m.addTo(0, wallet(len(m.runs)))
+		}
+		m.boxes.h.Advance(m.boxes.h.Now + tickEvery) // a flooded loop has long turns
+		m.boxes.Flush()
+	}
+	if c := &m.boxes.catalog; len(c.sheets) > 8 || int(c.listed.runs) > len(m.runs)/5 {
+		t.Errorf("there are %d sheets, and %d runs of %d are in none", len(c.sheets), c.listed.runs, len(m.runs))
+	}
+}
+
 // The runs of a shard that has been away come again at their old positions, whose dead rows may still be in a sheet.
 func TestAPositionThatComesAgainIsFoundAfterAMerge(t *testing.T) {
 	for _, again := range []int{1, indexRuns / fewDead / 2} {

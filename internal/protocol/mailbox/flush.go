@@ -14,6 +14,7 @@ import (
 const (
 	mostListedBytes = 128 << 20
 	fetchedRunBytes = 16 << 10 // a start reads a block whole unless its runs are larger, and otherwise only their heads
+	cheapToMove     = 4096     // entries
 	trimCost        = 8        // what moving an entry counts for, in rows
 )
 
@@ -57,9 +58,17 @@ func (b *Boxes) loadListed() {
 	}
 }
 
+// flushDue also waits while the fresh runs far outnumber the filed ones, since the index keeps those by moving them.
 func (b *Boxes) flushDue() bool {
 	c := &b.catalog
-	return !c.flushing && (c.listed.runs >= uint64(b.limits.IndexRuns) || c.listed.bytes >= mostListedBytes)
+	if c.flushing || c.listed.runs < uint64(b.limits.IndexRuns) && c.listed.bytes < mostListedBytes {
+		return false
+	}
+	fresh := 0
+	for _, k := range b.fresh {
+		fresh += k.live.Len()
+	}
+	return c.listed.runs+cheapToMove >= uint64(fresh) || c.listed.bytes >= mostListedBytes
 }
 
 func (b *Boxes) beginFlush() {

@@ -9,10 +9,11 @@ import (
 
 // Sheets are written on the loop, in steps too short to delay a round much.
 const (
-	stepEvery  = 2 * time.Millisecond
-	stepPages  = 16
-	mostHaste  = 4  // times that, when runs are filed faster than it would keep up with
-	rowsPerRun = 16 // that the jobs write for each, over its life
+	stepEvery   = 2 * time.Millisecond
+	stepPages   = 16
+	mostHaste   = 4 // times that, when runs are filed faster than it would keep up with
+	usualSheets = 7
+	rowsPerRun  = 16 // that the jobs write for each, over its life
 
 	fewDead      = 8 // rows, of which at most one is dead, are copied without asking which
 	pageBytes    = 1 << 10
@@ -88,6 +89,9 @@ func (b *Boxes) step() (again bool) {
 	steps := int(min(b.h.Now-c.stepped, tickEvery) / stepEvery) // a busy loop comes to its timers late
 	rows := max(steps*min(c.owed/int(tickEvery/stepEvery), mostHaste*least), least)
 	c.owed, c.stepped = max(c.owed-rows, 0), b.h.Now
+	if behind := len(c.sheets) - usualSheets; behind > 0 { // so a flood of runs slows the loop, and cannot leave the merges behind
+		rows = max(rows, steps*least) * (1 + behind)
+	}
 	rows = b.trimIndex(rows)
 	for i := len(c.jobs) - 1; i >= 0; i-- {
 		j := c.jobs[i]

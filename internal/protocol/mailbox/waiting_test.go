@@ -3,9 +3,12 @@ package mailbox
 import (
 	"encoding/binary"
 	"flag"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -14,7 +17,7 @@ import (
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-var waiting = flag.Int("waiting", 0, "notes with which BenchmarkWaiting fills its store, such as 30000000")
+var waiting = flag.Int("waiting", 0, "notes with which the benchmarks fill their store, such as 30000000")
 
 const (
 	benchShards  = 1024
@@ -39,8 +42,10 @@ func (w *warehouse) open(dir string) {
 	w.Resume()
 }
 
-func anyWallet() (address format.Address) {
-	bits := rand.NewPCG(rand.Uint64N(benchWallets), 1)
+func anyWallet() format.Address { return spreadWallet(rand.IntN(benchWallets)) }
+
+func spreadWallet(n int) (address format.Address) {
+	bits := rand.NewPCG(uint64(n), 1)
 	for at := 0; at < len(address); at += 8 {
 		binary.LittleEndian.PutUint64(address[at:], bits.Uint64())
 	}
@@ -48,10 +53,10 @@ func anyWallet() (address format.Address) {
 }
 
 // round adds some notes, each in a run of its own, and returns the owner's time.
-func (w *warehouse) round(sealed []byte) time.Duration {
+func (w *warehouse) round(sealed []byte, next func() format.Address) time.Duration {
 	runs := make([]format.Run, roundNotes)
 	for i := range runs {
-		to, lane := anyWallet(), rand.IntN(len(w.seqs[0]))
+		to, lane := next(), rand.IntN(len(w.seqs[0]))
 		seq := &w.seqs[w.h.Net.ShardOf(to)][lane]
 		*seq++
 		runs[i] = format.Run{Position: format.Position{Lane: format.Lane{Operator: uint8(lane)}, Seq: *seq}, Notes: []format.Note{{To: to, Sealed: sealed}}}
@@ -82,7 +87,6 @@ func (w *warehouse) clear(mailbox format.Address) {
 		refs = append(refs, ref)
 	}
 	w.Remove(mailbox, refs, 0)
-	w.Flush()
 }
 
 func (w *warehouse) report(unit string, count int, work func()) {
@@ -103,7 +107,7 @@ func BenchmarkWaiting(b *testing.B) {
 	w.open(dir)
 	var busy time.Duration
 	for range *waiting / roundNotes {
-		busy += w.round(sealed)
+		busy += w.round(sealed, anyWallet)
 	}
 	b.ReportMetric(float64(busy.Microseconds())/float64(*waiting), "add-µs")
 	b.ReportMetric(float64(len(w.catalog.sheets)), "sheets")
@@ -120,6 +124,53 @@ func BenchmarkWaiting(b *testing.B) {
 			return left > 0
 		})
 	})
-	w.report("read-and-clear-µs", 20_000, func() { w.clear(anyWallet()) })
+	try.OK(b, w.store.Close())
+}
+
+// BenchmarkAdvices keeps about -waiting notes waiting, for uneven wallets that each clear their mailbox
+// at its sixteenth note. It measures a note's whole life, once as many go as come. Run it with -benchtime 1x.
+func BenchmarkAdvices(b *testing.B) {
+	if *waiting == 0 {
+		b.Skip("it takes minutes, so it runs only with -waiting")
+	}
+	const clearAt = 16
+	w, sealed, held := &warehouse{B: b}, make([]byte, 200), make([]int, *waiting/(clearAt/2))
+	w.open(b.TempDir())
+	for n := range held {
+		held[n] = n % clearAt // so that they do not all clear together
+	}
+	play := func(notes int) (adding, clearing time.Duration) {
+		for range notes / roundNotes {
+			var full []format.Address
+			adding += w.round(sealed, func() format.Address {
+				n := int(float64(len(held)) * math.Pow(rand.Float64(), 2)) // as with a Zipf exponent of 0.5
+				held[n]++
+				if held[n]%clearAt == 0 {
+					full = append(full, spreadWallet(n))
+				}
+				return spreadWallet(n)
+			})
+			began := time.Now()
+			for _, mailbox := range full {
+				w.clear(mailbox)
+			}
+			clearing += time.Since(began)
+		}
+		return adding, clearing
+	}
+	notes, process := 3**waiting, try.Value(procfs.Self())
+	play(notes)
+	cpu, written := try.Value(process.Stat()).CPUTime(), try.Value(process.IO()).WChar
+	adding, clearing := play(notes)
+	var stored, live uint64
+	for _, s := range w.segments.all {
+		stored, live = stored+s.written, live+s.live
+	}
+	b.ReportMetric(float64(adding.Microseconds())/float64(notes), "add-µs")
+	b.ReportMetric(float64(clearing.Microseconds())/float64(notes), "read-and-clear-µs")
+	b.ReportMetric(1e6*(try.Value(process.Stat()).CPUTime()-cpu)/float64(notes), "cpu-µs")
+	b.ReportMetric(float64(try.Value(process.IO()).WChar-written)/float64(notes), "written-B")
+	b.ReportMetric(float64(stored)/float64(live), "stored/live")
+	b.ReportMetric(float64(len(w.catalog.sheets)), "sheets")
 	try.OK(b, w.store.Close())
 }
