@@ -93,3 +93,5 @@ Times are of the clock, and so too high:
 - A run that has spilled costs about what every run used to.
 - A payment's bytes are written three times: as an output, which is 17% of the log, as a fresh run, and in a segment.
 - `disk-bound.json` ran only once, with a load process that was starved of CPU, and when blocks waited 5 s. The log was 61% of the bytes written, and segments 32%.
+
+Spilling and the lists of contents have since given way to [the catalog](catalog.md).
