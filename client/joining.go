@@ -10,7 +10,8 @@ import (
 	"noterelay.example/noterelay/internal/money"
 )
 
-var errUsedAsWallet = invalid(errors.New("this key has paid as a wallet, or has opened an account in another treasury, so it cannot join: use a new key. Its money is still there to spend"))
+// ErrUsedAsWallet stops a writer whose key cannot join its account. It is also ErrInvalid.
+var ErrUsedAsWallet = errors.New("this key has paid as a wallet, or has opened an account in another treasury, so it cannot join: use a new key")
 
 // checkMayJoin keeps a key from joining if a desk would pay its ids again, or could not reach its money. An order leaves
 // the chain empty, so the mailbox has all the advices. A desk empties an account in its own treasury. It runs outside the loop.
@@ -31,7 +32,7 @@ func (w *Writer) checkMayJoin(ctx context.Context, account *Account) error {
 		}
 	})
 	if used {
-		return errUsedAsWallet
+		return invalid(ErrUsedAsWallet)
 	}
 	return err
 }

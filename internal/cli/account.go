@@ -280,7 +280,9 @@ This key keeps its balance, and can pay it to the new one`, how, account.Name))
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(writer.Claim(s.cmd.Context()), writer.Close()); err != nil {
+	if err := errors.Join(writer.Claim(s.cmd.Context()), writer.Close()); errors.Is(err, client.ErrUsedAsWallet) {
+		return exitWith(statusRefused, fmt.Errorf("%w.\nThis one keeps its money. To spend that, take the ending '.desk' off the key in its file", client.ErrUsedAsWallet))
+	} else if err != nil {
 		return exitWith(statusInDoubt, fmt.Errorf("%w\nThe desk may have joined. Repeat this command to settle it", err))
 	}
 	return nil
