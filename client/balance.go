@@ -36,6 +36,11 @@ func (c *Client) Balance(ctx context.Context, key Key) (State, error) {
 	if err != nil {
 		return State{}, err
 	}
+	if e.Account == (Hash{}) {
+		if err := c.checkMailboxForTellers(ctx, key); err != nil {
+			return State{}, err
+		}
+	}
 	if e.Account != (Hash{}) || len(c.treasuries()) == 0 {
 		return State{Number: e.Number, Balances: e.Balances}, nil
 	}

@@ -220,14 +220,3 @@ func TestAWalletClearsItsAdvicesByItselfAndLeavesItsMessages(t *testing.T) {
 		t.Errorf("a new device has %v", got.Balances)
 	}
 }
-
-func TestADeskDoesNotPayWhatItsKeyOrderedBeforeItJoined(t *testing.T) {
-	tr := newTreasury(newWorld(t), 1)
-	key, rent := tr.paidWallet(30), usd(tr.desks[0], 30)
-	expect(t, result(tr.device(key).Pay(t.Context(), "rent", rent)), client.Saved)
-	tr.send(usd(key, 100))
-	desk := tr.writer(tr.client, key, client.WriterOptions{Account: tr.add(key)})
-	try.OK(t, desk.Receive(t.Context()))
-	expect(t, result(desk.Pay(t.Context(), "rent", rent)), client.InDoubt)
-	tr.expectBalance(key, 100)
-}

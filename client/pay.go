@@ -81,7 +81,7 @@ func (w *Writer) enqueue(batch []Outgoing, done func(Result)) {
 	if next.ID != "" {
 		next.Terms = termsOf(w.client.net, batch)
 	}
-	if next.Reserved && w.mayOrder() && keyed.IsPayID(next.ID) && !w.wallet.copy().desk { // another device may bind it to an account
+	if len(w.client.net.Trusted) > 0 && !w.options.Opaque && w.account.Load() == nil && keyed.IsPayID(next.ID) { // another device may bind it to an account
 		next.Reserved = false
 	}
 	for i := range batch {

@@ -209,6 +209,9 @@ func (w *Writer) fetch(ctx, pass context.Context, box *mailbox, follow bool, pag
 // open fills in a.opened for notes that are yet to be judged.
 func (w *Writer) open(ctx context.Context, a *arrivals, opener *noteOpener, silent *silences) error {
 	w.unseal(a, opener)
+	if err := w.client.checkTellersListed(a.opened); err != nil && w.account.Load() == nil {
+		return err
+	}
 	w.meetBanks(ctx, a.opened, silent)
 	if slices.ContainsFunc(a.opened, w.fromStranger) {
 		if err := w.learnEarlyPolicy(ctx); err != nil {

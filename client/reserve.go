@@ -40,7 +40,7 @@ type reserving struct {
 
 // mayPay reports whether no Outbox can send money under a payment's key.
 func (w *Writer) mayPay(p *writer.Payment) bool {
-	return p.Reserved || w.reserving.reach == everyKey
+	return p.Reserved || w.reserving.reach == everyKey || w.account.Load() != nil && keyed.IsPayID(p.ID)
 }
 
 // reserveQueued starts to reserve the keys of the first payments that wait for that.
@@ -54,7 +54,7 @@ func (w *Writer) reserveQueued() {
 		switch {
 		case len(r.asked) >= maxReserving, mustAskReach && len(r.asked) > 0:
 			return
-		case p.Reserved || r.asked[p]:
+		case w.mayPay(p) || r.asked[p]:
 		case !host{w}.Checked(p): // the record of a rejected repeat, or a thief's, must not hide that the chain has paid it
 		case mustAskReach:
 			w.ask(p, w.reserveAll)

@@ -29,7 +29,7 @@ func TestAWaitFailsUnlessEveryStreamSavesANewWrite(t *testing.T) {
 }
 
 func TestAnUntimedRecordIsExcusedOnlyTheLengthOfStalls(t *testing.T) {
-	stalls := []string{"a stall", "no recovery", "a locked chain", "a long duel"}
+	stalls := []string{"a stall", "no recovery", "a locked chain", "a long duel", "a slow takeover"}
 	for _, d := range doctorings {
 		r := honest()
 		r.Untimed = true

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -21,12 +20,15 @@ func inboxCommand() *cobra.Command {
 	}
 	return asKeyHolder(cmd, "the recipient", func(s *session) error {
 		empty := true
+		var unclaimed []deskd.Received // which a later advice may take back
 		for note, err := range s.Inbox(cmd.Context(), s.key) {
 			if note.Silent() {
 				continue
 			}
 			if err == nil && note.Stamp.IsBounce() {
 				err = emitBounce(cmd, &note)
+			} else if note.Advice != nil && !note.Advice.Open {
+				unclaimed = append(unclaimed, deskd.ReceivedOf(&note, s.Network().Trusted...))
 			} else if err == nil {
 				err = emitNote(cmd, deskd.ReceivedOf(&note, s.Network().Trusted...), false)
 			}
@@ -38,7 +40,7 @@ func inboxCommand() *cobra.Command {
 		if empty && !wantsJSON(cmd) {
 			progress(cmd, "No notes are waiting.")
 		}
-		return nil
+		return emitNotes(cmd, unclaimed, false)
 	})
 }
 
@@ -67,9 +69,22 @@ func emitBounce(cmd *cobra.Command, note *client.Incoming) error {
 	return emit(cmd, printed, fmt.Sprintf("bounce from %v, which has left: receive it to get the money back  note %v", note.From, note.ID))
 }
 
+func emitNotes(cmd *cobra.Command, notes []deskd.Received, wallet bool) error {
+	for _, note := range withoutRecalled(notes) {
+		if err := emitNote(cmd, note, wallet); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // emitNote prints a note. One that credits nothing is only mentioned on standard
 // error, so that no script counts it. But a wallet's direct note is still a message, of amount 0.
 func emitNote(cmd *cobra.Command, note deskd.Received, wallet bool) error {
+	if mention := mentionOf(note); mention != "" {
+		progress(cmd, "%s", mention)
+		return nil
+	}
 	printed := printedNote{note.NoteID, note.Amount, note.Asset, string(note.Raw()), note.From, note.Direct, note.Route, 0, false, note.Ref, note.MemoUnproved}
 	text := fmt.Sprintf("%d %s  %s", note.Amount, printable(note.Asset), describeOrigin(note))
 	if !note.Credited {
@@ -119,18 +134,7 @@ func describePassedOn(route deskd.Route) string {
 	return fmt.Sprintf("passed on by %v", route.Via)
 }
 
-// debitTexts has the advices that bring no money.
-var debitTexts = map[client.MovementKind]string{
-	client.MovementPaid:      "Paid %d %s to %v",
-	client.MovementRefused:   "Did not pay %d %s to %v",
-	client.MovementTakenBack: "%d %s went back to %v",
-}
-
 func mentionUncredited(cmd *cobra.Command, note deskd.Received) {
-	if m := note.Advised; m != nil && debitTexts[m.Kind] != "" {
-		progress(cmd, "%s", strings.TrimSuffix(fmt.Sprintf(debitTexts[m.Kind]+": %v", m.Amount, printable(m.Asset), m.Party, m.Reason), ": "))
-		return
-	}
 	if note.Declines != (client.NoteID{}) {
 		progress(cmd, "%d %s %s: %q", note.Amount, printable(note.Asset), describeOrigin(note), note.Raw())
 		return
@@ -274,10 +278,8 @@ func (s *session) printEvents(writer *client.Writer, events iter.Seq2[*client.Ev
 		if err != nil {
 			return err, nil
 		}
-		for _, note := range deskd.EventOf(event, s.Network().Trusted...).Received {
-			if err := emitNote(s.cmd, note, event.Account == (client.Hash{})); err != nil {
-				return nil, err
-			}
+		if err := emitNotes(s.cmd, deskd.EventOf(event, s.Network().Trusted...).Received, event.Account == (client.Hash{})); err != nil {
+			return nil, err
 		}
 		*printed = event.Number
 		if len(event.Received) > 0 {

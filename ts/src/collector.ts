@@ -99,6 +99,12 @@ export class Collector {
   /** Opens a page, and finds out what the draft must know of its senders. */
   async #openFor(draft: Draft, sealed: Sealed[], unanswered: Map<string, Unanswered>): Promise<Waiting[]> {
     const page = await this.opener.open(sealed);
+    // To consume such an advice as a forgery would lose its memo, and leave the balance wrong on every device.
+    const { tellers } = this.pool.login.network;
+    const unlisted = page.some(
+      ({ slip, stamp }) => slip?.type === "advice" && stamp && tellers.get(bytesToHex(stamp.account))?.length === 0,
+    );
+    check(!unlisted, "wrong_network", "the treasury now keeps this wallet's money at tellers, which this network file does not list");
     if (page.some((waiting) => draft.lacksPolicyFor(waiting))) draft.adopt(await this.writer.earlyPolicy());
     return markReplacedKeys(page, draft.policy, (mailbox, note) => isConsumed(this.pool, mailbox, note), unanswered);
   }
