@@ -66,6 +66,7 @@ These are single runs on four cores of a busy machine, with five nodes and the l
 | | 200,000 | 0.93 s | 1.12 s |
 
 The next runs have two more rules, which are not yet merged: a needed laggard skips to the head from 17 transitions behind, and votes without the notes.
+10,000 seeds pass with them, but some scenes then miss their goals in new ways, which were not traced.
 
 | the longest stall | before | after |
 | --- | --- | --- |
@@ -79,6 +80,14 @@ Neither bound gained anything, so neither is in. No rule of flow control became 
 **A wrong guess** was that the past is what stops ailing-needed.json. A throwaway build logged every page for a needed voter, and every call that a chain answered. Nearly all bases left within 2.5 s of the cut, at about 10 KB each.
 In the longest stalls no call of that desk was at any chain, and the next that came was committed within a second. So the time goes before the chain: the load is above what the ailing majority can save, nodes declined
 over 17,000 calls as overloaded, and desks wait for admission or in their own pauses. Which of those two was not traced. The slow disk also answers in bursts, with pauses of 3 s and more, which no bound on bytes shortened.
+
+## What an attack found
+
+A language model that had not written it tried it on real processes.
+
+- Five operators that replaced their disks in turn, each waiting for `node ready`, lost a chain's history for good. That command now also waits until nothing is owed.
+- A chain stopped with three voters, by the first of the places above. That is open. It needs the first design's fragments, so that a replica can set its tail aside.
+- With every archive down, restarts in turn made all five skip, and a note that was 26 s old could be fetched nowhere. That is open. A replica whose archive fails should ask for no base while its peer's store has the pages.
 
 ## Limits
 

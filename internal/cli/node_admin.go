@@ -63,7 +63,7 @@ func (n *managedNode) view(ctx context.Context) (web.View, error) {
 func nodeReadyCommand(path *string) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "ready --config FILE",
-		Short:   "Wait until the node is caught up, reaches a majority and takes notes",
+		Short:   "Wait until the node is caught up, owes no history, reaches a majority and takes notes",
 		Example: "  noterelay node ready --config node.toml --timeout 10m",
 	}
 	timeout := cmd.Flags().Duration("timeout", time.Minute, "how long to wait; 0 asks once")
@@ -78,6 +78,9 @@ func nodeReadyCommand(path *string) *cobra.Command {
 				return stranger
 			}
 			why = cmp.Or(why, err)
+			if why == nil && holding.Owes {
+				why = errors.New("it votes, but still owes history, and counts as a lost disk until it has fetched that")
+			}
 			if why == nil {
 				return emit(cmd, map[string]bool{"ready": true}, "The node is ready.")
 			} else if !pause.For(ctx, adminPoll) {

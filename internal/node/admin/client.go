@@ -23,6 +23,7 @@ type Holding struct {
 	Operator   int  `json:"operator"`
 	Shards     int  `json:"shards"`
 	SafeToStop bool `json:"safe_to_stop"`
+	Owes       bool `json:"owes_history,omitempty"`
 }
 
 // A Wait says why a node cannot vote yet.

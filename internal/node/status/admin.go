@@ -105,9 +105,12 @@ func (p *Process) route(serve func(*Node, *http.Request) (any, error)) http.Hand
 
 var errNotRunning = errors.New("the node is opening its disk, or waiting for room on it")
 
-func (n *Node) serveHolding(*http.Request) (any, error) {
+func (n *Node) serveHolding(r *http.Request) (any, error) {
 	shards, safe := n.Cluster.Holding()
-	return admin.Holding{Operator: int(n.Self.Operator), Shards: shards, SafeToStop: safe}, nil
+	ctx, cancel := context.WithTimeout(r.Context(), majorityPatience) // the loop may be stuck
+	defer cancel()
+	whole := loop.Get(ctx, n.Loop, func(core *protocol.Core) bool { return n.storage(core).owed == 0 })
+	return admin.Holding{Operator: int(n.Self.Operator), Shards: shards, SafeToStop: safe, Owes: !whole}, nil
 }
 
 func (n *Node) serveRetire(r *http.Request) (any, error) {
