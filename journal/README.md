@@ -26,8 +26,13 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 
 - [crediting-notes](crediting-notes.md): Whose notes a desk believes
 - [retail-money](retail-money.md): Money that a wallet can spend at any desk
-- [tellers](tellers.md): The tellers' rules, what attacked them, and the wiring that is left
+- [tellers](tellers.md): The tellers' rules, and what attacked them
 - [tellers-review](tellers-review.md): A model's review of those rules
+- [writer-on-rules](writer-on-rules.md): How one writer drives those rules as a desk, a teller or a lone key
+- [teller-hosts](teller-hosts.md): Setting tellers up, bounding their folders, and timing their takeovers
+- [orders](orders.md): A wallet's order, and the wait for its verdict
+- [browser-with-tellers](browser-with-tellers.md): What the TypeScript client's promises rest on, and the page's offline copy
+- [sweep](sweep.md): Moving the old money to the tellers
 - [slips](slips.md): Four ways to seal the tellers' notes, timed
 - [totals-and-defaults](totals-and-defaults.md): A treasury's total, and safe founding
 - [one-id-one-note](one-id-one-note.md): One id means one note, on any machine
@@ -87,6 +92,10 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [visits](visits.md): The roofline of a visit, and a cheaper opening
 - [storage](storage.md): A log in front of Pebble
 - [segments](segments.md): The files in which notes wait
+- [gateways](gateways.md): A gateway against the same cores, and the roofline of a connection
+- [cheap-members](cheap-members.md): What a desk and a teller spend on a payment
+- [catalog](catalog.md): Notes that wait by the million
+- [skipping](skipping.md): Voting without a chain's past, with its argument and model
 - [tiers](tiers.md): Moving old history to an archive, small files and dead lanes
 
 ## Measurements and checks
