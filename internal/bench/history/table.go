@@ -12,7 +12,7 @@ const (
 )
 
 // A Table is an unordered bag of rows. Add is safe for concurrent use, and
-// never copies earlier rows. Read a table only after the last Add.
+// never copies earlier rows. A reader sees at least the rows that were added before it began.
 type Table[T any] struct {
 	stripes [stripes]stripe[T]
 }
@@ -41,7 +41,10 @@ func (t *Table[T]) Add(rows ...T) {
 // Chunks returns all the rows, in pieces that goroutines can share out.
 func (t *Table[T]) Chunks() (chunks [][]T) {
 	for i := range t.stripes {
-		chunks = append(chunks, t.stripes[i].chunks...)
+		s := &t.stripes[i]
+		s.mu.Lock()
+		chunks = append(chunks, s.chunks...)
+		s.mu.Unlock()
 	}
 	return chunks
 }
