@@ -101,3 +101,25 @@ func TestAKeyJoinsOnlyIfThatStrandsNoMoneyAndPaysNoIDAgain(t *testing.T) {
 		return desk.State().Balances.Of("USD").Equals64(50)
 	})
 }
+
+func TestADeskDoesNotPayWhatItsKeyOrderedBeforeItJoined(t *testing.T) {
+	tr := newTreasury(newWorld(t), 1)
+	key, rent := tr.paidWallet(30), usd(tr.desks[0], 30)
+	for _, teller := range tr.tellerWriters { // with a verdict, the key could not join at all
+		try.OK(t, teller.Close())
+	}
+	device := tr.device(key)
+	device.PayAsync("rent", rent, func(client.Result) {})
+	tr.eventually("the order waits", func() (waits bool) {
+		for _, note := range tr.inbox(tr.home(key), 0) {
+			waits = waits || note.Kind == client.KindOrder
+		}
+		return waits
+	})
+	device.Crash()
+	tr.send(usd(key, 100))
+	desk := tr.writer(tr.client, key, client.WriterOptions{Account: tr.add(key)})
+	try.OK(t, desk.Receive(t.Context()))
+	expect(t, result(desk.Pay(t.Context(), "rent", rent)), client.InDoubt)
+	tr.expectBalance(key, 100)
+}
