@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"testing"
 
 	"noterelay.example/noterelay/client"
@@ -63,6 +64,16 @@ func TestARunningDeskJudgesADepositByTheLatestRoster(t *testing.T) {
 			tr.expectBalance(desk, deposit+5)
 		})
 	}
+}
+
+func TestARunningTellerHearsOfANewBankByItself(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	bank := tr.paidWallet(500)
+	tr.amend(func(r *client.Roster) { r.AddBank(bank.Address()) }, tr.desks...)
+	device := tr.device(bank)
+	tr.eventually("the teller calls it a bank", func() bool { // and until then, this an overdraft
+		return errors.Is(result(device.Pay(t.Context(), "", usd(tr.desks[0], 501))).Err, slip.FromBank)
+	})
 }
 
 func TestANewBankCannotSpendWhatItWasPaid(t *testing.T) {

@@ -255,6 +255,23 @@ func (e *economy) expectAll(total func() uint64) {
 	}
 }
 
+// expectCoveredAccounts holds what the wallets could draw to what their tellers have, which is all that the other sums count.
+func (e *economy) expectCoveredAccounts() {
+	e.t.Helper()
+	defer e.runTellers()()
+	e.eventually("the accounts add up to the tellers' balances", func() bool {
+		accounts, held := e.accountOf(*e.altered), client.Amount{}
+		for _, p := range e.parties {
+			if p.teller {
+				held = held.Add(try.Value(e.client.OwnBalances(e.t.Context(), p.key)).Of("USD"))
+			} else if !p.desk {
+				accounts = accounts.Add(e.accountOf(p.key))
+			}
+		}
+		return accounts == held
+	})
+}
+
 func (e *economy) expectEveryPath() {
 	counts := []int64{e.returned.Load(), e.back.Load(), e.passed.Load(), e.to.Load()}
 	e.t.Logf("sent back, returns credited, orders paid, and credited after that: %v", counts)
@@ -291,6 +308,7 @@ func TestAnAlteredWalletNeitherMakesNorDestroysMoney(t *testing.T) {
 				e.settle()
 			}
 			e.expectAll(e.settle)
+			e.expectCoveredAccounts()
 			e.expectEveryPath()
 		})
 	}

@@ -11,6 +11,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/protocol/output"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
@@ -148,4 +149,22 @@ func (w *world) clog(desk, wallet client.Key) {
 		}
 		return full
 	})
+}
+
+func TestAWalletWithAFullMailboxLosesNoRefund(t *testing.T) {
+	tr := newTreasury(newWorld(t, func(c *node.Config) { c.MailboxQuota = 64 << 10 }), 2)
+	desk, shop, wallet, stranger := tr.desks[0], tr.desks[1], tr.paidWallet(100), tr.funded(1)
+	tr.pay(wallet, usd(shop, 100))
+	tr.clog(stranger, wallet)
+	tr.receiveWith(shop, turnDown, 1)
+	tr.awaitUSD(tr.home(wallet), 100)
+	tr.eventually("nothing waits for room", func() bool {
+		sending := try.Value(tr.client.IsSending(t.Context(), stranger, wallet.Address())) ||
+			try.Value(tr.client.IsSending(t.Context(), tr.home(wallet), wallet.Address()))
+		tr.receive(wallet, 0)
+		return !sending
+	})
+	tr.settleUntil(100, wallet)
+	tr.pay(wallet, usd(desk, 100))
+	tr.settleUntil(deposit, desk)
 }

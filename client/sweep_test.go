@@ -42,16 +42,23 @@ func (tr *treasury) expectAccount(wallet client.Key, want uint64, receivers ...c
 		for _, key := range receivers {
 			tr.receive(key, 0)
 		}
-		ref := tr.order(wallet, usd(tr.bank, math.MaxUint64))
-		var refusal *client.Advice
-		tr.eventually("the refusal", func() bool {
-			return slices.ContainsFunc(tr.inbox(wallet, 1), func(n client.Incoming) bool { refusal = n.Advice; return n.Ref == ref })
-		})
-		if held := refusal.Balances.Of("USD"); held.Cmp64(want) > 0 {
+		held := tr.accountOf(wallet)
+		if held.Cmp64(want) > 0 {
 			tr.t.Fatalf("the account holds %v, want %d", held, want)
 		}
-		return refusal.Balances.Of("USD").Equals64(want)
+		return held.Equals64(want)
 	})
+}
+
+// accountOf returns the USD that a wallet's home states when it refuses an order.
+func (tr *treasury) accountOf(wallet client.Key) client.Amount {
+	tr.t.Helper()
+	ref := tr.order(wallet, usd(tr.bank, math.MaxUint64))
+	var refusal *client.Advice
+	tr.eventually("the refusal", func() bool {
+		return slices.ContainsFunc(tr.inbox(wallet, 1), func(n client.Incoming) bool { refusal = n.Advice; return n.Ref == ref })
+	})
+	return refusal.Balances.Of("USD")
 }
 
 func (w *world) recordsOf(key client.Key) map[string]string {
@@ -137,6 +144,24 @@ func TestAWalletSpendsWhatEachDeskHasSweptAndNoMore(t *testing.T) {
 	tr.awaitHolding(wallet, 105, 0)
 	tr.receive(wallet, 0)
 	tr.expectAccount(wallet, 100, early, heir)
+}
+
+// Release b39d9fb recorded no desk's account, and 07626a5 could record the first trusted one in its place.
+func TestAnUpgradedWalletSpendsAllItsMoneyOfTheSecondTreasury(t *testing.T) {
+	first := client.Hash{1}
+	for name, record := range map[string][]byte{"no record": nil, "a wrong record": first[:]} {
+		t.Run(name, func(t *testing.T) {
+			tr := newBareTreasury(newWorld(t), 2)
+			older, newer, second := tr.desks[0], tr.desks[1], tr.account.ID(tr.Network)
+			tr.Network.Trusted = []client.Hash{first, second}
+			wallet := tr.earlierWallet(older, newer)
+			tr.record(wallet, ledger.Edit{Key: ledger.AccountKey(older.Address()), Value: record}, ledger.Edit{Key: ledger.AccountKey(newer.Address()), Value: second[:]})
+			tr.expectAccount(wallet, 200, older, newer)
+			tr.pay(wallet, usd(newer, 200))
+			tr.settleUntil(deposit+200, newer)
+			tr.awaitHolding(wallet, 5, 0)
+		})
+	}
 }
 
 func TestAWalletCannotPayItsSharesFromItsOwnBalance(t *testing.T) {
@@ -305,4 +330,29 @@ func TestTheFateOfAnEarlierPaymentShowsThatItCameBack(t *testing.T) {
 		}
 		tr.receiveWith(wallet, client.WriterOptions{State: folder}, 0)
 	}
+}
+
+func TestFateBelievesNoEarlierReturnOfSpentMoney(t *testing.T) {
+	tr, wallet := newBareTreasury(newWorld(t), 2), client.GenerateKey()
+	desk := tr.desks[0]
+	back := tr.payOwed(desk, wallet, 5, client.Route{})
+	paid := back.route.Returns
+	tr.receive(wallet, 1)
+	expectFate := func(when string, waiting int, want client.Fate) {
+		tr.inbox(desk, waiting)
+		legs := []client.Leg{{Part: client.Part{Via: wallet.Address(), Amount: 5, NoteID: paid.Note}, To: wallet.Address(), Number: paid.Number, Saved: true}}
+		try.OK(t, tr.client.Trace(t.Context(), desk, 0, legs))
+		if legs[0].Fate != want {
+			t.Errorf("%s it is %v, want it %v", when, legs[0].Fate, want)
+		}
+	}
+	// A true return that waits for a carry-over looks the same, until the writer has decided.
+	tr.forge(wallet, spendVia(desk, tr.bank, 1), back)
+	expectFate("while the spending waits too", 2, client.Unknown)
+	tr.receive(desk, 2)
+	expectFate("after the desk dropped the return", 0, client.Consumed)
+	tr.forge(wallet, back)
+	expectFate("once the money is spent", 1, client.Unknown)
+	tr.receive(desk, 1)
+	tr.expectBalance(desk, deposit-5)
 }

@@ -45,6 +45,24 @@ func TestBothClientsGetBackWhatTheyPaidADeskThatLeaves(t *testing.T) {
 	n.collects(heir, 107)
 }
 
+func TestTheInboxListsABounce(t *testing.T) {
+	n := newNetwork(t)
+	leaver := n.desk(2)
+	n.mint(n.wallet, 70)
+	paid := n.transfer("pay", n.wallet, leaver, 30)
+	n.amend([]string{"--remove", n.address(leaver)}, "--abandon")
+	type waiting struct {
+		Bounce                bool
+		Amount, From, Returns string
+	}
+	var listed []waiting
+	eventually(t, "the inbox lists the bounce", func() bool {
+		listed = objects[waiting](t, n.client("inbox", "--key", n.wallet).exits(0).stdout)
+		return len(listed) == 1
+	})
+	equal(t, "its line", listed[0], waiting{true, "0", n.address(leaver), paid})
+}
+
 func TestReceiveBesideALeavingDeskWaitsForNoPayment(t *testing.T) {
 	n := newNetwork(t)
 	leaver, heir := n.desk(0), n.desk(1)

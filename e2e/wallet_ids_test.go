@@ -7,14 +7,30 @@ import (
 )
 
 func TestAnIDThatTheBrowserRefusedIsPaidByNoOtherStore(t *testing.T) {
-	n, b := walletPage(t)
-	n.receive(n.wallet, n.payWallet(0, 60))
-	shop := n.desk(1)
+	fromEachSource(t, refusedIDStaysUnpaid)
+}
+
+// fromEachSource runs a test on a wallet whose money is in its account, and on one whose money is in its own balance.
+func fromEachSource(t *testing.T, test func(n *network, b *browser, fund func(amount uint64))) {
+	t.Parallel()
+	t.Run("from an account", func(t *testing.T) {
+		n, b := walletPage(t)
+		test(n, b, func(amount uint64) { n.receive(n.wallet, n.payWallet(0, amount)) })
+	})
+	t.Run("from its own balance", func(t *testing.T) {
+		n, b := walletPage(t)
+		test(n, b, func(amount uint64) { n.mint(n.wallet, amount) })
+	})
+}
+
+func refusedIDStaysUnpaid(n *network, b *browser, fund func(uint64)) {
+	fund(60)
+	t, shop := n.T, n.desk(1)
 	for _, id := range []string{"order", client.NewPayID()} {
 		equal(t, "the first try", script[string](n, b, "leaveInDoubt", n.wallet, shop, id), "in_doubt")
 		n.transfer("pay", n.wallet, n.desk(2), 30)
 		equal(t, "its repeat elsewhere", script[outcome](n, b, "fresh", n.wallet, shop, "pay", id, 60).Outcome, "refused")
-		n.receive(n.wallet, n.payWallet(0, 30))
+		fund(30)
 		equal(t, "the first store", script[string](n, b, "settle", n.wallet, shop), "unknown refused")
 		equal(t, "another amount", script[outcome](n, b, "fresh", n.wallet, shop, "pay", id, 1).Outcome, "id_reused")
 		n.awaitBalance(n.wallet, 60)

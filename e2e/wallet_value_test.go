@@ -65,6 +65,14 @@ func TestTwoBrowsersTakeTurnsWithOneKey(t *testing.T) {
 	n.awaitBalance(n.wallet, 100-9)
 }
 
+func TestTwoBrowsersTakeTurnsWithOneChain(t *testing.T) {
+	n, b := walletPage(t)
+	n.mint(n.wallet, 100)
+	outcomes := script[[]string](n, b, "race", n.wallet, n.desk(0))
+	equal(t, "outcomes", strings.Join(outcomes, " "), strings.TrimSpace(strings.Repeat("saved ", 10)))
+	n.holds(n.wallet, 100-9)
+}
+
 func TestTheBrowserClientResumesFromAStoredRegister(t *testing.T) {
 	n, b := walletPage(t)
 	n.mint(n.wallet, 105)

@@ -15,3 +15,6 @@ Each pinned a rule of wallets that spent through desks. All are in `client/`. Ot
 | `TestARecoveredDeskKeepsItsMoneyAndItsDebts` | `TestARecoveredDeskAndItsWalletsKeepTheirMoney` |
 | `TestARecoveredDeskOwesItsBankNothingForWantOfAList` | `TestARecoveredDeskPaysNoBankAsAWalletForWantOfAList` |
 | `TestADeskSaysThatMoneyWaitsForRoom`, in `internal/cli/deskd` | `TestADeskSaysThatItHadNoRoomForAnAsset`. That money now goes back. |
+| `TestANewBankCannotSpendWhatItWasPaid`, with a running desk that is told nothing | The same test, which has the tellers read the roster first. That is looser: a teller takes up to 2 s to hear of a bank. `TestARunningTellerHearsOfANewBankByItself` shows that it does. |
+| `TestAnAlteredWalletNeitherMakesNorDestroysMoney`, which drew all that desks would give | The same test, in which the accounts add up to the tellers' balances. |
+| `TestAChainRecordsEachMovement` and `TestGoAndTypeScriptReadEachOthersMovements`, with a wallet's ids | The same tests, without them. An advice has only a payment's `Ref`. |

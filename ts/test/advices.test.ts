@@ -67,3 +67,10 @@ test("a payment comes from the richest account that its payee takes, or else fro
     [secondTreasury, treasury, zeroHash, treasury, zeroHash],
   );
 });
+
+test("a wallet pays from an account of over 64 bits", async () => {
+  const [ledger, held] = [new Ledger(), 2n ** 65n + 1n];
+  await ledger.consume([await slipFrom(teller, treasury, advice({}, { balances: new Map([["USD", held]]) }))]);
+  const books = booksOf(ledger, 10n ** 19n);
+  assert.deepEqual([books.view(treasury).balances.get("USD"), books.choose(zeroHash, "USD", 10n ** 19n)], [held, treasury]);
+});
