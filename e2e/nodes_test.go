@@ -127,6 +127,7 @@ func selfSigned(t *testing.T, path string) *x509.CertPool {
 
 func TestBrowserPortHasTLSAndTheSameChecks(t *testing.T) {
 	n := newNetwork(t)
+	n.killTellers() // whose host would take one of the two places
 	n.kill(0)
 	config := n.settings(0)
 	config.MaxConnections, config.WebCert, config.WebKey = 2, filepath.Join(n.home, "web.pem"), filepath.Join(n.home, "web.pem")
