@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/protocol/placement"
@@ -178,14 +179,29 @@ func TestCallsForADeadSiblingAreDeclined(t *testing.T) {
 }
 
 func TestAWriteThatASiblingTookWithItIsInDoubt(t *testing.T) {
-	r := newRig(t, []int{2, 1, 1, 1, 1}, func(c *node.Config) {
+	shareCores(t)
+	r := startRig(t, []int{2, 1, 1, 1, 1}, func(c *node.Config) {
 		if c.Index == 1 { // so its answers never leave
 			c.Dial = func(context.Context, int, string) (net.Conn, error) { return nil, errors.New("cut off") }
 		}
 	})
-	p, l := r.newPost(), r.first(0).open()
-	note := r.note(p.keyOn(1, 2), 8)
-	reply := l.call(nil, &wire.Send{Notes: []format.Note{note}})
+	// Operator 0 rightly stops saying that it votes, once a sibling has been silent for a while.
+	for _, m := range r.machines[0] {
+		m.awaitLog("msg=voting")
+	}
+	r.awaitVoting(1, 2, 3, 4)
+	noteOn := func(index uint32) format.Note {
+		return r.note(r.keyIn(format.Shard(slices.Index(placement.First(rigShards, 2).Homes(), index))), 8)
+	}
+	l, note := r.first(0).open(), noteOn(1)
+	var reply codec.Value
+	// Node 0 forwards only while it is in touch with a majority, and not just after it dialled node 1 too early.
+	// It forwards one call at most, since node 1 is then known to hang.
+	r.await("node 0 forwards the note", func() bool {
+		as[*wire.Receipts](r, l.send(noteOn(0)))
+		reply = l.call(nil, &wire.Send{Notes: []format.Note{note}})
+		return as[*wire.Problem](r, reply).Reason != wire.NotReady
+	})
 	r.refused(reply, wire.InDoubt, "is down")
 	if !slices.Equal(as[*wire.Problem](r, reply).Notes, []format.NoteID{note.ID}) {
 		t.Fatal("the doubt does not name the note")

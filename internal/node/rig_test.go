@@ -45,14 +45,25 @@ var rigsAtOnce = make(chan struct{}, 6)
 
 // newRig starts operators of these sizes, and returns once all vote. Their first two nodes are their seeds.
 func newRig(t *testing.T, sizes []int, changes ...func(*node.Config)) *rig {
+	shareCores(t)
+	return newSoleRig(t, sizes, changes...)
+}
+
+func shareCores(t *testing.T) {
 	t.Parallel()
 	rigsAtOnce <- struct{}{}
 	t.Cleanup(func() { <-rigsAtOnce })
-	return newSoleRig(t, sizes, changes...)
 }
 
 // newSoleRig is newRig for a test that moves so many bytes that no other should run beside it.
 func newSoleRig(t *testing.T, sizes []int, changes ...func(*node.Config)) *rig {
+	r := startRig(t, sizes, changes...)
+	r.awaitVoting(0, 1, 2, 3, 4)
+	return r
+}
+
+// startRig waits for no operator to vote.
+func startRig(t *testing.T, sizes []int, changes ...func(*node.Config)) *rig {
 	cluster := testnet.New("rig", rigShards, testnet.NewKeys(len(sizes)), func(operator int) int { return min(sizes[operator], 2) })
 	t.Cleanup(cluster.Close)
 	r := &rig{T: t, Cluster: cluster, net: cluster.Network, changes: changes, machines: make([][]*machine, len(sizes))}
@@ -64,7 +75,6 @@ func newSoleRig(t *testing.T, sizes []int, changes ...func(*node.Config)) *rig {
 		}
 	}
 	r.client = r.connect(client.Options{Timeout: rigPatience})
-	r.awaitVoting(0, 1, 2, 3, 4)
 	return r
 }
 
