@@ -50,7 +50,7 @@ func TestEachStoredNetworkKeepsEverythingAndGoesOnTrading(t *testing.T) {
 
 func keepsEverything(t *testing.T, w *world) {
 	w.reopen(0)
-	defer w.Close()
+	t.Cleanup(w.Close)
 	if stored := try.Value(client.LoadNetwork(w.path("network.toml"))); stored.ID != w.Network.ID {
 		t.Fatal("the network file names another network")
 	}
@@ -64,6 +64,7 @@ func keepsEverything(t *testing.T, w *world) {
 		t.Errorf("the saved root has height %d, want %d", root.Height(), w.Height)
 	}
 	w.audit(nil)
+	w.addTellers()
 
 	writers := map[string]*client.Writer{}
 	for _, name := range []string{"fx", "rates", "wallet", "late"} {
@@ -73,7 +74,8 @@ func keepsEverything(t *testing.T, w *world) {
 	}
 	w.repeatEveryWrite(writers)
 	w.carryOver(writers["rates"])
-	for name, writer := range writers {
+	for _, name := range []string{"fx", "rates", "wallet", "late"} { // a desk sweeps when it receives
+		writer := writers[name]
 		w.deposit("again-"+name, name, 50)
 		w.receive(writer, name)
 		w.pay(writer, note{ID: "fee-" + name, From: name, To: "rates", Amount: 3})
@@ -89,13 +91,16 @@ func (w *world) checkOperator(c *client.Client) {
 	for _, name := range []string{"fx", "rates", "wallet", "late"} {
 		want := w.notesTo(name, false)
 		w.eventually(name+"'s waiting notes", func() bool { // one was still on its way from its payer
-			return slices.Equal(describe(try.All(c.Inbox(w.t.Context(), w.key(name)))), want)
+			return slices.Equal(describe(slices.DeleteFunc(try.All(c.Inbox(w.t.Context(), w.key(name))), isAdvice)), want)
 		})
 		if got := try.Value(c.Balance(w.t.Context(), w.key(name))).Balances.Of("USD"); !got.Equals64(w.Balances[name]) {
 			w.t.Errorf("%s has %v, want %d", name, got, w.Balances[name])
 		}
 	}
 }
+
+// isAdvice reports a teller's word to a wallet, which moves no money.
+func isAdvice(n client.Incoming) bool { return n.Kind == client.KindAdvice }
 
 // checkEvents finds every consumed note in its recipient's state folder, and spent at the operators.
 func (w *world) checkEvents(writer *client.Writer, name string) {

@@ -50,6 +50,8 @@ type world struct {
 	t      *testing.T
 	dir    string
 	client *client.Client
+
+	amended *client.Account // once it has tellers
 }
 
 func (w *world) path(name string) string { return filepath.Join(w.dir, name) }
@@ -59,7 +61,20 @@ func (w *world) key(name string) client.Key {
 }
 
 func (w *world) account() *client.Account {
+	if w.amended != nil {
+		return w.amended
+	}
 	return try.Value(client.LoadAccount(w.path("treasury.toml")))
+}
+
+// addTellers is the upgrade's first step after the nodes.
+func (w *world) addTellers() {
+	keys, p := testnet.NewKeys(2), w.account().Propose()
+	p.Roster.AddTellers(keys[0].Address(), keys[1].Address())
+	approvals := []client.Approval{p.Sign(w.Network, w.key("fx")), p.Sign(w.Network, w.key("rates"))}
+	w.amended = try.Value(w.client.Amend(w.t.Context(), w.key("fx"), p, approvals))
+	w.RunTellers(w.t, w.amended, keys)
+	w.client = w.connect()
 }
 
 func (w *world) place(c *node.Config) {
@@ -127,16 +142,19 @@ func (w *world) receive(writer *client.Writer, name string) {
 	}
 	w.eventually(name+"'s balance", func() bool {
 		check(writer.Receive(w.t.Context()))
-		return writer.State().Balances.Of("USD").Equals64(w.Balances[name])
+		return try.Value(w.client.Balance(w.t.Context(), w.key(name))).Balances.Of("USD").Equals64(w.Balances[name])
 	})
 }
 
-// audit waits for a root that holds both desks' last transitions.
+// audit waits for a root that holds every partition's last transition.
 func (w *world) audit(since *client.Root) (root *client.Root) {
 	ctx := w.t.Context()
-	height := try.Value(w.client.Balance(ctx, w.key("fx"))).Number + try.Value(w.client.Balance(ctx, w.key("rates"))).Number
 	w.eventually("the root", func() bool {
 		root = try.Value(w.client.Audit(ctx, w.key("auditor"), w.account(), since, nil))
+		var height uint64
+		for _, partition := range w.account().Partitions {
+			height += try.Value(w.client.Head(ctx, w.key("auditor"), partition)).Number
+		}
 		return root.Height() == height
 	})
 	return root
