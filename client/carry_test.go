@@ -82,7 +82,9 @@ func TestABankIsCarriedOnlyWhatItHasNotCollected(t *testing.T) {
 	account := &client.Account{Partitions: []client.Address{desk}, Banks: []client.Address{bank}}
 	for _, deposits := range []uint64{10, 5000} {
 		tally := &client.Tally{Desk: desk, Paid: dollars(490), Credited: dollars(deposits), Unspendable: dollars(90)}
-		if got := try.Value(client.Unspent(account, desk, tally)); !slices.Equal(got, dollars(90)) {
+		want := dollars(90)
+		want[0].Uncollected = 90
+		if got := try.Value(client.Unspent(account, desk, tally)); !slices.Equal(got, want) {
 			t.Errorf("after deposits of %d the desk owes %v", deposits, got)
 		}
 	}

@@ -27,7 +27,7 @@ func (w *Writer) carryOver(leaver *Address, debt Debt, done func(Result)) {
 		done(refused(NoteID{}, err))
 		return
 	}
-	message := Payment{To: debt.Wallet, Asset: debt.Asset, Memo: money.CarryMemo(debt.Amount)}
+	message := Payment{To: debt.Wallet, Asset: debt.Asset, Memo: money.Carried{Amount: debt.Amount, Uncollected: debt.Uncollected}.Memo()}
 	w.submit([]Outgoing{{ID: upgrade.CarryID(leaver, debt), Payment: message}}, done)
 }
 
@@ -39,7 +39,7 @@ func (d *draft) oweCarried(out Outgoing) error {
 	if d.account == nil || d.opaque || d.account.Index(out.To) >= 0 {
 		return errCarryNeedsDesk
 	}
-	amount, _ := money.CarriedIn(out.Memo)
-	upgrade.Carry(d, upgrade.CarriedFor(d.key.Address(), out.ID), Debt{Wallet: out.To, Asset: out.Asset, Amount: amount}, &d.Balances)
+	carried, _ := money.CarriedIn(out.Memo)
+	upgrade.Carry(d, upgrade.CarriedFor(d.key.Address(), out.ID), Debt{Wallet: out.To, Asset: out.Asset, Amount: carried.Amount}, &d.Balances)
 	return nil
 }

@@ -144,8 +144,9 @@ func (r *Records) markUnspendable(flows []upgrade.Flow, returned map[returnedNot
 // shares returns the debts that the event carried over.
 func (e *Event) shares() (shares []upgrade.Share) {
 	for _, out := range e.Paid {
-		if amount, said := money.CarriedIn(out.Memo); said && strings.HasPrefix(out.ID, carryIDPrefix) {
-			shares = append(shares, upgrade.Share{Desk: upgrade.CarriedFor(e.Partition, out.ID), Debt: Debt{Wallet: out.To, Asset: out.Asset, Amount: amount}})
+		if carried, said := money.CarriedIn(out.Memo); said && strings.HasPrefix(out.ID, carryIDPrefix) {
+			debt := Debt{Wallet: out.To, Asset: out.Asset, Amount: carried.Amount, Uncollected: carried.Uncollected}
+			shares = append(shares, upgrade.Share{Desk: upgrade.CarriedFor(e.Partition, out.ID), Debt: debt})
 		}
 	}
 	return shares

@@ -39,6 +39,8 @@ A disclosure now counts such a debt until it is swept. So it needs no old roster
 - A desk that joined under an old release could spend its void debt by an old note to pass on. The economy's desks never send one.
 - A return for a desk that had left always waited for a question, so later notes overtook it. With the leaver's key in the register it now asks nothing.
 - A wallet of the first release showed its money twice from the carry-over until it collected the message: 1,550 for 800.
+- A carry-over's message took a payment that the wallet had never collected out of its own balance: 456 for 463 in the first stored network. The message now names the part that the tally
+  found uncollected. That misses a payment which this release collects before the tally. The wallet cannot count those itself, since a payment does not say which release made it.
 - `fate` did not know the slips that bring an old payment back, so the upgrade under load from the first release found four balances that their payments' fates did not explain. A desk now also tells a wallet when what it passed on comes back.
 - I had an heir inherit the owners of payments out of suspense. Seed 46 showed the leaver itself taking such a bounce after it had handed those over, so I took that out. The heir still keeps such money as its own.
 

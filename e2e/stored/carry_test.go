@@ -43,7 +43,7 @@ func TestOnlyTheFirstReleasesPaymentsAreCarriedOver(t *testing.T) {
 		tallies := []*client.Tally{try.Value(w.tally("fx", w.path("state"))), try.Value(w.tally("rates", w.path("state")))}
 		var want []client.Debt
 		for _, amount := range amounts {
-			want = append(want, client.Debt{Wallet: w.key("wallet").Address(), Asset: "USD", Amount: amount})
+			want = append(want, client.Debt{Wallet: w.key("wallet").Address(), Asset: "USD", Amount: amount, Uncollected: amount})
 		}
 		if got := try.Value(client.Unspent(w.account(), w.key("rates").Address(), tallies...)); !slices.Equal(got, want) {
 			t.Errorf("%s: rates owes %v, want %v", folder, got, want)

@@ -156,26 +156,45 @@ func (d *Draft) ReleaseEarlier(key string, to format.Address, held *seal.Content
 }
 
 // The first release recorded no debts. A desk carries such a balance over with a message to the wallet.
-const memoCarriedOver = "the desk carries over an earlier balance of " // and the amount
+const (
+	memoCarriedOver = "the desk carries over an earlier balance of " // and the amount
+	memoUncollected = ", of which the wallet had not collected "     // and that part, if there is one
+)
 
 // CarryMemo returns the message that tells a wallet of such a debt.
 func CarryMemo(amount uint64) []byte { return fmt.Append(nil, memoCarriedOver, amount) }
 
-// CarriedIn is the inverse of CarryMemo.
-func CarriedIn(memo []byte) (amount uint64, said bool) {
-	digits, said := bytes.CutPrefix(memo, []byte(memoCarriedOver))
-	if !said {
-		return 0, false
+// Carried is what such a message says. Uncollected is the part of Amount that never reached the wallet's own balance.
+type Carried struct{ Amount, Uncollected uint64 }
+
+// Memo returns the message.
+func (c Carried) Memo() []byte {
+	if c.Uncollected == 0 {
+		return CarryMemo(c.Amount)
 	}
-	amount, err := strconv.ParseUint(string(digits), 10, 64)
-	return amount, err == nil
+	return fmt.Append(CarryMemo(c.Amount), memoUncollected, c.Uncollected)
+}
+
+// CarriedIn is the inverse of Memo.
+func CarriedIn(memo []byte) (_ Carried, said bool) {
+	figures, said := bytes.CutPrefix(memo, []byte(memoCarriedOver))
+	if !said {
+		return Carried{}, false
+	}
+	whole, part, hasPart := strings.Cut(string(figures), memoUncollected)
+	if !hasPart {
+		part = "0"
+	}
+	amount, err := strconv.ParseUint(whole, 10, 64)
+	uncollected, partErr := strconv.ParseUint(part, 10, 64)
+	return Carried{amount, min(uncollected, amount)}, err == nil && partErr == nil
 }
 
 // message books an output with no amount. A wallet has no share for money that is carried over, so only this takes it out of its own balance.
 func (d *Draft) message(stamp *format.Stamp, asset string, memo []byte) Verdict {
 	_, trusted := d.facts.Trusted[stamp.Account]
 	if carried, said := CarriedIn(memo); said && trusted && d.facts.Account == nil {
-		d.debitAtMost(asset, amount{Lo: carried})
+		d.debitAtMost(asset, amount{Lo: carried.Amount - carried.Uncollected})
 	}
 	return Verdict{}
 }

@@ -15,6 +15,8 @@ type Debt struct {
 	Wallet format.Address `json:"wallet"`
 	Asset  string         `json:"asset"`
 	Amount uint64         `json:"amount,string"`
+	// Uncollected is the part of a debt to carry over that is not in the wallet's own balance.
+	Uncollected uint64 `json:"uncollected,string,omitempty"`
 }
 
 // A Tally sums what went between a desk and outsiders with no record of a debt.
@@ -57,7 +59,7 @@ func (s sums) list() (debts []Debt) {
 	order := func(a, b purse) int { return cmp.Or(a.wallet.Compare(b.wallet), cmp.Compare(a.asset, b.asset)) }
 	for _, p := range slices.SortedFunc(maps.Keys(s), order) {
 		if s[p] > 0 {
-			debts = append(debts, Debt{p.wallet, p.asset, s[p]})
+			debts = append(debts, Debt{Wallet: p.wallet, Asset: p.asset, Amount: s[p]})
 		}
 	}
 	return debts
@@ -170,11 +172,29 @@ func Unspent(account *format.Account, desk format.Address, tallies ...*Tally) ([
 		for _, debt := range tally.Unspendable { // a bank can no longer collect that, so the sweep puts it in suspense
 			if tally.Desk == desk && account.EverBank(debt.Wallet) {
 				share.add(debt.Wallet, debt.Asset, debt.Amount)
+				if p := (purse{debt.Wallet, debt.Asset}); carried[desk][p] == 0 {
+					kept[desk][p] = share[p]
+				}
 			}
 		}
 	}
 	maps.Copy(share, carried[desk])
-	return share.list(), nil
+	return withUncollected(share.list(), desk, kept[desk], tallies), nil
+}
+
+// withUncollected fills that in. A share that is carried over keeps what its message said, or a repeat would be another payment.
+func withUncollected(debts []Debt, desk format.Address, uncollected sums, tallies []*Tally) []Debt {
+	for _, tally := range tallies {
+		for _, share := range tally.Shares {
+			if share.Desk == desk {
+				uncollected.add(share.Wallet, share.Asset, share.Uncollected)
+			}
+		}
+	}
+	for i, debt := range debts {
+		debts[i].Uncollected = uncollected[purse{debt.Wallet, debt.Asset}]
+	}
+	return debts
 }
 
 // deduct takes as much of an amount as it can, and returns the rest.

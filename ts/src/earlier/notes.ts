@@ -58,10 +58,15 @@ export function meaningOf(self: Uint8Array, note: Arrival, stamp: Stamp, plain: 
   return owed ? nothing(reasons.atHome) : { is: "transfer", payment: paymentOf(plain, note.from, self, note.id) };
 }
 
-/** The first release recorded no debts. Returns the amount that a desk's message says it has since taken on. */
+const carryMemo = /^the desk carries over an earlier balance of 0*(\d{1,20})(?:, of which the wallet had not collected 0*(\d{1,20}))?$/;
+
+/** The first release recorded no debts. Returns how much of the wallet's own balance a desk's message says it has since taken on. */
 export function carriedIn(memo: Uint8Array): bigint | undefined {
-  const figure = /^the desk carries over an earlier balance of 0*(\d{1,20})$/.exec(toText(memo))?.[1];
-  return figure !== undefined && BigInt(figure) <= maxU64 ? BigInt(figure) : undefined;
+  const [, whole, part = "0"] = carryMemo.exec(toText(memo)) ?? [];
+  if (whole === undefined) return undefined;
+  const [amount, uncollected] = [BigInt(whole), BigInt(part)];
+  if (amount > maxU64 || uncollected > maxU64) return undefined;
+  return amount > uncollected ? amount - uncollected : 0n;
 }
 
 /** The table of the returns that an earlier release held back, and their form. */
