@@ -30,6 +30,16 @@ A client instead remembers its last answers, and waits for those only when it ne
   A recall asks it before and after, which makes one path for desks and wallets. Each answer is a small note in the payer's mailbox.
 - **An id of the kind `nrpay1.` had no record.** An old transition that pays one may lie with a minority. So a chain that this release has not written is claimed before such an id is bound to an account.
 
+## Omitted advices
+
+A teller omits advices to a full mailbox, and the next advice was meant to make up for them. But the last ones have no next, so the wallet saw no gap and its balance stayed wrong. Only the last option was built.
+
+| option | verdict |
+| --- | --- |
+| Inquire at every read or collection | It costs the teller an answer each time. TypeScript does so after a collection that found notes, but a crash between the two loses the inquiry. |
+| Inquire after many advices | A stranger's junk can fill the mailbox too, and the device that made room need not be the one that reads. |
+| The teller holds one statement, as it holds a return | Only the teller knows that it omitted one. The record is in its chain, and no wallet needs new code. Each mailbox that stays full costs the teller a refused try every 30 s, which was not timed. |
+
 ## Cost
 
 At first a wallet opened an advice at its verdict or collection, again to clear it, and also the enclosure that it had just sealed. At 15,000 payments a second, opening was 34% of the clients' CPU, and the own enclosure 8%.

@@ -21,7 +21,7 @@ const (
 	SuspenseTable = "X" // a ledger.Sum for each owner and asset
 	SettledTable  = "Y" // the owner of each payment out of suspense
 	CourtesyTable = "N" // a teller's: how many of its Held are courtesies, in one record
-	HeldTable     = "H" // a Held for each return that waits, in the order of their recipients
+	HeldTable     = "H" // a Held for each return or statement that waits, in the order of their recipients
 	ViewTable     = "W" // a wallet's: a View of its account in each treasury
 )
 
@@ -153,7 +153,7 @@ func debtKey(w slip.Wallet, asset string) string { return ledger.OwedPrefix + st
 // A Held is an output that waits for room in its recipient's mailbox, or for its turn.
 type Held Output
 
-// heldKey is unique, since one note causes at most one return.
+// heldKey is unique, since one note causes at most one return. An account's statement has a zero cause.
 func heldKey(to format.Address, cause format.NoteID) string {
 	return HeldTable + string(to[:]) + string(cause[:])
 }

@@ -30,10 +30,11 @@ func (d *Draft) giveBack(cause *Note, to format.Address, why slip.Why, s slip.Sl
 // maxCourtesies is how many a teller holds. Any stranger can cause one, and keep its own mailbox full for ever.
 const maxCourtesies = 4096
 
-// isCourtesy reports a teller's answer that carries none of its treasury's money.
+// isCourtesy reports a teller's answer that neither carries nor states its treasury's money.
 func (d *Draft) isCourtesy(s slip.Slip) bool {
 	r, isReturn := s.(*slip.Return)
-	return d.facts.isTeller() && (!isReturn || r.Treasury != d.facts.Treasury)
+	_, isAdvice := s.(*slip.Advice)
+	return d.facts.isTeller() && !isAdvice && (!isReturn || r.Treasury != d.facts.Treasury)
 }
 
 // Release sends what is held under a key of the HeldTable, if it still is. The caller keeps the pace.

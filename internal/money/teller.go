@@ -37,10 +37,11 @@ func (d *Draft) enter(a *account, to *format.Address, advice slip.Advice) {
 }
 
 // tell sends an advice to the account's holder. Until that is known, it goes to the address that was paid, if any.
-// A full mailbox gets none, or one wallet could stop its teller. The next advice makes up for it.
+// A full mailbox gets none, or one wallet could stop its teller.
 func (d *Draft) tell(a *account, to *format.Address, advice slip.Advice) {
 	to = cmp.Or(a.Holder, to)
 	if to == nil || d.facts.Full(*to) {
+		d.holdStatement(a, to)
 		return
 	}
 	advice.Number, advice.Open, advice.Balances = a.Number, a.Holder != nil, slices.Clone(a.Balances)
@@ -49,6 +50,15 @@ func (d *Draft) tell(a *account, to *format.Address, advice slip.Advice) {
 		advice.Partial, advice.Balances = true, withBalance(nil, advice.Asset, held, !held.IsZero())
 	}
 	d.send(*to, &advice)
+}
+
+// holdStatement makes up for an omitted advice, since no later one may come to show the gap.
+// It takes the place of the last, so an account has at most one, and a stranger has none.
+func (d *Draft) holdStatement(a *account, to *format.Address) {
+	if to != nil && a.Funded {
+		stated := &slip.Advice{Event: slip.Stated, Number: a.Number, Open: a.Holder != nil, Balances: a.Balances}
+		d.put(heldKey(*to, format.NoteID{}), &Held{*to, stated})
+	}
 }
 
 // creditAccount credits the amount that an advice tells of, if the account and the teller can hold it.

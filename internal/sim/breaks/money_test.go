@@ -112,6 +112,7 @@ var moneyRules = []breakage{
 	atALimit("a draft has no end", "TestADraftEndsBeforeItOutgrowsATransition", "has no room", "draft.go", "d.Sealed > limit.sealed ||", ""),
 	atALimit("a refusal repeats a long memo", "TestOnLowDisksALongMemoIsRefusedAndDraftsAreSmall", "the verdict", "pay.go", "return d.facts.LowDisks && len(memo) > lowDiskBytes/4", "return false"),
 	atALimit("a desk has swept once its last note is in", "TestADeskHasSweptOnceAllItsSweepsAreIn", "has swept", "teller.go", "got.total > 0 && got.count >= got.total", "got.total > 0"),
+	atALimit("an omitted advice is forgotten", "TestOneStatementMakesUpForOmittedAdvices", "want sent back", "teller.go", "d.holdStatement(a, to)", ""),
 	atALimit("a gap before a partial advice goes unnoticed", "TestAViewIsRightOrKnowsThatItIsStale", "the view is", "wallet.go", " || a.Number > v.Number+1", ""),
 }
 
