@@ -55,7 +55,7 @@ var moneyRules = []breakage{
 
 	// Undo
 	inEconomy("a return goes to a full mailbox", "a note stops its recipient", "returns.go", "d.facts.Full(to) || ", ""),
-	inEconomy("a held return is sent and kept", "return dropped", "returns.go", "\t\td.set(key, nil)\n", ""),
+	inEconomy("a held return is sent and kept", "never quiet", "returns.go", "\t\td.set(key, nil)\n", ""),
 	inEconomy("a stranger's money turns good at a member", "forgery credited", "returns.go", "case r.Treasury != f.Treasury || r.By != f.Self && !f.inRoster(r.By):", "case f.Account == nil && r.By != f.Self:"),
 	inEconomy("an outsider returns more than it was paid", "forgery credited", "returns.go", "return speaks && d.take(key, amountOf(&r.Payment))", "return speaks && (key[:1] == ledger.PaidOutPrefix || d.take(key, amountOf(&r.Payment)))"),
 	inEconomy("anyone returns a bank's payout", "forgery credited", "returns.go", "speaks := from == r.Payee ||", "speaks := true ||"),
@@ -71,7 +71,7 @@ var moneyRules = []breakage{
 	inEconomy("a bounced return is dropped", "return dropped", "returns.go", "return d.sendToHeir(note, s)", "return Verdict{}"),
 	inEconomy("money with no heir is dropped", "money made or lost", "returns.go", "case d.facts.Account != nil && r.Treasury == d.facts.Treasury:", "case false:"),
 	inEconomy("an heir does not wait for an estate", "return dropped", "returns.go", "if desk != d.facts.Self {", "if false {"),
-	inEconomy("an estate lacks the payouts", "return dropped", "estate.go", "sum := d.sum(key); !sum.IsZero()", "sum := d.sum(key); false"),
+	inEconomy("an estate lacks the payouts", "money made or lost", "estate.go", "sum := d.sum(key); !sum.IsZero()", "sum := d.sum(key); false"),
 	inEconomy("a stranger leaves an estate", "money made or lost", "estate.go", "if !d.facts.isColleague(stamp) {", "if false {"),
 	inEconomy("a thief's record stops a member", "draft spoilt", "draft.go", "if !d.facts.Recovered {", "if true {"),
 
