@@ -98,6 +98,7 @@ func (m *Machine) submit(p *pool.Pool, t *Transition) {
 		return
 	}
 	t.open++
+	m.route.lastSent = m.Now
 	if t.firstSent.IsZero() {
 		t.firstSent = m.Now
 	}

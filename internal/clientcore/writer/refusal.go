@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/clientcore/pool"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // A refusal says that no writer will ever make a payment, and tells the caller to pay under a new idempotency key.
@@ -19,7 +20,10 @@ import (
 // A payment with no key, or with one that no other folder is given, needs neither. It is refused as soon
 // as no operator can hold a transition that pays it: see expireSigned. Any other failure is in doubt.
 
-const disksFullFor = 3 * time.Second // after an operator said so
+const (
+	disksFullFor   = 3 * time.Second                          // after an operator said so
+	declinedWithin = wire.DeclineAfter + 200*time.Millisecond // by an operator that has no majority
+)
 
 // A Place is where a host has put the refusal of a key.
 type Place uint8
@@ -116,7 +120,7 @@ func (m *Machine) expireSigned(cause error) {
 			case unheld >= 0:
 				m.drop(unheld, nil)
 				return
-			case (hopeful || m.err != nil) && m.since(p.deadline) < pool.Grace:
+			case (hopeful || m.err != nil) && m.mayYetHear(p):
 				m.payments.hearingOut = true
 				m.payments.expireBy(m.Now.Add(expiryStep))
 			default:
@@ -125,6 +129,12 @@ func (m *Machine) expireSigned(cause error) {
 			}
 		}
 	}
+}
+
+// mayYetHear reports whether an expired payment's attempts may still be declined in good time.
+// Nothing expires while the folder is written, so after a slow sync the last of them has left well past the deadline.
+func (m *Machine) mayYetHear(p *Payment) bool {
+	return m.since(p.deadline) < pool.Grace || m.since(m.route.lastSent) < declinedWithin
 }
 
 // stopHoping counts the unanswered attempts up to index i as in doubt, so that they are heard out only once.

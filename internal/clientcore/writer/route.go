@@ -16,6 +16,7 @@ type route struct {
 	picked    bool // it may be sent to; otherwise the pool is asked first
 	failures  int  // since the last commit or claim
 	notBefore time.Time
+	lastSent  time.Time // of any transition, to any operator
 	waiter    pool.Waiter
 
 	waits time.Duration // at the operator, as of the last look at the pool

@@ -11,6 +11,8 @@ var clients = []breakage{
 		edit{"clientcore/writer/pipeline.go", "t.doubt = true", ""}),
 	broken("a writer hears a silent operator out again and again", "TestCallersWhoAskAgainDoNotKeepAWriterListeningForEver", "all are paid",
 		edit{"clientcore/writer/refusal.go", "m.stopHoping(i)", ""}),
+	broken("a slow sync uses up a writer's time to hear a decline", "TestAWriterWithASlowDiskStillRefusesInAnOutage", "it is refused",
+		edit{"clientcore/writer/pipeline.go", "m.route.lastSent = m.Now", ""}),
 	broken("a writer refuses a key on an old claim", "TestAFencedWriterCannotSetAsideWhatItsSuccessorPaid", "false refusal",
 		edit{"clientcore/writer/refusal.go", " && m.confirmedAt > p.asked", ""}),
 	broken("a desk gets a head with no barrier", "TestOnlyAWalletGetsAHeadThatMayBeStale", "stale read",

@@ -28,3 +28,19 @@ func TestAWriterDoesNotCallAnOutageBusy(t *testing.T) {
 	}
 	s.Until("all are answered", func() bool { return answers == payments })
 }
+
+func TestAWriterWithASlowDiskStillRefusesInAnOutage(t *testing.T) {
+	s, n := five(t)
+	d := s.desk(s.NewKey(), desk.Config{}, 0)
+	s.paid(d, "first")
+	each(crash, n[2:]...)
+	s.Run(ages)
+	var result *writer.Result
+	usual := s.Weather.Fsync
+	s.Weather.Fsync.Least = d.Timeout + pool.Grace
+	d.Pay(&oracle.Order{Name: "rent"}, false, d.Key.Address(), func(r writer.Result) { result = &r })
+	s.Until("it is signed", func() bool { return len(d.Core.Pipeline()) > 0 })
+	s.Weather.Fsync = usual
+	s.Until("an answer", func() bool { return result != nil })
+	s.want(result.Outcome == writer.Refused, "it is refused")
+}
