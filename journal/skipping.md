@@ -89,6 +89,9 @@ A language model that had not written it tried it on real processes.
 - A chain stopped with three voters, by the first of the places above. That is open. It needs the first design's fragments, so that a replica can set its tail aside.
 - With every archive down, restarts in turn made all five skip, and a note that was 26 s old could be fetched nowhere. That is open. A replica whose archive fails should ask for no base while its peer's store has the pages.
 
+So real nodes now skip only what their peer's store has dropped, which is a hot window old unless its disk is low, and `Tiers.SkipsHot` is on only in the simulator. The last two finds then need an absence of over a window.
+The figures above were taken with it on. In aged.json nothing has been dropped by the time of the wipe, so no gain is to be expected there now.
+
 ## Limits
 
 - A base cannot pass a transition whose notes are kept. A desk whose software is far behind with them gains little.

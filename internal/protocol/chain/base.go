@@ -29,10 +29,13 @@ func (c *chain) baseFor(after uint64, m *wire.AskChain) (*wire.Base, uint64) {
 		c.shard.Heir() != 0: // an heir takes over with no debt
 		return nil, after
 	case after < c.Cold.Dropped:
-	case behind <= tiers.Run || after >= c.Cold.Archived && behind <= tiers.Pinned: // not worth a debt
+	case !tiers.SkipsHot || behind <= tiers.Run || after >= c.Cold.Archived && behind <= tiers.Pinned: // not worth a debt
 		return nil, after
 	}
-	last := max(c.firstNeeded(tiers.Pinned)-1, c.Cold.Dropped)
+	last := c.Cold.Dropped
+	if tiers.SkipsHot {
+		last = max(last, c.firstNeeded(tiers.Pinned)-1)
+	}
 	if after >= c.Cold.Dropped && last < after+tiers.Run {
 		return nil, after
 	}
