@@ -108,6 +108,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [benchmarking-a-day](benchmarking-a-day.md): Visits, finite money and history in the benchmark
 - [independent-check](independent-check.md): Checking the promises from outside, and upgrades
 - [design-review](design-review.md): A model's review of safety, tests and design
+- [tellers-at-size](tellers-at-size.md): Tellers in the benchmark, and their first runs at full size
 - [replaced/](replaced): Each test that pinned a rule which was replaced, and what now guards its promise
 
 ## Bugs
@@ -117,6 +118,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [a-long-turn-says-no-majority](bugs/a-long-turn-says-no-majority.md): A node said "no majority" while it was connected to one
 - [absent-heir-costs-the-shard](bugs/absent-heir-costs-the-shard.md): A move's target that was away for 75 s cost its operator the shard
 - [accept-credits-a-fellow-desks-note](bugs/accept-credits-a-fellow-desks-note.md): An `Accept` could credit a fellow desk's direct note
+- [a-slow-sync-leaves-a-declined-payment-in-doubt](bugs/a-slow-sync-leaves-a-declined-payment-in-doubt.md): A writer's slow sync left a declined payment in doubt
 - [accept-from-credits-a-replaced-key](bugs/accept-from-credits-a-replaced-key.md): A Go program that lists a desk with `AcceptFrom` credits its replaced key's deposits
 - [accept-makes-a-payout-a-debt](bugs/accept-makes-a-payout-a-debt.md): With an `Accept`, a payout was booked as a debt
 - [added-node-frees-no-room](bugs/added-node-frees-no-room.md): Adding a node frees no room on full disks
