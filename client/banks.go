@@ -3,11 +3,13 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 )
 
 // Money enters and leaves a treasury at the banks that its roster names. A desk reads the roster after it has fetched money from
-// outside, and before it judges that.
+// outside, and before it judges that. A teller cannot afford to for each order. So whoever changes the banks then sends it a note,
+// which it fetches no later than the orders that follow, and it reads the roster for that.
 
 // isDeposit reports a note by which one of an account's banks brings money in. A bank's own balance
 // is what was paid out to it, so a payment from that is none, unless the bank is another treasury's desk.
@@ -19,15 +21,19 @@ func (n *Incoming) isDeposit(account *Account) bool {
 // Without an answer, those notes wait. It runs outside the loop.
 func (w *Writer) meetBanks(ctx context.Context, notes []Incoming, silent *silences) {
 	account := w.account.Load()
-	if account == nil || w.options.Opaque || w.isTeller() {
+	if account == nil || w.options.Opaque {
 		return
 	}
 	policy := new(Policy) // a writer that has stopped runs nothing in its loop
+	teller := w.isTeller()
+	if teller && !slices.ContainsFunc(notes, func(n Incoming) bool { return n.announces(account) }) {
+		return
+	}
 	w.inLoop(func() { policy = cmp.Or(w.duties.policy, policy) })
 	id := account.ID(w.client.net)
 	var unsure []*Incoming
 	for i := range notes {
-		if w.dependsOnBanks(&notes[i], id, policy) {
+		if teller && notes[i].announces(account) || !teller && w.dependsOnBanks(&notes[i], id, policy) {
 			unsure = append(unsure, &notes[i])
 		}
 	}
@@ -41,6 +47,32 @@ func (w *Writer) meetBanks(ctx context.Context, notes []Incoming, silent *silenc
 	for _, note := range unsure {
 		note.postponeOn(err)
 	}
+}
+
+// announces reports that note, or the recall of a desk that may just have left.
+func (n *Incoming) announces(account *Account) bool {
+	return n.Direct() && (n.Kind == KindPlain || n.Kind == KindRecall) && account.Index(n.From) >= 0
+}
+
+// announceBanks sends that note to each teller, if a change of members that is in force has altered the banks.
+func (c *Client) announceBanks(ctx context.Context, key Key, before, after *Account) error {
+	if !slices.ContainsFunc(after.AllBanks(), func(bank Address) bool { return before.IsBank(bank) != after.IsBank(bank) }) {
+		return nil
+	}
+	var notes []Note
+	for _, teller := range before.Tellers.Addresses {
+		note, err := Seal(c.net, firstKey(key), Payment{To: teller, Memo: []byte("the treasury's banks have changed")})
+		if err != nil {
+			return err
+		}
+		notes = append(notes, note)
+	}
+	for _, sent := range c.SendNotes(ctx, notes...) {
+		if sent.Err != nil {
+			return fmt.Errorf("%w: the change is in force, but a teller may not have heard of it: %s", ErrInDoubt, sent.Err.Error())
+		}
+	}
+	return nil
 }
 
 func (w *Writer) dependsOnBanks(note *Incoming, account Hash, policy *Policy) bool {

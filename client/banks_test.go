@@ -13,14 +13,6 @@ import (
 func (tr *treasury) nameBank(bank client.Key) {
 	tr.t.Helper()
 	tr.amend(func(r *client.Roster) { r.AddBank(bank.Address()) }, tr.desks...)
-	tr.tellTellers()
-}
-
-// tellTellers has the tellers read the roster now, as they do every few seconds.
-func (tr *treasury) tellTellers() {
-	for _, teller := range tr.tellerWriters {
-		try.OK(tr.t, teller.ReadRoster(tr.t.Context()))
-	}
 }
 
 func TestACashOutLeavesTheTreasury(t *testing.T) {
@@ -113,7 +105,6 @@ func TestAFormerBankIsNotCreditedOrPaidButCanReturnAPayout(t *testing.T) {
 	tr.awaitUSD(wallet, 50)
 	tr.pay(wallet, usd(tr.bank, 20))
 	tr.amend(func(r *client.Roster) { r.RemoveBank(tr.bank.Address()) }, tr.desks...)
-	tr.tellTellers()
 
 	tr.sendFrom(tr.bank, usd(desk, 9)) // the desk's own chain still lists it
 	tr.receive(desk, 1)

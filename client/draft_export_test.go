@@ -10,12 +10,6 @@ import (
 	"noterelay.example/noterelay/internal/money"
 )
 
-// ReadRoster has a member learn of its account's amendments now.
-func (w *Writer) ReadRoster(ctx context.Context) error {
-	_, err := w.refreshAccount(ctx, w.account.Load())
-	return err
-}
-
 // OwnBalances is Balance without the key's accounts at tellers.
 func (c *Client) OwnBalances(ctx context.Context, key Key) (Balances, error) {
 	e, err := c.rebuild(ctx, key, 0, nil)

@@ -25,7 +25,7 @@ var (
 )
 
 // Recall takes back what the key paid under id, if its payee has never used its key and the treasury's period for that has passed.
-// Saved means that the payee's teller has sent the money back, now or earlier. A desk has it once it has received that.
+// Saved means that the payee's teller has sent the money back, now or earlier. A desk has it once it has received that, and for one that has left, its heir.
 // Refused means that this call moved nothing, and closes no id. Of a batch it takes back what it can, and is Saved if that is anything.
 func (w *Writer) Recall(ctx context.Context, id string) (Result, error) {
 	legs, err := w.client.legsOf(ctx, w.key, id)
@@ -33,11 +33,6 @@ func (w *Writer) Recall(ctx context.Context, id string) (Result, error) {
 		return refused(NoteID{}, err).pair()
 	} else if err != nil {
 		return inDoubt(NoteID{}, err).pair()
-	}
-	if left, err := w.client.HasLeft(ctx, w.key.Address()); err != nil {
-		return inDoubt(legs[0].NoteID, err).pair()
-	} else if left {
-		return refused(legs[0].NoteID, errors.New("this desk has left its treasury, so nobody can recall its payments")).pair()
 	}
 	var refusal Reason
 	result := Result{NoteID: legs[0].NoteID, Ref: legs[0].Ref}
@@ -94,7 +89,7 @@ func (w *Writer) recallLeg(ctx context.Context, leg *Leg) (Reason, error) {
 	if err != nil || reason != slip.Unclaimed {
 		return reason, err
 	}
-	if err := w.sendRecall(ctx, leg); err != nil {
+	if err := w.sendRecall(ctx, tellers, leg); err != nil {
 		return reason, err
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, c.pool.Timeout, fmt.Errorf("%w: %w", link.ErrTimeout, ErrTellerSilent))
@@ -111,13 +106,19 @@ func (w *Writer) recallLeg(ctx context.Context, leg *Leg) (Reason, error) {
 	return reason, err
 }
 
-func (w *Writer) sendRecall(ctx context.Context, leg *Leg) error {
-	if leg.treasury == (Hash{}) {
-		return w.recallAsDesk(ctx, leg.To, leg.Ref)
-	}
+func (w *Writer) sendRecall(ctx context.Context, tellers []Address, leg *Leg) error {
 	self, sent := w.key.Address(), make(chan error, 1)
+	teller := slip.WalletOf(self).Home(tellers)
+	if leg.treasury == (Hash{}) {
+		if left, err := w.client.HasLeft(ctx, self); err != nil {
+			return err
+		} else if !left {
+			return w.recallAsDesk(ctx, leg.To, leg.Ref)
+		}
+		teller = slip.WalletOf(leg.To).Home(tellers)
+	}
 	abort := w.client.postRequest(&request{
-		key: w.key, teller: w.client.homeOf(leg.treasury, self), kind: KindRecall, ref: leg.Ref,
+		key: w.key, teller: teller, kind: KindRecall, ref: leg.Ref,
 		slip: func() slip.Slip { return &slip.Recall{Payer: self, Payee: leg.To, Ref: leg.Ref} },
 	}, func(_ NoteID, v pool.Verdict) { sent <- v.Err })
 	defer context.AfterFunc(ctx, func() { abort(context.Cause(ctx)) })()

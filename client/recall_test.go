@@ -84,12 +84,17 @@ func TestARecallTakesBackTheUnclaimedPartOfABatch(t *testing.T) {
 	tr.awaitUSD(tr.desks[0], deposit-100)
 }
 
-func TestADeskThatHasLeftIsRefusedARecall(t *testing.T) {
+func TestADeskThatHasLeftRecallsAPaymentForItsHeir(t *testing.T) {
 	tr := newTreasury(newWorld(t), 2)
-	desk := tr.desks[0]
+	desk, heir := tr.desks[0], tr.desks[1]
 	expect(t, result(tr.device(desk).Pay(t.Context(), "astray", usd(client.GenerateKey(), 30))), client.Saved)
 	tr.awaitFate(desk, "astray", client.Unclaimed)
-	tr.succeed(desk, tr.desks[1])
+	tr.succeed(desk, heir)
+	recall := func() client.Result { return result(tr.device(desk).Recall(t.Context(), "astray")) }
+	expect(t, recall(), client.Refused, client.ErrTooSoon)
 	tr.endClaimPeriod()
-	expect(t, result(tr.device(desk).Recall(t.Context(), "astray")), client.Refused)
+	for range 2 {
+		expect(t, recall(), client.Saved)
+		tr.settleUntil(2*deposit, heir)
+	}
 }

@@ -128,7 +128,7 @@ func (c *Client) amend(ctx context.Context, key Key, p *Proposal, approvals []Ap
 	for _, desk := range toClose {
 		err = cmp.Or(err, c.closeChain(ctx, key, account, desk))
 	}
-	return account, err
+	return account, cmp.Or(err, c.announceBanks(ctx, key, &p.Account, account))
 }
 
 // submitAmendment commits an amendment, once the bequest of a desk that it removes is in its heir's mailbox.

@@ -121,7 +121,7 @@ func TestOnlyItsHeirGivesUpWhatAClosedDeskIsOwed(t *testing.T) {
 	ours, theirs := twoBareTreasuries(t)
 	desk, shop, branch, altered := ours.desks[0], theirs.desks[0], theirs.desks[1], theirs.desks[2]
 	back := ours.payOwed(desk, shop, 100, client.Route{})
-	theirs.receive(shop, 1)
+	theirs.receiveWith(shop, client.WriterOptions{Opaque: true}, 1) // which does not turn it down
 	theirs.succeed(shop, branch)
 	theirs.standIn(altered, shop, desk, back)
 	ours.receive(desk, 1)

@@ -17,8 +17,6 @@ func TestACashOutOfTwoDesksWagesLeavesTheTreasuryForGood(t *testing.T) {
 	n.change("name", desks, "--threshold", "2", "--add", "bank.card")
 	n.member(desks[0], "propose", "--add", "bank.card", "--out", "twice").exits(2, "already")
 	n.client("receive", "--key", desks[0], "--stop-crediting", bank).exits(0, "every desk still credits it")
-	n.killTellers() // they would take 2 s to hear of the bank, and pay it as a wallet meanwhile
-	n.startTellers()
 
 	for i, amount := range []uint64{400, 300} {
 		n.receive(desks[i], n.transfer("send", "bank.key", desks[i], 500))

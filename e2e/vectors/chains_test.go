@@ -97,6 +97,7 @@ func requests() []vector {
 		&wire.Claim{Claim: claim}, &wire.Submit{Claim: claim, Transition: transition()},
 		&wire.ReadChain{Partition: alice.Address(), From: 128, Changes: true}, &wire.ReadRoot{Account: treasury},
 		&wire.Lookup{Mailbox: bob.Address(), Note: format.NoteID{1}}, &wire.Status{}, &wire.Follow{Redirects: true},
+		&wire.Await{Mailbox: bob.Address(), Ticket: format.Ticket{1, 2, 3, 4}},
 	} {
 		vectors = append(vectors, good(nameOf(body), encode(&wire.Requests{{ID: 300, Key: key, Body: body}}), nil))
 	}

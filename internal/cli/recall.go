@@ -19,7 +19,8 @@ which is seven days unless the treasury chose another.
 
 It ends as saved (exit status 0: the money is coming back), refused (3: nothing has
 moved) or in doubt (4). Repeating it is always safe. A desk that is not running
-has the money after its next 'receive'. For such a desk, this command becomes its writer.`,
+has the money after its next 'receive'. For such a desk, this command becomes its writer.
+The key of a desk that has left can still recall, and the money goes to its heir.`,
 		Example: "  noterelay recall --key net/desks/0.key --id wages-17",
 	}
 	id := cmd.Flags().String("id", "", "the idempotency `key` that it was paid under (required)")

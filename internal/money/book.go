@@ -57,6 +57,9 @@ func (d *Draft) book(note *Note) Verdict {
 	if q, asks := note.Slip.(*slip.Question); asks { // which moves nothing, so a desk signs it with its first key
 		return d.question(note, q)
 	}
+	if r, is := note.Slip.(*slip.Recall); is && d.isLeavers(note, r) {
+		return d.undoCredit(note, r, &note.From)
+	}
 	switch {
 	case note.Plain != nil && note.Stamp != nil:
 		return d.bookEarlier(note)
@@ -124,6 +127,8 @@ func (d *Draft) transfer(note *Note, t *slip.Transfer) Verdict {
 		why.Reason = slip.Untrusted
 	case t.Payee == d.facts.Self:
 		why = d.accept(note, t.Asset, t.Amount)
+	case d.facts.Account.EverBank(t.Payee):
+		why.Words = "the address has become a bank's, and was paid as a wallet: pay it again"
 	case d.facts.isColleague(note.Stamp) && d.facts.keeps(slip.WalletOf(t.Payee)):
 		why.Reason = d.creditWallet(note.From, t)
 	}

@@ -39,7 +39,9 @@ func (d *Draft) bookEarlier(note *Note) Verdict {
 		r.Treasury, r.Reason = d.facts.Treasury, slip.TurnedDown
 		return d.returnedEarlier(note, r)
 	case d.madeADebt(note.Stamp, d.facts.Treasury, d.facts.Self, route.Payout):
-		return because(Read, slip.AtHome)
+		r := earlierReturn(note, note.From, d.facts.Self, note.ID)
+		r.Treasury = note.Stamp.Account
+		return d.owedEarlier(note, r)
 	}
 	return d.transfer(note, &slip.Transfer{Payment: earlierReturn(note, note.From, d.facts.Self, note.ID).Payment})
 }
@@ -95,14 +97,21 @@ func (d *Draft) returnedEarlier(note *Note, r *slip.Return) Verdict {
 	case !d.madeADebt(&format.Stamp{Account: r.Treasury}, note.Stamp.Account, r.Payee, note.Plain.Route.Payout):
 		return d.returned(note, r)
 	}
+	return d.returnedDebt(note, r)
+}
+
+func (d *Draft) returnedDebt(note *Note, r *slip.Return) Verdict {
 	payee := slip.WalletOf(r.Payee)
 	covers := func(key string) bool { return d.takeBack(key, note.From, r) }
 	switch bank, debt := d.facts.Account.EverBank(r.Payee), debtKey(payee, r.Asset); {
+	case !bank && note.From != r.Payee && !note.Tagged && covers(debt): // only the key that could have spent it may say whose it was
+		return d.suspend(payee, r.Asset, amountOf(&r.Payment), slip.PayerUnproved)
 	case !bank && covers(debt):
 		return d.undoPayment(r)
 	case bank && (covers(debt) || covers(SuspenseKey(payee, r.Asset)) || covers(WrittenOffKey(payee, r.Asset))):
 		return d.undoPayout(note, r)
 	}
+	d.reportForeign(note, r.Payee)
 	return d.doubt(note, r, slip.AtHome)
 }
 
@@ -149,7 +158,7 @@ func (d *Draft) ReleaseEarlier(key string, to format.Address, held *seal.Content
 		r := earlierReturn(cause, origin.Partition, ReturnerOf(held, d.facts.Self), origin.Note)
 		r.Treasury, r.Why = d.ask(Need{Question: Heirs, Desk: origin.Partition}).Treasury, why
 		if d.madeADebt(&format.Stamp{Account: r.Treasury}, d.facts.Treasury, r.Payee, held.Route.Payout) {
-			return because(Read, slip.AtHome)
+			return d.owedEarlier(cause, r)
 		}
 		return d.giveBack(cause, to, why, r)
 	})
@@ -211,11 +220,12 @@ func (d *Draft) bouncedEarlier(note *Note) Verdict {
 		return d.returnedEarlier(note, r)
 	case returns.Partition != note.From: // it had been sent on to an heir, so the stamp does not tell whose money it is
 		return because(Read, slip.NoHeir)
-	case d.madeADebt(note.Stamp, paid.Account, paid.Partition, note.Plain.Route.Payout):
-		return because(Read, slip.AtHome)
 	}
 	r := earlierReturn(note, note.From, ReturnerOf(note.Plain, paid.Partition), returns.Note)
 	r.Treasury, r.Reason = note.Stamp.Account, slip.TurnedDown
+	if d.madeADebt(note.Stamp, paid.Account, paid.Partition, note.Plain.Route.Payout) {
+		return d.owedEarlier(note, r) // as a slip it bounces again, and then goes to the heir
+	}
 	return d.sendToHeir(note, r)
 }
 

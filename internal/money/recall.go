@@ -30,12 +30,24 @@ func (d *Draft) recall(note *Note, r *slip.Recall) Verdict {
 		return d.undoCredit(note, r, nil)
 	case !d.facts.isColleague(note.Stamp):
 		return because(Read, slip.Untrusted)
+	case r.Payer == r.Payee:
+		return d.markForeign(r.Payee)
 	}
 	verdict := d.undoCredit(note, r, &note.From)
 	if verdict.Outcome == Read && !d.facts.Full(note.From) {
 		d.send(note.From, &slip.Denial{Recall: *r, Reason: verdict.Reason})
 	}
 	return verdict
+}
+
+// isLeavers reports the recall of a payment by the desk that made it and has left since. That has no chain to ask by, so it
+// sends a direct note. The money bounces off it, and goes to its heir. So nothing is gained with a key that it has replaced.
+func (d *Draft) isLeavers(note *Note, r *slip.Recall) bool {
+	if note.Stamp != nil || !d.facts.keeps(slip.WalletOf(r.Payee)) || !d.facts.Account.HasLeft(note.From) {
+		return false
+	}
+	credit, _ := d.creditOf(r)
+	return credit.by == note.From
 }
 
 // recallForWallet takes a wallet's recall to the payee's home, which may be this teller too.

@@ -38,6 +38,10 @@ type Account struct {
 	Funded   bool            // it has been credited
 	Latest   slip.Time       // of the Refs that have a verdict. An order with a later one is new.
 	Balances ledger.Balances // without those that are 0
+
+	// These are kept only until it is open.
+	Swept   ledger.Balances // the part of Balances that sweeps brought
+	Foreign bool            // its key is another treasury's desk
 }
 
 // AccountKey holds a wallet's Account.
@@ -57,6 +61,10 @@ func (a *Account) Code(c *codec.Coder) {
 	c.Bool(&a.Funded)
 	codec.Uint(c, &a.Latest)
 	a.Balances.Code(c)
+	if !open {
+		a.Swept.Code(c)
+		c.Bool(&a.Foreign)
+	}
 	if c.Decoding() && len(a.Balances) > slip.MaxAccountAssets {
 		c.Fail(errors.New("an account has too many assets"))
 	}

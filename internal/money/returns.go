@@ -60,6 +60,8 @@ func (d *Draft) returned(note *Note, r *slip.Return) Verdict {
 		return because(Read, slip.NeverPaid)
 	case f.isColleague(note.Stamp):
 		return d.undoPayment(r)
+	case r.Reason == slip.PayeeIsDesk && f.isForeign(note.Stamp.Account):
+		return d.returnedDebt(note, r)
 	case !d.takeBack(d.payoutKey(r.By, &r.Payment), note.From, r):
 		return d.doubt(note, r, slip.NeverPaid)
 	}

@@ -93,6 +93,8 @@ func (d *Draft) swept(note *Note, sweep *slip.Sweep) Verdict {
 		advice := slip.Advice{Event: slip.Swept, Party: note.From, Asset: debt.Asset, Amount: debt.Amount}
 		if !d.facts.keeps(debt.Owner) || !d.creditAccount(debt.Owner, nil, advice) {
 			verdict = d.suspend(debt.Owner, debt.Asset, amount(debt.Amount), slip.ManyAssets)
+		} else {
+			d.noteSwept(debt)
 		}
 	}
 	got, _ := load[sweeps](d, sweepKey(note.From))

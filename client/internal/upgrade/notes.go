@@ -84,7 +84,7 @@ func (c Chain) returnIn(note *money.Note) (r Return, returns bool) {
 	r = Return{Note: note.ID, From: note.From, Bounce: note.Bounce != nil}
 	if s, is := note.Slip.(*slip.Return); is && !r.Bounce {
 		r.From, r.Asset, r.Amount = s.Payee, s.Asset, s.Amount
-		r.Route = seal.Route{Returns: &seal.Origin{Partition: s.By}, Payout: c.Treasury != format.Hash{}} // no other payment of a desk's is doubted
+		r.Route = seal.Route{Returns: &seal.Origin{Partition: s.By}, Payout: c.Treasury != format.Hash{} && s.Reason != slip.PayeeIsDesk} // which returns a debt
 		copy(r.Returns.Note[:], s.Ref[:])
 		if s.Payer != s.By {
 			r.For = &seal.Origin{Partition: s.Payer}

@@ -10,11 +10,14 @@ func atALimit(name, test, symptom, file, old, replacement string) breakage {
 	return broken(name, "money."+test, symptom, edit{"money/" + file, old, replacement})
 }
 
+const awaitsItsTicket = "TestAnAwaitGetsOnlyTheRecentOutputWithItsTicket"
+
 var moneyRules = []breakage{
 	// Route
 	inEconomy("a key that has not joined is paid as a member", "wrong route", "pay.go", "listed && d.ask(Need{Question: Joined, Desk: payee}).Yes", "listed"),
 	inEconomy("a bank is paid as a wallet", "wrong route", "pay.go", "case f.Account == nil, f.Account.IsBank(payee):", "case f.Account == nil:"),
 	inEconomy("a former bank is paid as a wallet", "wrong route", "pay.go", "case f.Account.IsFormerBank(payee):", "case false:"),
+	inEconomy("a teller credits a bank as a wallet", "wrong route", "book.go", "case d.facts.Account.EverBank(t.Payee):", "case false:"),
 	inEconomy("a teller is paid", "wrong route", "pay.go", "case f.Account.IsTeller(payee):", "case false:"),
 	inEconomy("a teller pays its wallets' money", "a teller trades", "pay.go", "d.facts.isTeller() || !d.debit(", "!d.debit("),
 	inEconomy("a refused batch leaves its first payments", "wrong balance", "pay.go", "reason := d.try(pay); reason", "reason := pay(); reason"),
@@ -52,6 +55,9 @@ var moneyRules = []breakage{
 	inEconomy("strangers are not paced", "strangers are not paced", "teller.go", "if d.Strangers >= d.facts.Strangers {", "if false {"),
 	inEconomy("a wallet believes any advice", "wrong view", "wallet.go", "if !d.facts.Counts(note.Stamp) {", "if false {"),
 	inEconomy("a late advice replaces a newer one", "wrong view", "wallet.go", "case a.Number < v.Number, a.Number", "case a.Number"),
+	broken("an await takes any note", awaitsItsTicket, "a wrong await", edit{"protocol/read/await.go", "r.Notes[i].Bears(a.Ticket)", "true"}),
+	broken("an await misses the output that has just come", awaitsItsTicket, "a wrong await", edit{"protocol/read/await.go", "unseen: as.recent", "unseen: as.boxes.Arrived()"}),
+	broken("an await reads the whole mailbox", awaitsItsTicket, "a wrong await", edit{"protocol/read/await.go", "unseen: as.recent", "unseen: 0"}),
 
 	// Undo
 	inEconomy("a return goes to a full mailbox", "a note stops its recipient", "returns.go", "d.facts.Full(to) || ", ""),
@@ -82,8 +88,19 @@ var moneyRules = []breakage{
 	inEconomy("a recall waits for no period", "wrongly recalled", "recall.go", "case asker != nil && d.facts.Now < credit.until:", "case false:"),
 	inEconomy("any member recalls a payment", "wrongly recalled", "recall.go", "asker != nil && *asker != credit.by", "false"),
 	inEconomy("any wallet recalls a payment", "recalled by another", "recall.go", "if r.Payer != note.From {", "if false {"),
+	inEconomy("a desk that has left cannot recall", "false verdict", "book.go", "is && d.isLeavers(note, r)", "is && false"),
+	inEconomy("a desk that has left recalls at once", "wrongly recalled", "book.go", "d.undoCredit(note, r, &note.From)", "d.undoCredit(note, r, nil)"),
+	inEconomy("anyone asks about a payment", "false answer", "question.go", "q.Payer != note.From || ", ""),
+	inEconomy("a question's answer ignores the period", "false answer", "question.go", "d.facts.Now < credit.until", "credit.until == 0"),
+	inEconomy("a question is answered under the payment's ref", "false answer", "question.go", "Ref: q.Asked", "Ref: q.Ref"),
+	inEconomy("a question's answer goes to a full mailbox", "a note stops its recipient", "question.go", "!d.facts.Full(note.From)", "true"),
 
 	// Sweep
+	inEconomy("another treasury's desk ignores an earlier payment", "stuck", "foreign.go", "!d.facts.isForeign(r.Treasury) ||", "true ||"),
+	inEconomy("a home is not told of another treasury's desk", "stuck", "earlier.go", "d.reportForeign(note, r.Payee)", ""),
+	inEconomy("a foreign desk's unclaimed credits go to suspense too", "wrong account", "foreign.go", "range a.Swept {", "range append(a.Swept[:0:0], a.Balances...) {"),
+	atALimit("an heir says whose an earlier debt was", "TestAnHeirCannotSayWhoseAnEarlierDebtWas", "want suspended", "earlier.go", "note.From != r.Payee && !note.Tagged", "false"),
+	atALimit("a member calls any wallet a foreign desk", "TestOnlyTheOperatorsSayThatAKeyIsAForeignDesk", "in suspense", "foreign.go", " || !d.facts.isForeign(d.ask(Need{Question: Heirs, Desk: desk}).Treasury)", ""),
 	inEconomy("a swept debt stays", "money made or lost", "sweep.go", "debt)\n\t\t\t}\n\t\t\td.set(key, nil)\n", "debt)\n}\n"),
 	inEconomy("a void debt is swept", "money made or lost", "sweep.go", "return i < 0 || !d.isElder(d.facts.Account.Partitions[i])", "return i < 0 || true"),
 	inEconomy("the debt to a desk that joined since is void", "money made or lost", "sweep.go", "return i < 0 || !d.isElder(d.facts.Account.Partitions[i])", "return i < 0"),

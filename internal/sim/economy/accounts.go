@@ -21,6 +21,8 @@ type account struct {
 	holder   *party
 	open     bool
 	funded   bool
+	foreign  bool
+	swept    sums
 	history  []sums // its balances at each number, from 0
 	latest   slip.Time
 	verdicts map[slip.Ref]verdict
@@ -47,7 +49,7 @@ func (a *account) balances() sums { return a.history[a.number()] }
 func (o *oracle) account(teller *party, wallet format.Address) *account {
 	name := accountName{teller, slip.WalletOf(wallet)}
 	if o.accounts[name] == nil {
-		o.accounts[name] = &account{holder: o.e.byAddress[wallet], history: []sums{{}}, verdicts: map[slip.Ref]verdict{}, credits: map[slip.Recall]*credit{}}
+		o.accounts[name] = &account{holder: o.e.byAddress[wallet], swept: sums{}, history: []sums{{}}, verdicts: map[slip.Ref]verdict{}, credits: map[slip.Recall]*credit{}}
 	}
 	return o.accounts[name]
 }
@@ -114,6 +116,8 @@ func (j judge) bookedAtTeller() {
 		}
 	case *slip.Recall:
 		j.recall(s)
+	case *slip.Question:
+		j.question(s)
 	case *slip.Sweep:
 		if j.verdict.Outcome == money.Read {
 			return
@@ -122,9 +126,55 @@ func (j judge) bookedAtTeller() {
 		j.unswept[pair] = slices.DeleteFunc(j.unswept[pair], func(l *letter) bool { return l == j.arrival.letter })
 		for _, debt := range s.Debts {
 			owner := j.e.where(func(p *party) bool { return slip.WalletOf(p.address) == debt.Owner })[0]
-			j.move(j.account(j.p, owner.address), slip.Swept, debt.Asset, int64(debt.Amount.Lo))
+			a := j.account(j.p, owner.address)
+			j.move(a, slip.Swept, debt.Asset, int64(debt.Amount.Lo))
+			a.swept.add(debt.Asset, int64(debt.Amount.Lo))
+			j.suspendSwept(a)
 		}
 	}
+}
+
+// suspendSwept takes what was swept out of the account of another treasury's desk.
+func (j judge) suspendSwept(a *account) {
+	for _, asset := range assets {
+		if amount := a.swept[asset]; amount > 0 && a.foreign && !a.open {
+			j.e.counts["a foreign desk's sweep is suspended"]++
+			j.move(a, slip.Swept, asset, -amount)
+			a.swept.add(asset, -amount)
+		}
+	}
+}
+
+// question holds the answer to what a recall would come to. That nothing has changed shows when the accounts are compared.
+func (j judge) question(q *slip.Question) {
+	from, a := j.arrival.from, j.account(j.p, q.Payee)
+	c, allowed := a.credits[q.Recall], []slip.Reason{slip.Unclaimed}
+	switch {
+	case from.address != q.Payer || from.full || j.verdict.Reason == slip.Paced && (c == nil || a.open):
+		if len(j.outputs) > 0 {
+			fail("false answer", "%v answers %v", j.p, from)
+		}
+		return
+	case c == nil:
+		allowed = []slip.Reason{slip.NoSuchCredit, slip.Claimed}
+	case c.undone:
+		allowed = []slip.Reason{slip.Recalled, slip.PayeeIsDesk}
+	case a.open:
+		allowed = []slip.Reason{slip.Claimed}
+	case !j.isDue(c):
+		allowed = []slip.Reason{slip.TooSoon}
+	}
+	for _, l := range j.outputs {
+		if answer, is := l.slip.(*slip.Denial); is && l.to == from && answer.Ref == q.Asked && slices.Contains(allowed, answer.Reason) {
+			j.e.counts["question answered: "+answer.Reason.String()]++
+			return
+		}
+	}
+	fail("false answer", "%v does not tell %v one of %q", j.p, from, allowed)
+}
+
+func (j judge) isDue(c *credit) bool {
+	return c != nil && j.facts.Now >= c.at+slip.Time(claimPeriod.Milliseconds())
 }
 
 // admitted returns the sender's account, if the teller had to answer it.
@@ -216,7 +266,15 @@ func (j judge) hasSwept(desk *party) bool {
 
 func (j judge) recall(r *slip.Recall) {
 	from, asker := j.arrival.from, j.arrival.from
-	if j.arrival.stamp == nil {
+	a := j.account(j.p, r.Payee)
+	c := a.credits[*r]
+	if r.Payer == r.Payee && j.arrival.stamp != nil && j.isColleague(from) && a.holder.treasury != nil && !j.isColleague(a.holder) {
+		a.foreign = true
+		j.suspendSwept(a)
+	}
+	if j.arrival.stamp == nil && c != nil && c.by == from && !c.undone && !a.open && j.facts.Account.HasLeft(from.address) {
+		j.e.counts["a desk that has left recalls"]++
+	} else if j.arrival.stamp == nil {
 		if r.Payer == from.address && j.admitted() == nil {
 			return
 		}
@@ -225,11 +283,9 @@ func (j judge) recall(r *slip.Recall) {
 		}
 		asker = j.p
 	}
-	a := j.account(j.p, r.Payee)
-	c, turnedDown := a.credits[*r], from == a.holder && j.arrival.stamp != nil || j.arrival.note.Stamp.IsBounce()
-	due := c != nil && j.facts.Now >= c.at+slip.Time(claimPeriod.Milliseconds())
+	turnedDown := from == a.holder && j.arrival.stamp != nil || j.arrival.note.Stamp.IsBounce()
 	entitled := c != nil && (j.arrival.stamp != nil || r.Payer == from.address) && c.by == asker
-	allowed := c != nil && !c.undone && !a.open && (turnedDown || due && entitled)
+	allowed := c != nil && !c.undone && !a.open && (turnedDown || j.isDue(c) && entitled)
 	switch reason := j.verdict.Reason; {
 	case j.verdict.Outcome != money.SentBack:
 		undone := reason == slip.Recalled || reason == slip.PayeeIsDesk

@@ -37,7 +37,7 @@ var acts = []struct {
 	{30, (*economy).order},
 	{12, (*economy).repeatOrder},
 	{3, func(e *economy) { e.inquire(pick(e, e.wallets), pick(e, []*treasury{e.home, e.abroad})) }},
-	{14, (*economy).recall},
+	{20, (*economy).recall},
 	{6, func(e *economy) { e.sweep(pick(e, e.home.members), 1+e.rand.IntN(3)) }},
 	{8, (*economy).leave},
 	{12, (*economy).forge},
@@ -183,17 +183,26 @@ func (e *economy) inquire(wallet *party, t *treasury) {
 	}
 }
 
+// recall has a payer take a payment back, or ask what that would come to.
 func (e *economy) recall() {
 	if len(e.payments) == 0 {
 		return
 	}
 	p := pick(e, e.payments)
+	recall := slip.Recall{Payer: p.payer.address, Payee: p.payee.address, Ref: p.ref}
 	switch home := e.homeOf(p.treasury, p.payer.address); {
-	case home == nil || p.payer.closed || p.payer.heir != nil:
+	case home == nil:
+	case e.chance(0.3):
+		asker := pick(e, []*party{p.payer, p.payer, p.payer, e.forger})
+		e.post(&letter{from: asker, to: e.homeOf(p.treasury, p.payee.address), slip: &slip.Question{Recall: recall, Asked: e.newRef(asker)}})
+	case p.payer.closed:
+		asker := pick(e, e.where(func(left *party) bool { return left.closed && left.treasury == p.payer.treasury }))
+		e.post(&letter{from: asker, to: e.homeOf(p.treasury, p.payee.address), slip: &recall})
+	case p.payer.heir != nil:
 	case p.payer.treasury == p.treasury:
 		e.write(p.payer, step{}, func(d *money.Draft) money.Verdict { return d.Recall(p.payee.address, p.ref) })
 	default:
-		e.post(&letter{from: p.payer, to: home, slip: &slip.Recall{Payer: p.payer.address, Payee: p.payee.address, Ref: p.ref}})
+		e.post(&letter{from: p.payer, to: home, slip: &recall})
 	}
 }
 

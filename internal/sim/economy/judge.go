@@ -117,6 +117,10 @@ func (j judge) booked() {
 		switch {
 		case a.note.Stamp.IsBounce():
 			j.cameBack(&slip.Return{Treasury: a.stamp.Account, By: a.from.address, Payment: s.Payment}, a.to)
+		case j.p.isTeller() && j.facts.Account.EverBank(s.Payee):
+			if credited {
+				fail("wrong route", "%v credits a bank as a wallet", j.p)
+			}
 		case credited && j.p.isTeller():
 			j.creditWallet(a.from, s.Payment)
 		case credited && s.Payee == j.p.address:
@@ -170,6 +174,14 @@ func (j judge) cameBack(r *slip.Return, sender *party) {
 	out, unproved := flow{pot{j.p.treasury, r.Asset}, r.Payer, r.Payee}, j.verdict.Reason == slip.PayerUnproved
 	if !j.p.isTeller() {
 		out.payer = r.By
+	}
+	if r.Reason == slip.PayeeIsDesk && !j.isColleague(sender) && j.p.treasury != nil { // the sum of all money shows whether a debt covered it
+		if j.verdict.Outcome == money.Credited && sender != payee {
+			fail("forgery credited", "the heir %v says whose debt it returns to %v", sender, j.p)
+		} else if j.verdict.Outcome == money.Credited {
+			j.refund(r.Payment)
+		}
+		return
 	}
 	switch {
 	case !taken && ours && !j.arrival.from.forges && !payee.forges && !j.p.forges && !j.abandoned:

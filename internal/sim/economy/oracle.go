@@ -242,6 +242,11 @@ func (o *oracle) checkSettled() {
 			fail("stuck", "%v still has %q", p, left)
 		}
 	}
+	for _, desk := range e.abroad.members {
+		if a := o.account(e.homeOf(e.home, desk.address), desk.address); !a.open && len(a.swept) > 0 && !o.abandoned {
+			fail("stuck", "%v was swept to %v, which never orders", a.swept, desk)
+		}
+	}
 	for _, in := range e.orders {
 		if in.teller.keeps(in.wallet.address) && !o.answered(in) {
 			fail("in doubt for ever", "%v's order %v", in.wallet, in.order.Ref)

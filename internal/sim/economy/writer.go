@@ -103,6 +103,7 @@ func (e *economy) answer(p *party, facts *money.Facts, need money.Need) bool {
 	case money.Elder:
 		answer.Yes = desk.elder
 	case money.Heirs:
+		answer.Treasury = desk.treasuryID()
 		for desk.closed && desk.heir != nil && !slices.Contains(answer.Heirs, desk.heir.address) {
 			desk, answer.Heirs = desk.heir, append(answer.Heirs, desk.heir.address)
 		}

@@ -57,5 +57,6 @@ func Samples(payer, payee format.Address) []Sample {
 			Payouts: []slip.Payout{{Key: ledger.PaidOutKey(payer, payee, "USD")[1:], Sum: held.Amount}}, Keys: []ledger.LeftKey{{Desk: payer, Key: [32]byte{5}}},
 			Records: []ledger.Edit{{Key: "Y1", Value: []byte{7}}}, Version: 3,
 		}, false},
+		{"a question", &slip.Question{Recall: recall, Asked: slip.Ref{1, 15: 2}}, true},
 	}
 }
