@@ -31,6 +31,7 @@ func devCommand() *cobra.Command {
 func devUpCommand(dir *string) *cobra.Command {
 	shape := devnet.DefaultShape()
 	var timeout time.Duration
+	var setUpOnly bool
 	cmd := &cobra.Command{
 		Use:   "up --dir FOLDER",
 		Short: "Create a local network, or start the one in the folder",
@@ -51,6 +52,9 @@ so give its clients a --state of their own. A folder of an earlier release gets 
 			if err != nil {
 				return err
 			}
+			if setUpOnly {
+				return setUp(ctx, cmd, local)
+			}
 			if err := local.UpWithTellers(ctx, shape.Tellers); err != nil {
 				return fmt.Errorf("%w\nNodes that started are left running: stop them with 'noterelay dev down --dir %s'", err, *dir)
 			}
@@ -68,7 +72,18 @@ so give its clients a --state of their own. A folder of an earlier release gets 
 	cmd.Flags().IntVar(&shape.Shards, "shards", shape.Shards, "slices of its address space")
 	cmd.Flags().Uint32Var(&shape.HotWindowS, "hot-window-s", 0, "`seconds` after which its history goes to the archives (default an hour)")
 	cmd.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for it to serve")
+	cmd.Flags().BoolVar(&setUpOnly, "set-up-only", false, "leave nothing running, for a supervisor such as Compose")
 	return cmd
+}
+
+// setUp runs a new network just until its desks have joined.
+func setUp(ctx context.Context, cmd *cobra.Command, local *devnet.Net) error {
+	if !local.DesksAreBound() {
+		if err := errors.Join(local.Up(ctx), local.Stop(cmd.Context(), local.Processes()...)); err != nil {
+			return err
+		}
+	}
+	return emit(cmd, map[string]any{"dir": local.Dir}, "The network is set up in "+local.Dir)
 }
 
 func openOrCreate(ctx context.Context, cmd *cobra.Command, dir string, shape devnet.Shape) (*devnet.Net, error) {

@@ -95,7 +95,7 @@ func runNode(cmd *cobra.Command, path string, adjust func(*node.Config)) error {
 		return err
 	}
 	adjust(&config)
-	if key, err := os.Stat(file.Resolve(file.Key)); err == nil && key.Mode().Perm()&0o077 != 0 {
+	if key, err := os.Stat(file.Resolve(file.Key)); err == nil && key.Mode().Perm()&0o007 != 0 { // a pod's volume always grants its group
 		config.Log.Warn("other users may be able to read the operator's key; run chmod 600 on it", "file", file.Resolve(file.Key))
 	}
 	config.Limits, err = node.ProcessLimits()

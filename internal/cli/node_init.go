@@ -30,6 +30,7 @@ After losing a disk, just run the node.`,
 		Example: "  noterelay node init --config node.toml",
 	}
 	nodes := cmd.Flags().Int("nodes", 1, "how many nodes the operator starts with; the same for each of them")
+	ifNew := cmd.Flags().Bool("if-new", false, "do nothing if the mark is there; for a step that runs before every start")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		_, config, err := loadNode(cmd, *path)
 		if err != nil {
@@ -41,11 +42,14 @@ After losing a disk, just run the node.`,
 		if *nodes <= int(config.Index) || *nodes > devnet.MaxNodesPerOperator {
 			return flagError("nodes", fmt.Errorf("give a count above this node's index, %d, and at most %d, the same for each of the first nodes", config.Index, devnet.MaxNodesPerOperator))
 		}
+		mark := foundingMark(*path, config)
+		if _, err := os.Stat(mark); err == nil && *ifNew {
+			return emit(cmd, map[string]any{"data_dir": config.Data, "created": false}, "This node is past its founding.")
+		}
 		begun, err := networkHasBegun(cmd.Context(), config)
 		if err != nil {
 			return err
 		}
-		mark := foundingMark(*path, config)
 		if err := files.Create(mark, []byte(foundingText), 0o644); errors.Is(err, fs.ErrExist) {
 			return badInput(fmt.Errorf("this node's first disk was made before, as %s records, and a second could lose acknowledged notes.\n"+
 				"Start it with 'noterelay node run --config %s': if its data is gone, it catches up from the other operators", mark, *path))

@@ -26,6 +26,7 @@ type operatorReport struct {
 	Estimate  bool   `json:"deepest_is_estimate"`
 	RootAgeMS uint64 `json:"root_age_ms"`
 	DiskFull  bool   `json:"disk_full"`
+	Durable   bool   `json:"durable_counter"`
 	Error     string `json:"error,omitempty"`
 	outlook.Standing
 
@@ -58,8 +59,12 @@ and an account's desks and auditors see their own with 'live'.`,
 		for _, o := range status.Operators {
 			report.operators = append(report.operators, reportOf(report.network, o))
 		}
-		answer := map[string]any{"majority": status.Majority, "shards_without_majority": status.Stalled, "shards_without_room": status.NoRoom, "operators": report.operators}
-		return emitStatus(cmd, answer, report.describe("ROUND TRIP OR ERROR"), report.refusal())
+		resumes, forecast := report.afterPowerCut()
+		answer := map[string]any{
+			"majority": status.Majority, "shards_without_majority": status.Stalled, "shards_without_room": status.NoRoom,
+			"majority_resumes_after_power_cut": resumes, "operators": report.operators,
+		}
+		return emitStatus(cmd, answer, report.describe("ROUND TRIP OR ERROR")+"\n"+forecast, report.refusal())
 	})
 }
 
@@ -92,6 +97,7 @@ func reportOf(network *client.Network, o client.OperatorStatus) operatorReport {
 		report.Error = o.Err.Error()
 		_, report.declined = errors.AsType[*client.Problem](o.Err)
 	} else {
+		report.Durable = !health.VolatileCounter
 		report.Standing = outlook.Standing{Writable: network.Shards - health.Stalled.Len(), NoRoom: o.NoRoom, DiskHung: o.DiskHung, Unsteady: o.Unsteady}
 	}
 	return report
@@ -153,6 +159,15 @@ func (r networkReport) verdict() string {
 		return fmt.Sprintf("There is NO majority in %d of %d shards: %s in all of them, and writes need %d in each.", r.NoMajority, shards, tally, needed)
 	}
 	return fmt.Sprintf("There is NO majority: %s, and writes need %d.", tally, needed)
+}
+
+// afterPowerCut says whether a majority of those that answer could resume alone, if all lost power at once.
+func (r networkReport) afterPowerCut() (resumes bool, text string) {
+	durable, needed := r.count(func(o operatorReport) bool { return o.Durable }), r.network.Majority()
+	if durable >= needed {
+		return true, fmt.Sprintf("After a joint power cut, any %d of the %d operators with durable counters would resume.", needed, durable)
+	}
+	return false, fmt.Sprintf("After a joint power cut, writes could wait for all %d operators: %d are known to have durable counters.", len(r.operators), durable)
 }
 
 // describe gives the answers first, and then a table. The remarks' column may have no title.

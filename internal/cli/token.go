@@ -45,7 +45,7 @@ and added to ` + issuedName + ` beside the configuration.`,
 	rate := cmd.Flags().Uint32("rate", 1000, "the notes and other requests a second that each node allows it")
 	tellers := cmd.Flags().Uint8("tellers", 0, "give it the rate that a host of this many tellers needs")
 	cmd.MarkFlagsMutuallyExclusive("rate", "tellers")
-	life := cmd.Flags().Duration("for", 0, "how long it lasts, such as 720h (default: until it is revoked)")
+	life := cmd.Flags().Duration("for", 365*day, "how long it lasts, such as 720h")
 	cmd.Flags().String("address", "", "bind it to this `address`, so that it works only with that key")
 	require(cmd, "out")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -73,14 +73,15 @@ and added to ` + issuedName + ` beside the configuration.`,
 		token := format.IssueToken(config.Network, config.Key, *rate)
 		token.Expires, token.Holder = expires, holder
 		token.Sign(config.Network, config.Key)
-		id := hex.EncodeToString(token.ID[:])
-		if err := appendLine(issuedFile(*path), fmt.Sprintf("%s %s rate=%d %q", time.Now().UTC().Format(time.RFC3339), id, *rate, *out)); err != nil {
+		id, until := hex.EncodeToString(token.ID[:]), expires.Time().Format(time.RFC3339)
+		if err := appendLine(issuedFile(*path), fmt.Sprintf("%s %s rate=%d %q until=%s", time.Now().UTC().Format(time.RFC3339), id, *rate, *out, until)); err != nil {
 			return err
 		}
 		if err := files.WriteToken(*out, token); err != nil {
 			return err
 		}
-		return emit(cmd, map[string]any{"id": id, "rate": *rate, "token": *out}, fmt.Sprintf("Issued token %s. Give %s to its holder, privately.", id, *out))
+		return emit(cmd, map[string]any{"id": id, "rate": *rate, "expires": until, "token": *out},
+			fmt.Sprintf("Issued token %s. It lasts until %s. Give %s to its holder, privately.", id, until, *out))
 	}
 	return cmd
 }

@@ -20,12 +20,9 @@ const day = 24 * time.Hour
 
 var delegationInput = input[format.Delegation]{"a delegation", "an operator makes one with 'noterelay token delegate'", files.ReadDelegation}
 
-// expiryOf returns when a --for ends. It is never if the flag has no default, and is not given.
+// expiryOf returns when a --for ends.
 func expiryOf(cmd *cobra.Command, life time.Duration) (format.Expiry, error) {
-	switch {
-	case life == 0 && !cmd.Flags().Changed("for"):
-		return 0, nil
-	case life < time.Second:
+	if life < time.Second {
 		return 0, flagError("for", errors.New("give a second or more, such as 720h"))
 	}
 	return format.ExpiryAt(time.Now().Add(life)), nil

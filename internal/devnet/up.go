@@ -95,10 +95,16 @@ func (n *Net) WaitServing(ctx context.Context, operators ...int) error {
 	return err
 }
 
+// DesksAreBound reports whether BindDesks has succeeded.
+func (n *Net) DesksAreBound() bool {
+	_, err := os.Stat(n.path(boundName))
+	return err == nil
+}
+
 // BindDesks binds each desk's chain to the treasury, with its transition 1.
 // Once that has succeeded it does nothing, so it fences no running desk.
 func (n *Net) BindDesks(ctx context.Context) error {
-	if _, err := os.Stat(n.path(boundName)); err == nil {
+	if n.DesksAreBound() {
 		return nil
 	}
 	account, err := client.LoadAccount(n.AccountFile())

@@ -20,6 +20,11 @@ func (cfg Config) archivePlace() string {
 	return cmp.Or(cfg.Archive, filepath.Join(cfg.Data, ArchiveFolder))
 }
 
+func (cfg Config) archiveInData() bool {
+	within, err := filepath.Rel(cfg.Data, cfg.archivePlace())
+	return err == nil && filepath.IsLocal(within)
+}
+
 func (cfg Config) checkArchive() error {
 	place := cfg.archivePlace()
 	if _, err := archive.Open(place); err != nil || archive.IsURL(place) {

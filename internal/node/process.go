@@ -113,7 +113,7 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 		Network: cfg.Network, Self: self, TLSKey: tlsKey, MaxConnections: cfg.MaxConnections, MaxStrangers: cfg.room().Peers / 4, QueueBytes: cfg.queueBytes(), Log: cfg.Log,
 		Meter: process.Meter, Loop: l, Peers: peers, Cluster: view, Revoked: rules.Revoked,
 	}, workers...)
-	reports := status.New(ctx, status.Parts{Config: server.Config, Server: server, Disk: d.Config, Key: cfg.Key})
+	reports := status.New(ctx, status.Parts{Config: server.Config, Server: server, Disk: d.Config, Key: cfg.Key, ArchiveInData: cfg.archiveInData()})
 	server.Health = reports.PublicHealth
 	server.Pages = web.WithDirectory(web.Handler(cfg.Network, reports.WebRoutes()), func() []byte { return directory.get(ctx, server) })
 	peers.Answer(peer.TopicLoad, server.AnswerLoad)

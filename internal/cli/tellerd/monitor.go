@@ -35,6 +35,7 @@ func newMonitor(config Config) *monitor {
 	promauto.With(m.registry).NewGauge(prometheus.GaugeOpts{
 		Name: "token_expiry_timestamp_seconds", Help: "When the host's access token expires, or 0 if it never does.",
 	}).Set(float64(config.TokenExpires))
+	promauto.With(m.registry).NewGauge(prometheus.GaugeOpts{Name: "start_timestamp_seconds", Help: "When the host started."}).SetToCurrentTime()
 	return m
 }
 

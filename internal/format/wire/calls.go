@@ -233,30 +233,11 @@ type Health struct {
 	Estimate bool     // Deepest is rounded, or may count a note once for each operator that it was sent through
 	Stalled  ShardSet // in which it takes no write: it does not vote there, or reaches too few other voters
 	Stance   *Stance
-}
 
-// The flags of a Health.
-const (
-	healthDiskFull uint8 = 1 << iota
-	healthEstimate
-	healthStalled // the set follows
-	healthStance  // and then that
-)
-
-func (m *Health) flags() (flags uint8) {
-	if m.DiskFull {
-		flags |= healthDiskFull
-	}
-	if m.Estimate {
-		flags |= healthEstimate
-	}
-	if len(m.Stalled) > 0 {
-		flags |= healthStalled
-	}
-	if m.Stance != nil {
-		flags |= healthStance
-	}
-	return flags
+	// Each of these holds for some node of the operator.
+	VolatileCounter bool // its write counter would not outlast a power cut
+	ArchiveInData   bool // its archive is inside its data folder
+	ArchiveAiling   bool // its archive fails, or history is owed
 }
 
 // Code implements codec.Value.
@@ -266,18 +247,15 @@ func (m *Health) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Lag)
 	codec.Uint(c, &m.Deepest)
 	codec.Uint(c, &m.RootAge)
-	flags := m.flags()
-	codec.Uint(c, &flags)
-	if flags&healthStalled != 0 {
+	stalled, stance := len(m.Stalled) > 0, m.Stance != nil
+	codeFlags(c, &m.DiskFull, &m.Estimate, &stalled, &stance, &m.VolatileCounter, &m.ArchiveInData, &m.ArchiveAiling)
+	if stalled {
 		m.Stalled.Code(c)
 	}
-	if flags&healthStance != 0 {
+	if stance {
 		codec.Ref(c, &m.Stance)
 	}
-	if c.Decoding() {
-		m.DiskFull, m.Estimate = flags&healthDiskFull != 0, flags&healthEstimate != 0
-	}
-	if flags != m.flags() {
+	if stalled != (len(m.Stalled) > 0) {
 		c.Fail(errors.New("a health report has flags that it does not use"))
 	}
 }

@@ -94,15 +94,14 @@ func (c Config) gossipConfig() (*memberlist.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	reach, err := net.ResolveTCPAddr("tcp", c.Advertise)
-	if err != nil || reach.IP == nil || reach.IP.IsUnspecified() {
-		return nil, fmt.Errorf("others cannot dial %q: set advertise to this node's host and port", c.Advertise)
-	}
 	config, seed := memberlist.DefaultLANConfig(), c.Key.Seed()
 	config.Name, config.BindPort, config.AdvertisePort = nameOf(c.Self.Index), bind.Port, bind.Port
-	config.AdvertiseAddr = reach.IP.String()
 	if bind.IP != nil && !bind.IP.IsUnspecified() {
 		config.BindAddr, config.AdvertiseAddr = bind.IP.String(), bind.IP.String()
+	} else if reach, err := net.ResolveTCPAddr("tcp", c.Advertise); err != nil || reach.IP == nil || reach.IP.IsUnspecified() {
+		return nil, fmt.Errorf("others cannot dial %q: set advertise to this node's host and port", c.Advertise)
+	} else {
+		config.AdvertiseAddr = reach.IP.String()
 	}
 	config.TCPTimeout, config.PushPullInterval, config.DeadNodeReclaimTime = 2*time.Second, 10*time.Second, time.Second
 	// Half the usual pace, for an idle node's sake. Calls do not wait on gossip: a failed dial declines them at once.

@@ -84,6 +84,8 @@ func (r *report) Code(c *codec.Coder) {
 // add takes in the report of another node of the operator. The counts of nodes and shards already span them all.
 func (r *report) add(more *report) {
 	r.Lag, r.RootAge, r.DiskFull = r.Lag+more.Lag, max(r.RootAge, more.RootAge), r.DiskFull || more.DiskFull
+	r.VolatileCounter = r.VolatileCounter || more.VolatileCounter
+	r.ArchiveInData, r.ArchiveAiling = r.ArchiveInData || more.ArchiveInData, r.ArchiveAiling || more.ArchiveAiling
 	r.traffic.Add(&more.traffic)
 	r.waitsFor = cmp.Or(r.waitsFor, more.waitsFor)
 	r.fullest = mailbox.Fullest(slices.Concat(r.fullest, more.fullest))
@@ -117,6 +119,8 @@ type Parts struct {
 	Server *serve.Server
 	Disk   disk.Config
 	Key    format.Key // the operator's, which signs tickets
+
+	ArchiveInData bool
 }
 
 // A Node reports on one start of a node.
@@ -166,6 +170,7 @@ func (n *Node) sampleRates() {
 // look is this node's report, without its traffic and its mailboxes. A node whose disk hangs votes nowhere.
 func (n *Node) look(core *protocol.Core) *report {
 	r := &report{Health: n.Cluster.Health(core), storage: n.storage(core)}
+	r.VolatileCounter, r.ArchiveInData, r.ArchiveAiling = n.Disk.DurableCounter == "", n.ArchiveInData, r.storage.failing || r.storage.owed > 0
 	r.Stance = core.Stance()
 	r.Shards -= uint32(r.Stance.Hung.Len())
 	r.behind = n.Cluster.Behind(core).Union(r.Stance.Hung)

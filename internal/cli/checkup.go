@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"noterelay.example/noterelay/internal/cli/checkup"
+	"noterelay.example/noterelay/internal/node/nodeconf"
+)
+
+func checkupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "checkup [--account FILE --key FILE] [--tellers FOLDER --host HOST:PORT...]",
+		Short: "Check whether the network and a treasury are fit to go live",
+		Long: `Check the operators' write counters, archives and certificates, and this token's term.
+With --account, also check the treasury's members, and the recovery key of the desk that
+--key belongs to. With --tellers and --host, check those tellers' recovery keys and standbys.
+
+Each finding says what to do, and makes the exit status 1. Nobody can see another's
+recovery key, so every desk and every host of tellers runs this once. It writes nothing.`,
+		Example: "  noterelay checkup --account treasury.toml --key desk.key",
+	}
+	account := cmd.Flags().String("account", "", "the account's `file`")
+	key := cmd.Flags().String("key", "", "the key `file` of one of its desks, tellers or auditors")
+	cmd.MarkFlagsRequiredTogether("account", "key")
+	tellers := cmd.Flags().String("tellers", "", "the `folder` of your tellers' keys")
+	hosts := cmd.Flags().StringSlice("host", nil, "the --admin `host:port` of one of their hosts; may be repeated")
+	return asClient(cmd, func(s *session) error {
+		for _, host := range *hosts {
+			if err := new(nodeconf.Endpoint).Set(host); err != nil {
+				return flagError("host", err)
+			}
+		}
+		status := s.Status(cmd.Context())
+		if err := declinedStatus(status); err != nil {
+			return err
+		}
+		r := &checkup.Report{Findings: []checkup.Finding{}, Now: time.Now()}
+		r.Operators(s.Network(), status)
+		r.Certificates(cmd.Context(), s.Network().Seats(), &tls.Dialer{NetDialer: &net.Dialer{Timeout: s.flags.timeout}})
+		r.Token("This token", s.flags.tokenExpires)
+		checked := []string{"the operators", "this token"}
+		if *account != "" && status.Majority { // its lack is a finding already
+			isDesk, err := s.checkTreasury(r, *account, *key)
+			if err != nil {
+				return err
+			}
+			checked = append(checked, "the treasury")
+			if isDesk {
+				checked = append(checked, "this desk")
+			}
+		}
+		if *tellers != "" || len(*hosts) > 0 {
+			direct := &http.Client{Timeout: s.flags.timeout, Transport: new(http.Transport)}
+			if err := r.Tellers(cmd.Context(), direct, *tellers, *hosts); err != nil {
+				return flagError("tellers", err)
+			}
+			checked = append(checked, "these tellers")
+		}
+		return emitFindings(cmd, checked, r.Findings)
+	})
+}
+
+func (s *session) checkTreasury(r *checkup.Report, accountFile, keyFile string) (isDesk bool, _ error) {
+	founded, accountErr := accountInput.read(accountFile)
+	key, keyErr := keyInput.read(keyFile)
+	if err := errors.Join(flagError("account", accountErr), flagError("key", keyErr)); err != nil {
+		return false, err
+	}
+	s.key = key
+	account, err := s.latestAsMember(founded)
+	if err == nil {
+		err = r.Treasury(s.cmd.Context(), s.Client, account)
+	}
+	if err != nil || account.Index(key.Address()) < 0 || account.IsTeller(key.Address()) {
+		return false, err
+	}
+	return true, r.Desk(s.cmd.Context(), s.Client, key, keyFile)
+}
+
+func emitFindings(cmd *cobra.Command, checked []string, findings []checkup.Finding) error {
+	var text strings.Builder
+	for _, f := range findings {
+		fmt.Fprintf(&text, "%s\t%s\n\t%s\n", f.Check, printable(f.What), printable(f.Do))
+	}
+	fmt.Fprintf(&text, "Checked: %s.", strings.Join(checked, ", "))
+	if len(findings) == 0 {
+		text.WriteString(" They are fit to go live.")
+	}
+	if err := emit(cmd, map[string]any{"fit": len(findings) == 0, "checked": checked, "findings": findings}, text.String()); err != nil || len(findings) == 0 {
+		return err
+	}
+	return fmt.Errorf("not fit to go live: %d to mend", len(findings))
+}

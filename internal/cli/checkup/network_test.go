@@ -1,0 +1,35 @@
+package checkup
+
+import (
+	"crypto/tls"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+)
+
+func TestCertificates(t *testing.T) {
+	server := httptest.NewTLSServer(nil)
+	defer server.Close()
+	seats := []format.Operator{{Name: "acme", Web: []string{"ws://127.0.0.1:1/relay", "wss://" + server.Listener.Addr().String() + "/relay"}}}
+	trusting, end := server.Client().Transport.(*http.Transport).TLSClientConfig, server.Certificate().NotAfter
+	for _, c := range []struct {
+		config *tls.Config
+		left   time.Duration
+		want   string
+	}{
+		{trusting, renewWithin + time.Hour, ""},
+		{trusting, renewWithin - time.Hour, "expires at"},
+		{trusting, -time.Hour, "expired at"},
+		{nil, renewWithin + time.Hour, "Browsers cannot use wss://"},
+	} {
+		r := Report{Now: end.Add(-c.left)}
+		r.Certificates(t.Context(), seats, &tls.Dialer{Config: c.config})
+		if found := len(r.Findings) == 1 && strings.Contains(r.Findings[0].What, c.want); found != (c.want != "") || len(r.Findings) > 1 {
+			t.Errorf("with %v left, wanted %q, got %v", c.left, c.want, r.Findings)
+		}
+	}
+}
