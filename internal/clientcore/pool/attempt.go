@@ -234,8 +234,9 @@ func (a *Attempt) judge(s retry.Situation) retry.Action {
 	return action
 }
 
-// longPollPing is how much silence makes a long poll ping its operator. A request that is held for less does so sooner.
-const longPollPing = 400 * time.Millisecond
+// A request that its operator may hold pings it after a silence of half its own age, within these bounds.
+// So the polls of a busy mailbox, which are always young, soon notice a freeze, and those of an idle one cost little.
+const soonestHeldPing, latestHeldPing = 150 * time.Millisecond, 400 * time.Millisecond
 
 // situation pings the operator of an attempt that is late, to tell a slow one from one that is gone.
 // It returns what is known, and how soon that may change.
@@ -248,7 +249,9 @@ func (a *Attempt) situation(age time.Duration) (retry.Situation, time.Duration) 
 		Unserved: min(age, p.since(a.gate().served)),
 	}
 	wait := o.pingAfter()
-	wait = max(wait, min(a.kind.Held()/5, longPollPing))
+	if a.kind.Held() > 0 {
+		wait, age = max(wait, soonestHeldPing, min(age/2, latestHeldPing)), min(age, p.since(c.heard))
+	}
 	if age < wait {
 		return s, wait - age
 	}

@@ -260,7 +260,7 @@ func (c *chain) commit(cert *format.Certificate) {
 		if e.delivered {
 			c.outputs.Drop(c.name, e.Number)
 		} else {
-			c.outputs.Committed(c.shard, c.name, e.Number, e.Outputs, e.token, c.lead != nil)
+			c.outputs.Committed(c.shard, c.name, e.Number, e.Outputs, e.token, cert.Term.Operator, c.lead != nil)
 		}
 		c.collect(e)
 	}

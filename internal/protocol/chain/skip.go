@@ -56,7 +56,7 @@ func (c *chain) takeOutputs(all []format.Note) {
 		}
 		if number > c.committed() && count <= format.MaxOutputs {
 			c.outputs.Store(c.name, number, all[:count])
-			c.outputs.Committed(c.shard, c.name, number, all[:count], format.TokenID{}, false)
+			c.outputs.Committed(c.shard, c.name, number, all[:count], format.TokenID{}, c.h.Self.Operator, false)
 		}
 		all = all[count:]
 	}

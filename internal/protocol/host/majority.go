@@ -10,6 +10,7 @@ import (
 const (
 	justAnswered = 50 * time.Millisecond          // how long an answer lets writes in, besides the time that the next usually takes
 	aliveFor     = wire.DeclineAfter - probeEvery // how long a sign of life rules out NoMajority
+	frozenAfter  = 5 * probeEvery / 2             // a node that runs, however slowly, sends a heartbeat for every second probe
 )
 
 // HasMajority reports whether enough voting replicas have just answered this
@@ -80,8 +81,19 @@ func (h *Host) wasStuck() bool {
 
 func (h *Host) syncIsSlow() bool { return h.syncing && h.Now-h.closed > aliveFor*2/3 }
 
-// Gone reports whether a node's connection has closed, and it has given no sign of life since.
-func (h *Host) Gone(id wire.NodeID) bool { return !h.peer(id).connected }
+// Gone reports whether the work that a node has begun is now for the others to finish: its connection has closed, or it is frozen.
+// A wrong guess costs only work done twice, so this is far quicker than the test for a majority. It probes a node that is quiet.
+func (h *Host) Gone(id wire.NodeID) bool {
+	if id == h.Self {
+		return false
+	}
+	p := h.peer(id)
+	quiet := h.Now - max(p.lastSign, h.woke)
+	if quiet >= justAnswered {
+		h.Probe(id)
+	}
+	return !p.connected || !h.wasStuck() && min(quiet, p.lateness(h.Now)) >= frozenAfter+2*p.delay-p.base
+}
 
 // Beat takes a sign, from outside the protocol's mail, that a node runs and hears this one.
 func (h *Host) Beat(id wire.NodeID) { h.peer(id).showLife(h.Now) }

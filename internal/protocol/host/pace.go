@@ -147,7 +147,7 @@ func (h *Host) Received(id wire.NodeID, sent time.Duration) bool {
 // Behind reports whether a node is alive, and has not yet Received all up to a time.
 // Its echo follows its own mail, so all that it sent before then may still be on its way too.
 func (h *Host) Behind(id wire.NodeID, sent time.Duration) bool {
-	return !h.Received(id, sent) && h.alive(h.peer(id))
+	return !h.Received(id, sent) && h.alive(h.peer(id)) && !h.Gone(id)
 }
 
 // Ask is Broadcast for a request to vote.

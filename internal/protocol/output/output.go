@@ -1,7 +1,7 @@
 // Package output puts the outputs of committed transitions into their mailboxes.
 //
 // Every replica stores them with the transition. The term's owner sends them at
-// once, and the others do if they do not hear that it has. A second copy is
+// once, and the others do if it is gone, or they do not hear that it has. A second copy is
 // harmless, so when unsure they are sent again. An output is never dropped.
 //
 //	output.go   storing them, and which replica sends them when
@@ -22,8 +22,7 @@ import (
 const (
 	firstRetry   = 250 * time.Millisecond
 	lastRetry    = 4 * time.Second
-	takeOver     = time.Second            // more, for each place in the order of stand-ins
-	usualWait    = 200 * time.Millisecond // by when nearly all are delivered; less than any retry
+	takeOver     = time.Second // more, for each place in the order of stand-ins
 	drainEvery   = 50 * time.Millisecond
 	maxResending = 1 << 20 // bytes of retries under way, past which the next ones wait their turn
 
@@ -46,7 +45,7 @@ type Outputs struct {
 	committed func(format.Address) uint64
 	resending int        // bytes
 	retries   []*pending // that are due, and wait for room
-	recent    []source   // just committed, and without a timer of their own
+	recent    []source   // committed by another replica, and without a timer of their own
 
 	waiting tally                  // all transitions with outputs to deliver
 	stuck   tally                  // those of them that wait for a full mailbox
@@ -67,6 +66,7 @@ type pending struct {
 	token format.TokenID
 
 	shard    *host.Replica
+	owner    uint8 // the operator whose term committed it
 	due      time.Duration
 	pause    time.Duration
 	standing bool             // by, for another replica
@@ -120,32 +120,56 @@ func (o *Outputs) Load(partition format.Address, number uint64) []format.Note {
 	return outputs
 }
 
-// Committed starts the delivery of a transition's outputs.
-func (o *Outputs) Committed(s *host.Replica, partition format.Address, number uint64, outputs []format.Note, token format.TokenID, owner bool) {
+// Committed starts the delivery of a transition's outputs. Unless this replica leads the chain, it stands by for the owner.
+func (o *Outputs) Committed(s *host.Replica, partition format.Address, number uint64, outputs []format.Note, token format.TokenID, owner uint8, leads bool) {
 	if len(outputs) == 0 {
 		return
 	}
 	p := o.track(s, source{partition, number}, token)
-	if owner {
+	if leads {
 		o.send(p, outputs, 0)
 		return
 	}
-	p.due, p.standing = o.h.Now+o.standbyTime(p), true
+	p.due, p.standing, p.owner = o.h.Now+o.standbyTime(p), true, owner
 	o.recent = append(o.recent, p.source)
 	if len(o.recent) == 1 {
-		o.h.After(usualWait, o.watchRecent)
+		o.h.After(drainEvery, o.watchRecent)
 	}
 }
 
-// watchRecent sets timers for the few that are not delivered yet. A timer cannot be
+// watchRecent sets timers for the few that are nearly due, or whose owner is gone. A timer cannot be
 // cancelled, and one for every transition would keep thousands of them in memory.
 func (o *Outputs) watchRecent() {
-	for _, at := range o.recent {
-		if p := o.pending[at]; p != nil && p.due != 0 {
+	o.recent = slices.DeleteFunc(o.recent, func(at source) bool {
+		switch p := o.pending[at]; {
+		case p == nil || p.due == 0:
+		case p.due <= o.h.Now+drainEvery || len(p.blocked) > 0:
 			o.retryIn(p, p.due-o.h.Now)
+		case o.isNext(p):
+			o.retryIn(p, 0)
+		default:
+			return false
 		}
+		return true
+	})
+	if len(o.recent) > 0 {
+		o.h.After(drainEvery, o.watchRecent)
 	}
-	o.recent = o.recent[:0]
+}
+
+// isNext reports whether the owner is gone, and so is every stand-in before this one.
+func (o *Outputs) isNext(p *pending) bool {
+	gone := func(operator uint8) bool { return o.h.Gone(o.h.Home(operator, p.shard.ID)) }
+	next := gone(p.owner)
+	for operator := range o.h.Operators() {
+		next = next && (o.place(p, operator) >= o.place(p, o.h.Self.Operator) || gone(operator))
+	}
+	return next
+}
+
+// place returns an operator's place in the order of stand-ins.
+func (o *Outputs) place(p *pending, operator uint8) uint64 {
+	return (uint64(operator) + uint64(p.shard.ID)) % uint64(o.h.Operators())
 }
 
 func (o *Outputs) track(s *host.Replica, at source, token format.TokenID) *pending {
@@ -171,8 +195,7 @@ func (o *Outputs) standBy(p *pending) {
 }
 
 func (o *Outputs) standbyTime(p *pending) time.Duration {
-	place := (uint64(o.h.Self.Operator) + uint64(p.shard.ID)) % uint64(o.h.Operators())
-	return p.pause + time.Duration(2+place)*o.patience()/2
+	return p.pause + time.Duration(2+o.place(p, o.h.Self.Operator))*o.patience()/2
 }
 
 func (o *Outputs) patience() time.Duration { return takeOver + deliveryTrips*o.h.RoundTrip() }

@@ -92,13 +92,15 @@ var chains = []breakage{
 		edit{"protocol/chain/lead.go", "still >= strandedAfter", "false"}),
 	broken("a fetch waits out a dead owner", "TestAFetchDoesNotWaitOutAnOwnerThatIsGone", "long before it counts as stranded",
 		edit{"protocol/chain/lead.go", "still >= orphanedAfter", "false"}),
+	broken("only a closed connection shows that a node is gone", "TestOutputsDoNotWaitOutAFrozenOwner", "nobody waits out the frozen node",
+		edit{"protocol/host/majority.go", ">= frozenAfter+", ">= time.Hour+frozenAfter+"}),
 	broken("no index of tails", "TestAStrandedTailFinishesWithoutItsWriterOrOwner", "the others finished the tail",
 		edit{"protocol/chain/chain.go", "has := len(c.tail) > 0 || c.sweeping", "has := false"}),
 }
 
 var outputs = []breakage{
 	broken("outputs leave before the commit", "TestABeatenTransitionPaysNobody", "output before commit",
-		edit{"protocol/chain/log.go", "c.tail = append(c.tail, e)", "c.tail = append(c.tail, e)\nc.outputs.Committed(c.shard, c.name, e.Number, e.Outputs, e.token, true)"}),
+		edit{"protocol/chain/log.go", "c.tail = append(c.tail, e)", "c.tail = append(c.tail, e)\nc.outputs.Committed(c.shard, c.name, e.Number, e.Outputs, e.token, 0, true)"}),
 	broken("a restart forgets unsent outputs", "TestOutputsOutliveTheOperatorThatWasDeliveringThem", "a fetch through n4.0 gave",
 		edit{"protocol/core.go", "c.outputs.Resume(c.chains.Committed)", ""}),
 	broken("an output for a full mailbox is dropped", "TestAFullRecipientDelaysNoOtherPayment", "note lost",
