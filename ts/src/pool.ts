@@ -1,12 +1,12 @@
 import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { Connection, type Login } from "./connection.js";
 import { noticeableMs, outdone, queued, type Class } from "./flow.js";
+import { HeadStarts } from "./headstart.js";
+import { memoryStore, type Store } from "./store.js";
 import { Problem, Reason } from "./wire.js";
 
 /** A node that has been silent for longer is pinged first, so that a dead one leaves no write in doubt. */
 const freshMs = 250;
-/** How long a new connection has, before another operator is dialled too. */
-const handshakeMs = 250;
 const shunMs = 1000;
 const maxHedges = 10;
 /** The wait for a busy operator doubles within these bounds while it stays busy, unless it asks for more. */
@@ -36,6 +36,7 @@ export class Link {
   constructor(
     private readonly login: Login,
     readonly operator: number,
+    private readonly headStarts: HeadStarts,
   ) {}
 
   /** Returns a connection to a node that has just been heard from. */
@@ -48,6 +49,10 @@ export class Link {
       const url = web[this.#dials++ % web.length];
       if (url === undefined) throw new Error("the network lists no web URL for it that is wss:// or on loopback");
       this.#connection = new Connection(this.login, this.operator, url);
+      this.#connection.ready.then(
+        () => this.headStarts.connected(this.operator, performance.now() - this.dialledAt),
+        () => undefined, // the wait below hears of it
+      );
     }
     const connection = this.#connection;
     await connection.ready;
@@ -102,7 +107,7 @@ export class Link {
     const patienceMs = this.patienceMs();
     if (this.heardWithin(patienceMs / 2)) return false;
     const connection = this.#connection;
-    if (!connection || connection.heard < 0) return waitedMs >= handshakeMs;
+    if (!connection || connection.heard < 0) return waitedMs >= this.headStarts.ms(this.operator);
     return connection.probe() >= (patienceMs * 2) / 3;
   }
 
@@ -156,8 +161,10 @@ export class Pool {
   constructor(
     readonly login: Login,
     readonly timeoutMs: number,
+    store: Store = memoryStore(),
   ) {
-    this.links = login.network.operators.map((_, operator) => new Link(login, operator));
+    const headStarts = new HeadStarts(store);
+    this.links = login.network.operators.map((_, operator) => new Link(login, operator, headStarts));
     // As in Go, a key always begins at one operator, which then writes its chain without opening a new term.
     this.#favourite = Number(bytesToNumberLE(login.key.address.subarray(4, 6))) % this.links.length;
   }

@@ -78,7 +78,7 @@ export class Wallet {
     const access = network.parseToken(token);
     const holder = holderOf(access) ?? this.address;
     check(holder === this.address, "wrong_holder", `the access token works only with the key of ${holder}`);
-    this.#pool = new Pool({ network, token: access, key, dial }, timeoutMs);
+    this.#pool = new Pool({ network, token: access, key, dial }, timeoutMs, own);
     this.#chain = new Chain(this.#pool, key);
     const wishes = { policy: creditFrom === undefined ? undefined : policyOf(creditFrom), keyFile: policyIn(keyFile) };
     const writer = new Writer(this.#pool, this.#chain, own, wishes);
