@@ -42,12 +42,12 @@ func (w *Writer) checkNotAstray(ctx context.Context, head uint64) error {
 	if err := w.findReach(ctx); err != nil {
 		return err
 	}
-	return w.checkFurthest(ctx, head)
+	return w.client.checkFurthest(ctx, w.key, w.book, head)
 }
 
-func (w *Writer) checkFurthest(ctx context.Context, head uint64) error {
-	furthest := w.book.furthest()
-	lacks, err := w.client.lacks(ctx, w.key, furthest, head)
+func (c *Client) checkFurthest(ctx context.Context, key Key, b *book, head uint64) error {
+	furthest := b.furthest()
+	lacks, err := c.lacks(ctx, key, furthest, head)
 	if lacks {
 		return writer.Astray(furthest.Number)
 	}
@@ -61,7 +61,7 @@ func (w *Writer) findReach(ctx context.Context) error {
 	if known <= w.book.furthest().Number {
 		return nil
 	}
-	if err := w.checkFurthest(ctx, 0); err != nil {
+	if err := w.client.checkFurthest(ctx, w.key, w.book, 0); err != nil {
 		return err
 	}
 	for _, payout := range w.recheck.last {

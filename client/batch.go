@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 
+	"noterelay.example/noterelay/client/internal/crumb"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
@@ -48,6 +49,7 @@ func (w *Writer) PayAll(ctx context.Context, id string, payments ...Payment) (Se
 	}
 	select {
 	case s := <-settled:
+		s = w.withForgottenNotes(ctx, id, s)
 		return s, s.Err
 	case <-ctx.Done():
 		r := inDoubt(NoteID{}, context.Cause(ctx))
@@ -116,34 +118,37 @@ func (e *Event) batches() iter.Seq2[int, []Outgoing] {
 // they are InDoubt. The error is ErrUnknownKey if it has no record of the id, which does not close the id:
 // a request may still be on its way. It knows what other state folders paid as of its last Claim or Prepare.
 // It checks a stored outcome against the chain, as a repeat of Pay does.
-func (w *Writer) Lookup(id string) (s Settlement, err error) {
-	if err := w.lookUp(w.life, payoutStoreKey(w.client.net, id)); err != nil {
-		return Settlement{Result: inDoubt(NoteID{}, err)}, nil
-	}
-	settled := make(chan Settlement, 1)
-	ran := w.inLoop(func() {
-		r, found := writer.Result{Outcome: writer.InDoubt, Cause: errStillOpen}, w.core.IsOpen(id)
+func (w *Writer) Lookup(id string) (Settlement, error) {
+	var r writer.Result
+	var found bool
+	if !w.inLoop(func() {
+		r, found = writer.Result{Outcome: writer.InDoubt, Cause: errStillOpen}, w.core.IsOpen(id)
 		if !found {
 			r, found = w.recall(id, nil)
 		}
-		if !found {
-			err = fmt.Errorf("%w: %.80q", ErrUnknownKey, id)
-			return
-		}
-		w.tellAgain(id, r, func(r writer.Result) { settled <- w.withNotes(id, w.resultOf(r)) })
-	})
-	switch {
-	case !ran:
-		return s, ErrClosed
-	case err != nil:
-		return s, err
+	}) {
+		return Settlement{}, ErrClosed
 	}
-	return <-settled, nil
+	if _, barred := errors.AsType[barredError](r.Cause); barred || !found {
+		switch paid, err := w.findPayout(w.life, id); {
+		case err != nil:
+			return Settlement{Result: inDoubt(NoteID{}, err)}, nil
+		case paid != nil:
+			r = payoutResult(id, paid, nil, refusedLongAgo)
+		case !found:
+			return Settlement{}, fmt.Errorf("%w: %.80q", ErrUnknownKey, id)
+		}
+	}
+	settled := make(chan Settlement, 1)
+	if !w.post(func() { w.tellAgain(id, r, func(r writer.Result) { settled <- w.withNotes(id, w.resultOf(r)) }) }) {
+		return Settlement{}, ErrClosed
+	}
+	return w.withForgottenNotes(w.life, id, <-settled), nil
 }
 
 var errStillOpen = errors.New("the writer is still working on it")
 
-// withNotes adds the notes of a saved id. Only the loop tells of such a one, so the store is open.
+// withNotes adds the notes of a saved id, unless the store has forgotten any. Only the loop tells of such a one, so the store is open.
 func (w *Writer) withNotes(id string, r Result) Settlement {
 	if r.Outcome != Saved {
 		return Settlement{Result: r}
@@ -152,7 +157,9 @@ func (w *Writer) withNotes(id string, r Result) Settlement {
 	if err == nil && notes == nil {
 		var e entry
 		_, err = get(w.book.store, idPrefix+id, e.code)
-		notes = append([]NoteID{e.note}, e.further...)
+		if e.number > 0 && e.note == r.NoteID {
+			notes = append([]NoteID{e.note}, e.further...)
+		}
 	}
 	if err != nil {
 		return Settlement{Result: inDoubt(r.NoteID, err)}
@@ -167,8 +174,13 @@ func (w *Writer) inheritedNotes(id string) (notes []NoteID, err error) {
 		var paid ledger.PastPayout
 		key := batchKey(w.client.net, id, len(notes))
 		found, err := get(w.book.store, payoutPrefix+string(key[:]), paid.Code)
-		if err != nil || !found {
-			return notes, err
+		if err != nil {
+			return nil, err
+		} else if !found {
+			if forgotten, err := crumb.Find(w.book.store, key); forgotten > 0 || err != nil {
+				return nil, err
+			}
+			return notes, nil
 		}
 		notes = append(notes, paid.Note)
 	}

@@ -224,13 +224,13 @@ func (b *book) inherit(l *legacy) error {
 	})
 }
 
-func (b *book) trim(number uint64) error {
+func (b *book) trim(net *Network, number uint64) error {
 	head, _ := b.head()
 	to := min(number, head.Number)
 	if to <= b.trimmed.Load() {
 		return nil
 	}
-	if err := b.keepLegs(to); err != nil {
+	if err := b.setAside(net, to); err != nil {
 		return err
 	}
 	b.writing.Lock()

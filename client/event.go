@@ -283,7 +283,7 @@ func (w *Writer) Refresh(ctx context.Context) error {
 }
 
 // Trim deletes the committed events up to and including this number.
-func (w *Writer) Trim(number uint64) error { return w.book.trim(number) }
+func (w *Writer) Trim(number uint64) error { return w.book.trim(w.client.net, number) }
 
 // Trimmed returns the number up to which events were deleted. Events(Trimmed()) yields all that are kept.
 func (w *Writer) Trimmed() uint64 { return w.book.trimmed.Load() }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"noterelay.example/noterelay/client/internal/archive"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/ledger"
@@ -47,7 +46,7 @@ func (c *Client) Fate(ctx context.Context, sent Sent) (Fate, error) {
 // Fate asks what became of the note sent under id, from this folder or another.
 // It may read the key's whole chain.
 func (o *Outbox) Fate(ctx context.Context, id string) (Fate, error) {
-	sent, err := o.find(ctx, id)
+	sent, err := o.find(ctx, id, 0)
 	if err != nil {
 		return Unknown, err
 	}
@@ -59,8 +58,11 @@ func (o *Outbox) Fate(ctx context.Context, id string) (Fate, error) {
 }
 
 // Find is Get that asks the operators too. A direct note that they have lost is in doubt.
-func (o *Outbox) Find(ctx context.Context, id string) (Sent, error) {
-	sent, err := o.find(ctx, id)
+func (o *Outbox) Find(ctx context.Context, id string) (Sent, error) { return o.findAfter(ctx, id, 0) }
+
+// findAfter is Find for an id that no transition has up to a number.
+func (o *Outbox) findAfter(ctx context.Context, id string, after uint64) (Sent, error) {
+	sent, err := o.find(ctx, id, after)
 	if leg := sent.Leg(); !leg.Saved || !leg.Direct() {
 		return sent, err
 	}
@@ -77,7 +79,7 @@ func (o *Outbox) Find(ctx context.Context, id string) (Sent, error) {
 }
 
 // find returns the note that id names. That is this folder's, unless the operators lack it and name another.
-func (o *Outbox) find(ctx context.Context, id string) (Sent, error) {
+func (o *Outbox) find(ctx context.Context, id string, after uint64) (Sent, error) {
 	here, hereErr := o.Get(id)
 	if hereErr != nil && !errors.Is(hereErr, ErrUnknownKey) {
 		return here, hereErr
@@ -87,7 +89,7 @@ func (o *Outbox) find(ctx context.Context, id string) (Sent, error) {
 			return here, err
 		}
 	}
-	anywhere, err := o.client.Find(ctx, o.key, id)
+	anywhere, err := o.client.findAfter(ctx, o.key, id, after)
 	if hereErr == nil && (errors.Is(err, ErrUnknownKey) || err == nil && anywhere.NoteID == here.NoteID && anywhere.Outcome != Refused) {
 		return here, nil
 	}
@@ -98,6 +100,10 @@ func (o *Outbox) find(ctx context.Context, id string) (Sent, error) {
 // the key's whole chain. The Sent's To is zero unless the id has one note, and they know its mailbox.
 // They know nothing of a direct note under a key that an Outbox drew: that is ErrUnknownKey.
 func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
+	return c.findAfter(ctx, key, id, 0)
+}
+
+func (c *Client) findAfter(ctx context.Context, key Key, id string, after uint64) (Sent, error) {
 	if keyed.IsVoid(id) {
 		return Sent{ID: id, Result: refusedVoid()}, nil
 	}
@@ -126,7 +132,7 @@ func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
 			return sent, err
 		}
 	}
-	header, paid, at, err := c.findPayout(ctx, key, id)
+	header, paid, at, err := c.findPayout(ctx, key, id, after)
 	if err != nil {
 		return Sent{}, err
 	}
@@ -173,48 +179,17 @@ func (c *Client) refusesNote(ctx context.Context, key Key, id string, last *idRe
 	return err == nil && last.Terms == keyed.Refusal(first.Terms), err
 }
 
-// findPayout returns the transition of key's chain that paid or refused id, or nil.
-// It reads only those that the archive's index names, and all after the archive.
-func (c *Client) findPayout(ctx context.Context, key Key, id string) (*Header, *ledger.Payout, place, error) {
-	s := shelf{c, key}
-	var numbers []uint64
-	m, _, err := s.latest(ctx)
-	if err == nil && m.Number > 0 {
-		numbers, err = archive.NewFinder(s, m).Find(ctx, []uint64{s.hashOf(payoutStoreKey(c.net, id))})
-	}
-	if err != nil {
-		if err := onlyIfPassing(ctx, err); err != nil {
-			return nil, nil, place{}, err
-		}
-		m, numbers = new(archive.Manifest), nil
-	}
-	for _, number := range numbers {
-		if header, paid, at, err := c.searchPayout(ctx, key, id, number, number); header != nil || err != nil {
-			return header, paid, at, err
-		}
-	}
-	return c.searchPayout(ctx, key, id, m.Number+1, 0)
-}
-
-// searchPayout looks from one transition to at least another, or for 0 to the head.
-func (c *Client) searchPayout(ctx context.Context, key Key, id string, from, to uint64) (*Header, *ledger.Payout, place, error) {
+// findPayout returns the transition of key's chain, after a number, that paid or refused id. It may be nil.
+func (c *Client) findPayout(ctx context.Context, key Key, id string, after uint64) (*Header, *ledger.Payout, place, error) {
 	wanted, second := payoutKey(c.net, id), batchKey(c.net, id, 1)
-	for page, err := range c.walk(ctx, key, wire.ReadChain{Partition: key.Address(), From: from, Changes: true}, to) {
+	for past, err := range c.changesWith(ctx, key, after, payoutStoreKey(c.net, id)) {
 		if err != nil {
 			return nil, nil, place{}, err
 		}
-		for i, sealed := range page.Changes {
-			header := &page.Stretch.Headers[i]
-			change, err := ledger.OpenChange(c.net, key, header, sealed)
-			if err != nil && !spoiled(key, err) {
-				return nil, nil, place{}, err
-			}
-			index := slices.IndexFunc(change.Payouts, func(p ledger.Payout) bool { return p.Key == wanted })
-			if index >= 0 {
-				at := placeOf(&format.Transition{Header: *header, Change: sealed}, change, index)
-				at.batch = slices.ContainsFunc(change.Payouts, func(p ledger.Payout) bool { return p.Key == second })
-				return header, &change.Payouts[index], at, nil
-			}
+		if index := slices.IndexFunc(past.Payouts, func(p ledger.Payout) bool { return p.Key == wanted }); index >= 0 {
+			at := placeOf(&format.Transition{Header: *past.header, Change: past.sealed}, past.Change, index)
+			at.batch = slices.ContainsFunc(past.Payouts, func(p ledger.Payout) bool { return p.Key == second })
+			return past.header, &past.Payouts[index], at, nil
 		}
 	}
 	return nil, nil, place{}, nil

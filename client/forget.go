@@ -28,7 +28,7 @@ type forgetting struct {
 	last   uint64
 	closed slip.Time
 
-	lookedAt uint64 // the unarchived weight at a standby's last look for a new archive
+	lookAt uint64 // the unarchived weight at which a standby next looks for a new archive
 }
 
 func (f *forgetting) open(s statestore.Store) (err error) {
@@ -49,9 +49,9 @@ func (w *Writer) forgetNowAndThen(ctx context.Context) error {
 	f, weight := &w.book.forgetting, w.book.unarchived.Load()
 	var due bool
 	w.inLoop(func() {
-		due = weight >= f.lookedAt+leastTail/8
+		due = weight >= f.lookAt
 		if due {
-			f.lookedAt = weight
+			f.lookAt = weight + leastTail/8
 		}
 	})
 	if !due {
@@ -60,11 +60,14 @@ func (w *Writer) forgetNowAndThen(ctx context.Context) error {
 	return w.forgetArchived(ctx)
 }
 
-// forgetArchived drops a teller's older generation of lasting records, if an archive covers that. It runs outside the loop.
+// forgetArchived drops a teller's older generation of lasting records, or the ids that a desk has inherited,
+// if an archive covers them. It runs outside the loop.
 func (w *Writer) forgetArchived(ctx context.Context) error {
 	m, _, err := w.shelf().latest(ctx)
-	if err != nil || !m.OfTeller() {
+	if err != nil || m.Number == 0 {
 		return onlyIfPassing(ctx, err)
+	} else if !m.OfTeller() {
+		return w.book.crumble(ctx, m.Number)
 	}
 	b, f := w.book, &w.book.forgetting
 	f.turning.Lock()

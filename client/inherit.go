@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"noterelay.example/noterelay/client/internal/archive"
+	"noterelay.example/noterelay/client/internal/crumb"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -34,6 +35,7 @@ const (
 // A legacy is the payouts and the edits of a row of transitions, as the store keeps them.
 type legacy struct {
 	onlyLasting bool // it leaves out the live records
+	onlyCrumbs  bool // of the payouts
 	withSteps   bool
 
 	to      uint64 // the last transition
@@ -78,7 +80,11 @@ func (l *legacy) addChange(net *Network, key Key, h *Header, sealed []byte) erro
 		return err
 	}
 	for i := range payouts {
-		l.entries = append(l.entries, put(payoutPrefix+string(payouts[i].Key[:]), payouts[i].Code))
+		if l.onlyCrumbs {
+			l.entries = append(l.entries, crumb.Leave(payouts[i].Key, payouts[i].Number))
+		} else {
+			l.entries = append(l.entries, put(payoutPrefix+string(payouts[i].Key[:]), payouts[i].Code))
+		}
 	}
 	for _, e := range change.Edits {
 		if e.Key != ledger.PayoutsKey && (!l.onlyLasting || lastingRecord(e.Key)) {
@@ -163,9 +169,14 @@ type reading struct {
 	after, to   uint64
 	readers     int
 	onlyLasting bool
+	onlyCrumbs  bool
 	withSteps   bool
 	store       func(*legacy) error
 	progress    func(count uint64)
+}
+
+func (r *reading) legacyAfter(number uint64) *legacy {
+	return &legacy{to: number, onlyLasting: r.onlyLasting, onlyCrumbs: r.onlyCrumbs, withSteps: r.withSteps}
 }
 
 // A span is a part of a chain. A later edit replaces an earlier one, so it is stored only once the span before it has ended.
@@ -193,7 +204,7 @@ func (w *Writer) readSpans(ctx context.Context, r reading) error {
 }
 
 func (w *Writer) readSpan(ctx context.Context, r *reading, s *span) error {
-	parts := []*legacy{{to: s.from - 1, onlyLasting: r.onlyLasting, withSteps: r.withSteps}}
+	parts := []*legacy{r.legacyAfter(s.from - 1)}
 	for page, err := range w.client.walk(ctx, w.key, wire.ReadChain{Partition: w.key.Address(), From: s.from, Changes: true}, s.to) {
 		part := parts[len(parts)-1]
 		before := part.to
@@ -202,7 +213,7 @@ func (w *Writer) readSpan(ctx context.Context, r *reading, s *span) error {
 		}
 		if err == nil && (len(part.entries) >= stagedEntries || part.to == s.to && len(part.entries) >= leastStaged) {
 			err = part.stage(w.book.store)
-			parts = append(parts, &legacy{to: part.to, onlyLasting: r.onlyLasting, withSteps: r.withSteps})
+			parts = append(parts, r.legacyAfter(part.to))
 		}
 		if err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/client/internal/archive"
+	"noterelay.example/noterelay/client/internal/crumb"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
@@ -33,11 +34,7 @@ func (w *Writer) lookUp(ctx context.Context, storeKeys ...string) error {
 	if finder == nil {
 		return w.fillGap(ctx, auditReaders, func(uint64) { w.post(w.core.Advanced) })
 	}
-	hashes := make([]uint64, len(storeKeys))
-	for i, key := range storeKeys {
-		hashes[i] = w.shelf().hashOf(key)
-	}
-	numbers, err := finder.Find(ctx, hashes)
+	numbers, err := finder.Find(ctx, w.shelf().hashesOf(storeKeys))
 	for _, number := range numbers {
 		if err == nil && filled < number && number <= end {
 			filled, err = w.fetchLasting(ctx, number, end, storeKeys)
@@ -90,15 +87,14 @@ func (w *Writer) fetchLasting(ctx context.Context, from, end uint64, wanted []st
 func (w *Writer) lookUpReturned(ctx context.Context, notes []Incoming) error {
 	var keys []string
 	for i := range notes {
-		if origin := notes[i].Returns; origin == nil || origin.Partition != w.key.Address() {
-			continue
-		} else if notes[i].Kind == KindReturn && notes[i].For == nil {
-			keys = append(keys, w.payoutOf(notes[i].Ref))
-		} else if notes[i].Kind == KindPlain {
+		if origin := notes[i].Returns; origin != nil && origin.Partition == w.key.Address() && notes[i].Kind == KindPlain {
 			keys = append(keys, recordPrefix+ledger.TagsKey(origin.Number), recordPrefix+ledger.ReturnedKey(origin.Number, origin.Index))
 		}
 	}
-	return w.lookUp(ctx, keys...)
+	if err := w.lookUp(ctx, keys...); err != nil {
+		return err
+	}
+	return w.placeReturns(ctx, notes)
 }
 
 // Checked implements writer.Host.
@@ -114,24 +110,30 @@ func (w *Writer) checkQueued() {
 	}
 	queued := w.core.Queued()
 	payments := slices.DeleteFunc(slices.Clone(queued[:min(len(queued), format.MaxOutputs)]), host{w}.Checked)
-	keys := make([]string, len(payments))
+	digests := make([]crumb.Digest, len(payments))
 	for i, p := range payments {
-		keys[i] = payoutStoreKey(w.client.net, p.ID)
+		digests[i] = payoutKey(w.client.net, p.ID)
 	}
-	w.checking = len(keys) > 0
+	w.checking = len(digests) > 0
 	if w.checking {
 		go func() {
-			err := w.lookUp(w.life, keys...)
-			host{w}.Later(func() { w.endCheck(payments, err) })
+			found, err := w.findPayouts(w.life, digests...)
+			host{w}.Later(func() { w.endCheck(payments, found, err) })
 		}()
 	}
 }
 
-func (w *Writer) endCheck(payments []*writer.Payment, err error) {
+func (w *Writer) endCheck(payments []*writer.Payment, found foundPayouts, err error) {
 	w.checking = false
 	switch {
 	case err == nil:
-		w.core.Searched(payments)
+		w.core.Searched(slices.DeleteFunc(payments, func(p *writer.Payment) bool {
+			paid, searched := found[payoutKey(w.client.net, p.ID)]
+			if paid != nil {
+				w.core.Withdraw(p, payoutResult(p.ID, paid, &p.Terms, refusedLongAgo))
+			}
+			return paid != nil || !searched && w.mayHaveForgotten(p.ID) // since the search began, so it takes another
+		}))
 	case !passing(err):
 		w.core.Stop(err)
 	}

@@ -118,8 +118,10 @@ func newPayment(batch []Outgoing) *writer.Payment {
 
 // Recall implements writer.Host.
 func (w host) Recall(p *writer.Payment) (writer.Result, bool) {
-	p.Searched = w.book.gap.closed()
+	whole := w.book.gap.closed()
 	result, known := w.recall(p.ID, &p.Terms)
+	p.Familiar = w.mayHaveForgotten(p.ID)
+	p.Searched = whole && !p.Familiar
 	if bar, barred := errors.AsType[barredError](result.Cause); barred {
 		p.Declined = closedKey(string(bar))
 		return writer.Result{}, false
@@ -142,6 +144,7 @@ func (w *Writer) recall(id string, terms *Hash) (writer.Result, bool) {
 	case e.number > 0:
 		payout := ledger.Payout{Terms: [16]byte(e.fingerprint[:]), Note: e.note}
 		return payoutResult(id, &ledger.PastPayout{Payout: payout, Number: e.number}, terms, e.reason), true
+	case w.mayHaveForgotten(id): // another folder has used it since, which counts for more than the bar
 	case terms != nil && e.fingerprint != *terms:
 		return writer.KeyReused(id), true
 	case w.options.PrivateIDs:

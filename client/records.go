@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 
+	"noterelay.example/noterelay/client/internal/crumb"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format/keyed"
 )
@@ -17,6 +18,9 @@ type Records struct {
 	book   *book
 	open   []*pending // stored, and not known to be committed
 }
+
+// ErrChanged says that a running Writer has deleted a file that Records needed. Open them again.
+var ErrChanged = statestore.ErrChanged
 
 // OpenRecords reads the part of the folder state that key's Writer keeps.
 func (c *Client) OpenRecords(ctx context.Context, key Key, state string) (*Records, error) {
@@ -103,8 +107,9 @@ func (r *Records) InDoubtAs(p Payment) string {
 // Knows reports whether the Writer has paid under id, or tried to.
 func (r *Records) Knows(id string) (bool, error) {
 	own, ownErr := r.book.store.Get(idPrefix + id)
-	inherited, err := r.book.store.Get(payoutStoreKey(r.client.net, id))
-	return own != nil || inherited != nil, errors.Join(ownErr, err)
+	digest := payoutKey(r.client.net, id)
+	found, err := r.client.findPayouts(context.Background(), r.key, r.book, []crumb.Digest{digest})
+	return own != nil || found[digest] != nil, errors.Join(ownErr, err)
 }
 
 // Close releases the records.

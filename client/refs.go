@@ -1,13 +1,14 @@
 package client
 
 import (
+	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
 
+	"noterelay.example/noterelay/client/internal/crumb"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format/codec"
-	"noterelay.example/noterelay/internal/format/ledger"
 )
 
 // The Ref of a payment from a key's own balance is the key of its payout, encrypted. So it is the same in
@@ -57,24 +58,36 @@ func codePlace(o *Origin) fields {
 	}
 }
 
-// placeReturn has a return name the note that was paid, if this folder paid that or it had an id. It runs outside the loop.
-func (w *Writer) placeReturn(note *Incoming) error {
-	if note.Kind != KindReturn || note.Stamp.IsBounce() || note.Returns.Partition != w.key.Address() || note.For != nil {
-		return nil
-	}
-	if found, err := get(w.book.store, refPrefix+string(note.Ref[:]), codePlace(note.Returns)); found || err != nil {
-		return err
-	}
-	var paid ledger.PastPayout
-	found, err := get(w.book.store, w.payoutOf(note.Ref), paid.Code)
-	if found && !paid.Refuses() {
-		note.Returns.Number, note.Returns.Note = paid.Number, paid.Note
+func (w *Writer) needsPlace(note *Incoming) bool {
+	return note.Kind == KindReturn && !note.Stamp.IsBounce() && note.Returns.Partition == w.key.Address() && note.For == nil && note.Returns.Number == 0
+}
+
+// placeReturn has a return name the note that was paid, if the store has that as its own.
+func (w *Writer) placeReturn(note *Incoming) (err error) {
+	if w.needsPlace(note) {
+		_, err = get(w.book.store, refPrefix+string(note.Ref[:]), codePlace(note.Returns))
 	}
 	return err
 }
 
-// payoutOf returns the store's key of the inherited payout that has a Ref.
-func (w *Writer) payoutOf(ref Ref) string {
-	w.refs().Decrypt(ref[:], ref[:])
-	return payoutPrefix + string(ref[:])
+// placeReturns does the same for every payment that had an id. It runs outside the loop.
+func (w *Writer) placeReturns(ctx context.Context, notes []Incoming) error {
+	var unplaced []*Origin
+	var digests []crumb.Digest
+	for i := range notes {
+		if err := w.placeReturn(&notes[i]); err != nil {
+			return err
+		} else if w.needsPlace(&notes[i]) {
+			var digest crumb.Digest
+			w.refs().Decrypt(digest[:], notes[i].Ref[:])
+			unplaced, digests = append(unplaced, notes[i].Returns), append(digests, digest)
+		}
+	}
+	found, err := w.findPayouts(ctx, digests...)
+	for i, origin := range unplaced {
+		if paid := found[digests[i]]; paid != nil && !paid.Refuses() {
+			origin.Number, origin.Note = paid.Number, paid.Note
+		}
+	}
+	return err
 }

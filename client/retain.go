@@ -16,13 +16,13 @@ const (
 
 // LimitEvents deletes the oldest events whenever the stored ones pass maxBytes, until ctx ends or the writer
 // stops. It deletes none past the bookmark, so those that are not handled may pass the limit.
-// Idempotency keys, their payments' recipients and the register are stored apart from events, and stay.
+// A desk keeps a few bytes of each idempotency key, by which it finds the rest in its chain.
 func (w *Writer) LimitEvents(ctx context.Context, maxBytes uint64) error {
 	sizes := &eventSizes{book: w.book, limit: maxBytes, last: w.Trimmed()}
 	for {
 		err := sizes.count(ctx)
 		if err == nil {
-			err = sizes.trim()
+			err = sizes.trim(w.client.net)
 		}
 		switch {
 		case w.Err() != nil: // which has closed the store
@@ -67,7 +67,7 @@ func (s *eventSizes) count(ctx context.Context) error {
 }
 
 // trim deletes the oldest stretches that are handled, until the rest fit the limit.
-func (s *eventSizes) trim() error {
+func (s *eventSizes) trim(net *Network) error {
 	handled, err := s.book.number(bookmarkKey)
 	if err != nil {
 		return err
@@ -78,5 +78,5 @@ func (s *eventSizes) trim() error {
 		s.bytes -= s.stretches[0].bytes
 		s.stretches = s.stretches[1:]
 	}
-	return s.book.trim(upTo)
+	return s.book.trim(net, upTo)
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"noterelay.example/noterelay/client/internal/archive"
+	"noterelay.example/noterelay/client/internal/crumb"
 	"noterelay.example/noterelay/client/internal/register"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -31,7 +32,7 @@ const (
 
 // A gap is the transitions whose lasting records may be missing from the store.
 type gap struct {
-	opened atomic.Bool // there is one, or was since the store was opened
+	opened atomic.Bool // there is one, or was since the store was opened, or the store has crumbs
 
 	mu          sync.Mutex
 	filled, end uint64    // it is after the first, and up to the second
@@ -53,8 +54,9 @@ func putGap(filled, end uint64, horizon slip.Time) statestore.Edit {
 
 func (g *gap) load(s statestore.Store) error {
 	_, err := get(s, gapKey, g.code)
-	g.opened.Store(g.filled < g.end)
-	return err
+	crumbs, crumbErr := crumb.Any(s)
+	g.opened.Store(g.filled < g.end || crumbs)
+	return cmp.Or(err, crumbErr)
 }
 
 func (g *gap) bounds() (filled, end uint64) {
@@ -74,11 +76,11 @@ func (g *gap) widen(end uint64, horizon slip.Time) statestore.Edit {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.filled, g.end, g.horizon, g.finder = 0, max(g.end, end), max(g.horizon, horizon), nil
-	g.opened.Store(g.end > 0)
+	g.opened.CompareAndSwap(false, g.end > 0)
 	return put(gapKey, g.code)
 }
 
-// closed reports whether there was a gap, and is none now. A store loses no payout after that.
+// closed reports whether there was a gap, and is none now. The store then has each payout, or its crumb.
 func (g *gap) closed() bool {
 	if !g.opened.Load() {
 		return false
@@ -197,7 +199,7 @@ func (b *book) skip(number uint64, horizon slip.Time, parts []func() error) erro
 func (w *Writer) fillGap(ctx context.Context, readers int, progress func(count uint64)) error {
 	filled, end := w.book.gap.bounds()
 	store := func(l *legacy) error { return w.book.gap.fill(w.book.store, l) }
-	return w.readSpans(ctx, reading{after: filled, to: end, readers: readers, onlyLasting: true, store: store, progress: progress})
+	return w.readSpans(ctx, reading{after: filled, to: end, readers: readers, onlyLasting: true, onlyCrumbs: true, store: store, progress: progress})
 }
 
 // fillDesksGap is fillGap, but leaves a teller's as it is.

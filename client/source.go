@@ -184,7 +184,7 @@ func (w *Writer) chainKnows(ctx context.Context, id string) (bool, error) {
 func (w *Writer) knows(id string) (known bool, _ error) {
 	if id != "" && !w.inLoop(func() {
 		_, stored := w.recall(id, nil)
-		known = stored || w.core.IsOpen(id)
+		known = stored || w.core.IsOpen(id) || w.mayHaveForgotten(id)
 	}) {
 		return false, ErrClosed
 	}

@@ -42,9 +42,6 @@ func (w *Writer) submitIfUsed(batch []Outgoing, done func(Result)) {
 
 // hasUsed reports whether any state folder has begun a write under an id. It writes nothing, and fences nobody.
 func (w *Writer) hasUsed(id string) (bool, error) {
-	if err := w.lookUp(w.life, payoutStoreKey(w.client.net, id)); err != nil {
-		return false, err
-	}
 	var known, caughtUp bool
 	if !w.inLoop(func() {
 		_, stored := w.recall(id, nil)
@@ -54,6 +51,9 @@ func (w *Writer) hasUsed(id string) (bool, error) {
 	}
 	if known {
 		return true, nil
+	}
+	if paid, err := w.findPayout(w.life, id); paid != nil || err != nil {
+		return paid != nil, err
 	}
 	if record, err := w.client.findRecord(w.life, w.key, id); err != nil || record != nil || caughtUp {
 		return record != nil, err
@@ -71,9 +71,6 @@ func (c *Client) chainHasID(ctx context.Context, key Key, id string) (bool, erro
 	if _, err := reader.readRegister(ctx); err != nil {
 		return false, err
 	}
-	if err := reader.lookUp(ctx, payoutStoreKey(c.net, id)); err != nil {
-		return false, err
-	}
-	_, used := reader.inheritedResult(id, nil)
-	return used, nil
+	paid, err := reader.findPayout(ctx, id)
+	return paid != nil, err
 }

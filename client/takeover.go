@@ -130,7 +130,11 @@ func (w *Writer) caughtUpTo(done, total uint64) {
 
 // Inherited implements writer.Host.
 func (w host) Inherited(p *writer.Payment) (writer.Result, bool) {
-	return w.inheritedResult(p.ID, &p.Terms)
+	result, known := w.inheritedResult(p.ID, &p.Terms)
+	if !known && w.mayHaveForgotten(p.ID) { // Prepare may have read and forgotten it while the payment waited
+		p.Searched, p.Familiar = false, true
+	}
+	return result, known
 }
 
 // inheritedResult returns the result of an id that the chain records. With nil terms, it is for whatever the id paid.

@@ -21,6 +21,7 @@ type Leg struct {
 	Saved  bool   // Trace sets it to whether the operators have the note, or had it until it was consumed
 	Fate   Fate
 	Reason string // why it was returned, in the words of whoever returned it, if they are known
+	BackIn uint64 // the transition that consumed its return, if Trace has found one
 
 	later    uint16 // these are as in a place
 	treasury Hash
@@ -262,31 +263,48 @@ func (c *Client) findCreditedReturns(ctx context.Context, key Key, after uint64,
 	}
 	listsPayments := map[uint64]bool{} // by transition; kept only if a leg needs it
 	anyUnlisted := slices.ContainsFunc(legs, func(leg *Leg) bool { return leg.unlisted })
-	for page, err := range c.walk(ctx, key, wire.ReadChain{Partition: key.Address(), From: after + 1, Changes: true}, 0) {
+	var records []string
+	for _, leg := range legs {
+		records = append(records, leg.returnRecords()...)
+	}
+	changes := c.changesWith(ctx, key, after, records...)
+	if anyUnlisted { // the return of any output may be its own
+		changes = c.changes(ctx, key, after+1, 0)
+	}
+	for past, err := range changes {
 		if err != nil {
 			return err
 		}
-		for i, sealed := range page.Changes {
-			header := &page.Stretch.Headers[i]
-			change, err := ledger.OpenChange(c.net, key, header, sealed)
-			if err != nil && !spoiled(key, err) {
-				return err
-			}
-			if anyUnlisted {
-				listsPayments[header.Number] = len(change.Payouts) > 0
-			}
-			for _, edit := range change.Edits {
-				for _, leg := range legs {
-					if edit.Key == ledger.CameBackKey(leg.returnRef()) {
-						leg.Fate, leg.Reason = Returned, ""
-					} else if leg.Ref == (Ref{}) {
-						leg.heed(edit.Key, listsPayments)
-					}
+		if anyUnlisted {
+			listsPayments[past.header.Number] = len(past.Payouts) > 0
+		}
+		for _, edit := range past.Edits {
+			for _, leg := range legs {
+				if edit.Key == ledger.CameBackKey(leg.returnRef()) {
+					leg.Fate, leg.Reason = Returned, ""
+				} else if leg.Ref == (Ref{}) {
+					leg.heed(edit.Key, listsPayments)
+				}
+				if leg.Fate == Returned && leg.BackIn == 0 {
+					leg.BackIn = past.header.Number
 				}
 			}
 		}
 	}
 	return nil
+}
+
+// returnRecords returns the store's keys of the records that may tell of the leg's return.
+func (leg *Leg) returnRecords() []string {
+	keys := []string{recordPrefix + ledger.CameBackKey(leg.returnRef())}
+	if leg.Ref != (Ref{}) {
+		return keys
+	}
+	keys = append(keys, recordPrefix+ledger.DeclinedKey(leg.Via, leg.NoteID), recordPrefix+ledger.DeclinedKey(leg.Via, noteIDOf(leg.returnRef())))
+	for later := range int(leg.later) + 1 {
+		keys = append(keys, recordPrefix+ledger.ReturnedKey(leg.Number, leg.Index+uint16(later)))
+	}
+	return keys
 }
 
 // heed takes a record of the chain. The return of an output that may be this leg, and may be another, leaves its fate unknown.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"errors"
 
 	"noterelay.example/noterelay/client/internal/statestore"
@@ -9,7 +10,7 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 )
 
-// Only its event says where a payment went. So that is set aside before the event is deleted, and can be traced afterwards.
+// Only its event says where a payment of an earlier release went. So that is set aside before the event is deleted, and can be traced afterwards.
 
 // legsPrefix, and an idempotency key, holds the legs of a payment whose event is deleted.
 const legsPrefix = "x"
@@ -55,8 +56,8 @@ func (e *Event) legs() map[string][]Leg {
 	return legs
 }
 
-// keepLegs stores the legs of the events up to a committed transition.
-func (b *book) keepLegs(to uint64) error {
+// setAside stores what outlasts the events up to a committed transition: crumbs, or else legs.
+func (b *book) setAside(net *Network, to uint64) error {
 	var edits []statestore.Edit
 	for after := b.trimmed.Load(); after < to; {
 		e, err := b.eventAfter(after)
@@ -67,10 +68,16 @@ func (b *book) keepLegs(to uint64) error {
 			return err
 		}
 		for id, legs := range e.legs() {
-			edits = append(edits, put(legsPrefix+id, codeLegs(&legs)))
+			if !e.isForgettable(legs[0].Ref) {
+				edits = append(edits, put(legsPrefix+id, codeLegs(&legs)))
+			}
+		}
+		if forgotten := e.forgetIDs(net); len(forgotten) > 0 {
+			edits = append(edits, forgotten...)
+			b.gap.opened.Store(true)
 		}
 		after = e.Number
-		if len(edits) >= format.MaxOutputs {
+		if len(edits) >= forgetAtOnce {
 			if err := b.write(edits...); err != nil {
 				return err
 			}
@@ -80,8 +87,10 @@ func (b *book) keepLegs(to uint64) error {
 	return b.write(edits...)
 }
 
-// TrimmedLegs returns what Trace needs of a payment whose event is deleted, or nil.
+// TrimmedLegs returns what Trace needs of a payment whose event the folder lacks, or nil. It may ask the operators.
 func (r *Records) TrimmedLegs(id string) (legs []Leg, err error) {
-	_, err = get(r.book.store, legsPrefix+id, codeLegs(&legs))
-	return legs, err
+	if found, err := get(r.book.store, legsPrefix+id, codeLegs(&legs)); found || err != nil {
+		return legs, err
+	}
+	return r.chainLegs(context.Background(), id)
 }

@@ -50,6 +50,11 @@ func (c *Client) owed(ctx context.Context, key Key, number uint64, root *Root) (
 			}
 		}
 	}
+	return c.sumDebts(ctx, key, debts, root)
+}
+
+// sumDebts leaves out the void ones.
+func (c *Client) sumDebts(ctx context.Context, key Key, debts ledger.Debts, root *Root) (Balances, error) {
 	creditors := map[string]bool{}
 	for record := range debts {
 		creditors[record[:min(len(record), len(ledger.OwedKey(Address{}, "")))]] = true

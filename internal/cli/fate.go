@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -40,17 +41,13 @@ If a payment is saved, but only another state folder knows its mailbox, this say
 		if *id == "" {
 			return flagError("id", errors.New("it is empty"))
 		}
-		found, err := s.find(outbox, *id)
+		var found foundNote
+		err := s.withLatestRecords(func(records *client.Records) (err error) {
+			found, err = s.trace(records, outbox, *id)
+			return err
+		})
 		if err != nil {
 			return err
-		}
-		if err := s.Trace(cmd.Context(), s.key, found.known, found.legs); err != nil {
-			return err
-		}
-		if found.NoteID != (client.NoteID{}) && !found.astray {
-			if err := s.findCollectedReturns(found); err != nil {
-				return err
-			}
 		}
 		return emitFate(cmd, found)
 	})
@@ -133,14 +130,24 @@ func emitFate(cmd *cobra.Command, found foundNote) error {
 type foundNote struct {
 	client.Sent
 	legs     []client.Leg
-	viaDesks bool   // a wallet paid it under an earlier release
-	known    uint64 // the events tell of every return up to this transition
+	viaDesks bool // a wallet paid it under an earlier release
 	// astray says that the events have a transition which the chain has lost, so that they prove nothing.
 	astray bool
 }
 
+func (s *session) trace(records *client.Records, outbox *client.Outbox, id string) (foundNote, error) {
+	found, err := s.find(records, outbox, id)
+	if err == nil {
+		err = records.Trace(s.cmd.Context(), found.legs)
+	}
+	if err == nil && found.NoteID != (client.NoteID{}) && !found.astray {
+		err = s.findCollectedReturns(records, found)
+	}
+	return found, err
+}
+
 // find looks for a saved note on this machine, and then asks the operators.
-func (s *session) find(outbox *client.Outbox, id string) (found foundNote, err error) {
+func (s *session) find(records *client.Records, outbox *client.Outbox, id string) (found foundNote, err error) {
 	// A desk's API can pay under the id of a message, and then the payment is the one that matters.
 	if sent, _ := outbox.Get(id); sent.Outcome == client.Saved {
 		if paid, _ := s.payerKnows(id); !paid {
@@ -151,33 +158,18 @@ func (s *session) find(outbox *client.Outbox, id string) (found foundNote, err e
 			return foundOf(sent), err
 		}
 	}
-	gap, deleted, last := false, false, client.Leaf{}
-	for event, err := range s.history(0) {
-		if err != nil {
-			return found, err
-		}
-		deleted = deleted || event.Deleted
-		gap = len(found.legs) > 0 && (gap || event.Rebuilt)
-		if !gap {
-			found.known = event.Number
-		}
-		if !event.Deleted {
-			last = client.Leaf{Number: event.Number, Hash: event.Hash}
-		}
-		found.addLegs(event, id)
-	}
-	astray, err := s.Lacks(s.cmd.Context(), s.key, last)
+	astray, err := s.Lacks(s.cmd.Context(), s.key, records.Last())
 	switch {
 	case astray:
 		progress(s.cmd, "Only the operators are asked, since %v.", errFolderAstray)
 		found = foundNote{}
-	case err == nil && len(found.legs) == 0 && deleted:
-		found, err = s.findTrimmed(id)
+	case err == nil:
+		found, err = findPaid(records, id)
 	}
 	if len(found.legs) > 0 || err != nil {
 		return found, err
 	}
-	sent, err := outbox.Find(s.cmd.Context(), id)
+	sent, err := records.Find(s.cmd.Context(), outbox, id)
 	if errors.Is(err, client.ErrUnknownKey) {
 		err = fmt.Errorf("%w\nIf 'pay' left it in doubt, repeat that command to settle it", err)
 	}
@@ -186,24 +178,19 @@ func (s *session) find(outbox *client.Outbox, id string) (found foundNote, err e
 	return found, err
 }
 
-// findTrimmed looks for a payment whose event is deleted, in the folder that history reads. The chain tells whether it came back.
-func (s *session) findTrimmed(id string) (found foundNote, err error) {
-	state, err := s.flags.stateDir()
-	if desk, _ := s.findDesk(); desk != nil && s.mayRead(desk) {
-		state, err = desk.State, nil
+// findPaid looks for a payment that the folder knows.
+func findPaid(records *client.Records, id string) (found foundNote, err error) {
+	event, err := records.EventOf(id)
+	if event != nil {
+		found.addLegs(deskd.EventOf(event), id)
 	}
-	if err != nil {
+	if len(found.legs) > 0 || err != nil {
 		return found, err
 	}
-	records, err := s.OpenRecords(s.cmd.Context(), s.key, state)
-	if err != nil {
-		return found, err
-	}
-	defer func() { _ = records.Close() }() // they only read
 	found.legs, err = records.TrimmedLegs(id)
 	if len(found.legs) > 0 {
 		first := found.legs[0]
-		found.Sent, found.known = client.Sent{ID: id, To: first.To, Result: client.Result{Outcome: client.Saved, NoteID: first.NoteID}}, first.Number
+		found.Sent = client.Sent{ID: id, To: first.To, Result: client.Result{Outcome: client.Saved, NoteID: first.NoteID}}
 	}
 	return found, err
 }
@@ -232,20 +219,39 @@ func (f *foundNote) addLegs(event *deskd.Event, id string) {
 	}
 }
 
-// findCollectedReturns marks the legs whose returns this machine's events show.
-func (s *session) findCollectedReturns(found foundNote) error {
+// findCollectedReturns takes the reasons for returns from this machine's events, and the returns that an earlier release's chain does not record.
+func (s *session) findCollectedReturns(records *client.Records, found foundNote) error {
+	heed := func(event *client.Event) {
+		received := deskd.EventOf(event, s.Network().Trusted...).Received
+		for i := range found.legs {
+			found.markReturn(&found.legs[i], received)
+		}
+	}
+	for _, leg := range found.legs {
+		if event, err := records.Event(leg.BackIn); err != nil {
+			return err
+		} else if event != nil {
+			heed(event)
+		}
+	}
 	first := found.legs[0]
-	last, gap := first.Number, uint64(0) // the last transition whose notes this machine does not know
-	for event, err := range s.history(first.Number) {
+	if first.Ref != (client.Ref{}) && first.Number > 0 {
+		return nil
+	}
+	last := max(first.Number, records.Trimmed())
+	gap := records.Trimmed() // the last transition whose notes this machine does not know
+	for event, err := range records.Events(first.Number) {
 		if err != nil {
 			return err
 		}
 		last = event.Number
-		if event.Deleted || event.Rebuilt {
+		if event.Rebuilt {
 			gap = last
 		}
-		for i := range found.legs {
-			found.markReturn(&found.legs[i], event.Received)
+		heed(event)
+		if event.Account != (client.Hash{}) && !event.Time.IsZero() { // no earlier release dated its events
+			last = math.MaxUint64
+			break
 		}
 	}
 	if first.Number > 0 || found.legs[0].Fate != client.Consumed {

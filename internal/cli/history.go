@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"iter"
 
 	"noterelay.example/noterelay/client"
@@ -13,6 +14,33 @@ func (s *session) withRecords(read func(*client.Records) error) error {
 	if err != nil {
 		return err
 	}
+	return s.withRecordsIn(state, read)
+}
+
+// withLatestRecords reads the folder that historyTo does, with all that is committed.
+func (s *session) withLatestRecords(read func(*client.Records) error) (err error) {
+	state, err := s.flags.stateDir()
+	if desk, _ := s.findDesk(); desk != nil && s.mayRead(desk) {
+		state, err = desk.State, nil
+	}
+	if err != nil {
+		return err
+	}
+	for range 5 {
+		err = s.withRecordsIn(state, func(records *client.Records) error {
+			if err := records.Refresh(s.cmd.Context()); err != nil {
+				return err
+			}
+			return read(records)
+		})
+		if !errors.Is(err, client.ErrChanged) {
+			break
+		}
+	}
+	return err
+}
+
+func (s *session) withRecordsIn(state string, read func(*client.Records) error) error {
 	records, err := s.OpenRecords(s.cmd.Context(), s.key, state)
 	if err != nil {
 		return err
@@ -29,18 +57,14 @@ func (s *session) writerKnows(id string) (known bool, err error) {
 	return known, err
 }
 
-// history yields the key's committed events, from its running desk or else from its state folder.
-func (s *session) history(after uint64) iter.Seq2[*deskd.Event, error] {
-	return s.historyTo(after, nil)
-}
-
-// historyTo is history that first tells ends, unless that is nil, which transition is the last so far.
+// historyTo yields the key's committed events, from its running desk or else from its state folder.
+// It first tells ends which transition is the last so far.
 func (s *session) historyTo(after uint64, ends func(client.Leaf)) iter.Seq2[*deskd.Event, error] {
 	return func(yield func(*deskd.Event, error) bool) {
 		desk, err := s.findDesk()
 		if desk != nil && err == nil && s.mayRead(desk) {
 			info, err := desk.Info(s.cmd.Context())
-			if err == nil && ends != nil {
+			if err == nil {
 				err = s.tellLast(desk, max(info.Number, info.Trimmed+1)-1, ends)
 			}
 			if err != nil {
@@ -54,9 +78,7 @@ func (s *session) historyTo(after uint64, ends func(client.Leaf)) iter.Seq2[*des
 			if err := records.Refresh(s.cmd.Context()); err != nil {
 				progress(s.cmd, "The last notes may be missing: %s", printable(err.Error()))
 			}
-			if ends != nil {
-				ends(records.Last())
-			}
+			ends(records.Last())
 			if !yieldDeleted(after, records.Trimmed(), yield) {
 				return nil
 			}
@@ -96,4 +118,15 @@ func yieldDeleted(after, trimmed uint64, yield func(*deskd.Event, error) bool) b
 func (s *session) mayRead(desk *deskd.Remote) bool {
 	options, err := s.writerOptions()
 	return s.flags.state == "" || err == nil && options.State == desk.State
+}
+
+// owedAt asks the chain alone if the folder cannot be read.
+func (s *session) owedAt(root *client.Root) (owed client.Balances, err error) {
+	if s.withLatestRecords(func(records *client.Records) error {
+		owed, err = records.OwedAt(s.cmd.Context(), root)
+		return nil
+	}) != nil {
+		return s.OwedAt(s.cmd.Context(), s.key, root)
+	}
+	return owed, err
 }

@@ -185,7 +185,7 @@ states, or other desks' money. 'verify --total' adds up the disclosures of all d
 		if err != nil {
 			return nil, err
 		}
-		owed, err := s.OwedAt(cmd.Context(), s.key, root)
+		owed, err := s.owedAt(root)
 		if err != nil {
 			return nil, err
 		}

@@ -96,9 +96,12 @@ func (snapshot) Apply([]Edit) error { return pebble.ErrReadOnly }
 
 func (snapshot) Stage([]Edit) (func() error, error) { return nil, pebble.ErrReadOnly }
 
+// ErrChanged is what it reports instead.
+var ErrChanged = errors.New("the state folder may have changed while it was read, so try again")
+
 func unsureOfDamage(err error) error {
-	if errors.Is(err, ErrDamaged) {
-		return fmt.Errorf("the state folder may have changed while it was read, so try again: %s", err.Error())
+	if errors.Is(err, ErrDamaged) || errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%w: %s", ErrChanged, err.Error())
 	}
 	return err
 }

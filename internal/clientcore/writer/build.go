@@ -168,7 +168,7 @@ func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure bool) {
 			return false
 		}
 		if !m.host.Checked(p) {
-			fits = false // those behind it wait too, so that payments keep their order
+			fits = p.Familiar // those behind a new one wait too, so that payments keep their order
 			return false
 		}
 		if m.tooLate(p) {

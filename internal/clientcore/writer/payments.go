@@ -75,6 +75,7 @@ type Payment struct {
 
 	Reserved bool // for the host: its key can go to nothing outside the chain
 	Searched bool // and that part of the chain which the host has skipped was searched for it
+	Familiar bool // the host has probably paid its key long ago, and must search for that
 	Recalled bool // and its result is the one that Recall gave
 
 	asked    moment    // when a caller last asked for it
@@ -187,7 +188,7 @@ func (m *Machine) Searched(payments []*Payment) {
 		if result, known := m.host.Inherited(p); known {
 			m.Withdraw(p, result)
 		} else {
-			p.Searched = true
+			p.Searched, p.Familiar = true, false
 		}
 	}
 	m.Unblocked()

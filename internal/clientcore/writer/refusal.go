@@ -70,7 +70,7 @@ func (m *Machine) giveUp(p *Payment, cause error) (ended bool) {
 // fail ends a payment that is in no live transition, and whose refusal the operators do not hold.
 // If another folder may have paid its key, or may yet, its callers hear that it is in doubt.
 func (m *Machine) fail(p *Payment, cause error) {
-	if p.ID == "" || m.PrivateIDs && !errors.Is(cause, ErrFenced) && !errors.Is(cause, errBeaten) {
+	if p.ID == "" || m.PrivateIDs && !p.Familiar && !errors.Is(cause, ErrFenced) && !errors.Is(cause, errBeaten) {
 		m.refuse(p, cause)
 		return
 	}
