@@ -45,7 +45,7 @@ func (w *world) forgeSlips(key, to client.Key, slips ...slip.Slip) {
 	w.t.Helper()
 	w.commitOutputs(key, len(slips), func(i int, stamp *client.Stamp) client.Note {
 		note := format.NewNote(to.Address(), time.Now(), stamp)
-		try.OK(w.t, seal.Bundle(w.Network, key, seal.OutputKey{}, []seal.Unsealed{{Note: &note, Slip: slips[i]}}))
+		try.OK(w.t, seal.NewSealer(w.Network, key).Bundle([]seal.Unsealed{{Note: &note, Slip: slips[i]}}))
 		return note
 	})
 }

@@ -35,14 +35,20 @@ type request struct {
 	ref    Ref
 	slip   func() slip.Slip     // for each try
 	isDone func(*Incoming) bool // reports the answer, among the teller's notes with this ref
+	seals  *noteOpener          // the key's writer's, if it has one
+}
 
-	enclosure, memo []byte // of an order
+func (c *Client) sealsOf(r *request) *noteOpener {
+	if r.seals == nil {
+		return lazyOpener(c.net, r.key)
+	}
+	return r.seals
 }
 
 // postRequest sends one try, and calls done once.
 func (c *Client) postRequest(r *request, done func(NoteID, pool.Verdict)) (abort func(error)) {
 	began, notes := time.Now(), []Note{format.NewNote(r.teller, c.now(), nil)}
-	if err := seal.Direct(c.net, firstKey(r.key), &notes[0], r.slip()); err != nil {
+	if err := c.sealsOf(r).sealer.Direct(&notes[0], r.slip()); err != nil {
 		done(NoteID{}, pool.Verdict{Err: err})
 		return func(error) {}
 	}
@@ -82,8 +88,7 @@ type petition struct {
 func (c *Client) ask(ctx context.Context, r *request) reply {
 	waiting, end := context.WithTimeout(ctx, c.pool.Timeout)
 	defer end()
-	p := &petition{request: r, client: c, opener: lazyOpener(c.net, r.key), end: end}
-	p.opener.enclosure, p.opener.memo = r.enclosure, r.memo
+	p := &petition{request: r, client: c, opener: c.sealsOf(r), end: end}
 	p.try()
 	err := p.await(waiting)
 	if p.result().answer == nil { // so it matters whether any try has left

@@ -44,7 +44,7 @@ func (c *Client) Balance(ctx context.Context, key Key) (State, error) {
 	if e.Account != (Hash{}) || len(c.treasuries()) == 0 {
 		return State{Number: e.Number, Balances: e.Balances}, nil
 	}
-	w := wallet{client: c, key: key, purse: newPurse()}
+	w := wallet{client: c, key: key, seals: lazyOpener(c.net, key), purse: newPurse()}
 	state, advices, err := w.survey(ctx, skimBytes, e.Number)
 	for i := range advices {
 		if a := advices[i].Advice; a != nil && (a.Event == slip.Paid || a.Event == slip.TakenBack) {

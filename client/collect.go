@@ -25,6 +25,7 @@ type wallet struct {
 	client *Client
 	key    Key
 	book   *book // of its writer, or nil
+	seals  *noteOpener
 
 	reading sync.Mutex // held while it reads or clears its mailbox
 
@@ -100,9 +101,7 @@ func (w *wallet) look(ctx context.Context, limit int, atLeast uint64) (g glance,
 			return g, err
 		}
 	}
-	opener := lazyOpener(c.net, w.key)
-	opener.known = before.seen
-	opened := openAll(opener, slices.DeleteFunc(notes, func(n *Note) bool { return !moved && isSeen(n.ID) }))
+	opened := openAll(w.seals.knowing(before.seen), slices.DeleteFunc(notes, func(n *Note) bool { return !moved && isSeen(n.ID) }))
 	var carried []Incoming
 	if len(before.own)+len(chain.own) > 0 && !before.desk && !chain.desk {
 		carried = c.carryOversIn(w.key, fromDesks)
@@ -179,6 +178,7 @@ func (w *wallet) inquire(ctx context.Context, treasury Hash, dues []Due) {
 
 // ask is Client.ask that puts the answer in the purse.
 func (w *wallet) ask(ctx context.Context, r *request) reply {
+	r.seals = w.seals
 	result := w.client.ask(ctx, r)
 	if result.answer != nil {
 		w.with(func(p *purse) {

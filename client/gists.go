@@ -66,7 +66,7 @@ func (o *noteOpener) openUnknown(notes []*Note) []Incoming {
 			incoming[i].prove(memo)
 		}
 	}
-	for i, note := range openAll(&noteOpener{net: o.net, key: o.key, opener: o.opener}, unknown) {
+	for i, note := range openAll(o.knowing(nil), unknown) {
 		incoming[places[i]] = note
 	}
 	return incoming

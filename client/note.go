@@ -195,22 +195,6 @@ func opaque(network *Network, to Address, created time.Time, stamp *Stamp, body 
 	return note
 }
 
-// A noteOpener opens one key's notes.
-type noteOpener struct {
-	net    *Network
-	key    Key
-	opener func() *seal.Opener
-
-	// A wallet opens nothing twice.
-	known           map[mark]gist // notes from tellers
-	enclosure, memo []byte        // of the order that it has just sealed
-}
-
-// lazyOpener puts off the key conversion, because most polls find nothing.
-func lazyOpener(net *Network, key Key) *noteOpener {
-	return &noteOpener{net: net, key: key, opener: sync.OnceValue(func() *seal.Opener { return seal.NewOpener(net, key) })}
-}
-
 // Notes are opened in chunks, whose signatures are checked together. A larger chunk is cheaper, and a smaller is done sooner.
 const minOpenChunk, maxOpenChunk = 32, 128
 
@@ -233,7 +217,7 @@ func openAll(o *noteOpener, notes []*Note) []Incoming {
 	inParallel(len(notes), min(max(len(notes)/count, minOpenChunk), maxOpenChunk), func(from, to int) {
 		_ = places.Acquire(context.Background(), 1) // fails only if its context ends
 		defer places.Release(1)
-		opened := money.Open(o.net, o.opener(), notes[from:to])
+		opened := money.Open(o.net, o.opener, notes[from:to])
 		for i := range opened {
 			incoming[from+i] = incomingOf(o.net, o.key, notes[from+i], &opened[i])
 		}

@@ -9,7 +9,6 @@ import (
 
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/keyed"
-	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/slip"
 )
 
@@ -120,12 +119,12 @@ func (w *Writer) payFromOwn(ctx context.Context, id string, p *Payment) Result {
 func (w *Writer) order(ctx context.Context, source keyed.Source, p *Payment) (result Result, left bool) {
 	c, self := w.client, w.key.Address()
 	order := slip.Order{Ref: source.Ref, Payee: p.To, Asset: p.Asset, Amount: p.Amount}
-	order.Enclosure, result.Err = seal.Enclose(c.net, w.key, order.Payment(self), p.Memo)
+	order.Enclosure, result.Err = w.wallet.seals.sealer.Enclose(order.Payment(self), p.Memo)
 	if result.Err != nil {
 		return result, false
 	}
 	reply := w.wallet.ask(ctx, &request{
-		key: w.key, teller: c.homeOf(source.Treasury, self), kind: KindOrder, ref: order.Ref, enclosure: order.Enclosure, memo: p.Memo,
+		key: w.key, teller: c.homeOf(source.Treasury, self), kind: KindOrder, ref: order.Ref,
 		slip: func() slip.Slip {
 			try := order
 			try.Deadline = slip.At(c.now().Add(orderLife))

@@ -123,8 +123,7 @@ func (w *Writer) receivePass(ctx context.Context, follow bool, keep func(*Note) 
 		defer close(pages)
 		err = w.fetch(ctx, pass, &box, follow, pages)
 	}()
-	opener, silent := lazyOpener(w.client.net, w.key), new(silences)
-	opener.known = w.wallet.copy().seen
+	opener, silent := w.wallet.seals.knowing(w.wallet.copy().seen), new(silences)
 	for a := range pages {
 		err := w.open(ctx, a, opener, silent)
 		if err == nil {

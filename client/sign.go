@@ -116,7 +116,7 @@ func (e *Event) outputs() []output {
 	return outputs
 }
 
-// sealOutputs makes a transition's notes. Those for one mailbox are a bundle.
+// sealOutputs makes a transition's notes.
 func (w *Writer) sealOutputs(p *pending) error {
 	net, t, outputs, now := w.client.net, p.signed, p.outputs(), w.client.now()
 	if len(outputs) == 0 {
@@ -137,7 +137,7 @@ func (w *Writer) sealOutputs(p *pending) error {
 		t.Outputs[i] = format.NewNote(outputs[i].To, now, t.Stamp(i))
 		unsealed[i] = seal.Unsealed{Note: &t.Outputs[i], Slip: outputs[i].slip}
 	}
-	if err := sealAll(net, w.key, unsealed, len(p.Paid)); err != nil {
+	if err := sealAll(w.wallet.seals.sealer, unsealed, len(p.Paid)); err != nil {
 		return err
 	}
 	for i := range outputs {
@@ -154,17 +154,17 @@ func (w *Writer) sealOutputs(p *pending) error {
 
 // sealAll seals on all cores. The first so many outputs are key's own payments, whose memos are enclosed
 // beforehand, since a desk's few bundles to its tellers would otherwise do that one by one.
-func sealAll(net *Network, key Key, outputs []seal.Unsealed, own int) error {
+func sealAll(sealer *seal.Sealer, outputs []seal.Unsealed, own int) error {
 	failures := make([]error, len(outputs))
 	inParallel(own, 8, func(from, to int) {
 		for i := from; i < to; i++ {
-			outputs[i].Slip, failures[i] = seal.HideMemo(net, key, outputs[i])
+			outputs[i].Slip, failures[i] = sealer.HideMemo(outputs[i])
 		}
 	})
 	if err := errors.Join(failures...); err != nil {
 		return err
 	}
-	bundles, outputKey := seal.Bundles(outputs), seal.DeskOutputKey(net, key)
-	inParallel(len(bundles), 1, func(i, _ int) { failures[i] = seal.Bundle(net, key, outputKey, bundles[i]) })
+	bundles := seal.Bundles(outputs)
+	inParallel(len(bundles), 1, func(i, _ int) { failures[i] = sealer.Bundle(bundles[i]) })
 	return errors.Join(failures...)
 }

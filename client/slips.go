@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"math"
 
 	"noterelay.example/noterelay/internal/format/seal"
@@ -169,15 +168,13 @@ func (o *noteOpener) openMemos(notes []Incoming) {
 		case *slip.Advice:
 			if note.Advice != nil && s.Event == slip.Credited {
 				enclosed, holders = append(enclosed, seal.Enclosed{Payment: s.Payment(self), Enclosure: s.Enclosure}), append(holders, note)
-			} else if note.Advice != nil && bytes.Equal(s.Enclosure, o.enclosure) {
-				note.prove(o.memo)
 			} else if note.Advice != nil {
-				memo, _ := seal.OpenOwnEnclosure(o.net, o.key, s.Payment(self), s.Enclosure)
+				memo, _ := o.sealer.OpenOwnEnclosure(s.Payment(self), s.Enclosure)
 				note.prove(memo)
 			}
 		}
 	}
-	for i, memo := range o.opener().OpenEnclosures(enclosed) {
+	for i, memo := range o.opener.OpenEnclosures(enclosed) {
 		holders[i].prove(memo)
 	}
 }

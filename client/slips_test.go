@@ -28,7 +28,7 @@ func TestOnlyAnEnclosureProvesWhoWroteAMemo(t *testing.T) {
 	liar, shop := tr.open(tr.client, tr.desks[0], client.WriterOptions{}), tr.desks[1]
 	for mailbox, payee := range map[client.Address]client.Key{shop.Address(): shop, tr.home(friend).Address(): friend} {
 		p := slip.Payment{Payer: wallet.Address(), Payee: payee.Address(), Asset: "USD", Amount: 1}
-		forged := try.Value(seal.Enclose(tr.Network, tr.desks[0], p, []byte("forged")))
+		forged := try.Value(seal.NewSealer(tr.Network, tr.desks[0]).Enclose(p, []byte("forged")))
 		try.OK(t, liar.SendSlip(t.Context(), mailbox, &slip.Transfer{Payment: p, Enclosure: forged}))
 		if note := tr.receive(payee, 1)[0]; len(note.Memo) > 0 || note.Discarded != "" {
 			t.Errorf("a false enclosure reads as %+v", note)

@@ -56,7 +56,7 @@ func (c *counter) orderAt(ahead time.Duration) *slip.Order {
 
 func (c *counter) sendSlip(from client.Key, s slip.Slip) {
 	note := format.NewNote(c.home(from).Address(), time.Now(), nil)
-	try.OK(c.t, seal.Direct(c.Network, from, &note, s))
+	try.OK(c.t, seal.NewSealer(c.Network, from).Direct(&note, s))
 	expect(c.t, c.client.SendNotes(c.t.Context(), note)[0], client.Saved)
 }
 

@@ -39,9 +39,9 @@ func TestATellerJoinsAndNeitherLeavesNorInherits(t *testing.T) {
 func orderNote(net *client.Network, wallet, home client.Key, p client.Payment) (client.Note, client.Ref) {
 	now := time.Now()
 	order := &slip.Order{Ref: keyed.NewSource(client.Hash{}, now).Ref, Deadline: slip.At(now.Add(time.Hour)), Payee: p.To, Asset: p.Asset, Amount: p.Amount}
-	order.Enclosure = try.Value(seal.Enclose(net, wallet, order.Payment(wallet.Address()), p.Memo))
+	order.Enclosure = try.Value(seal.NewSealer(net, wallet).Enclose(order.Payment(wallet.Address()), p.Memo))
 	note := format.NewNote(home.Address(), now, nil)
-	return *try.Value(&note, seal.Direct(net, wallet, &note, order)), order.Ref
+	return *try.Value(&note, seal.NewSealer(net, wallet).Direct(&note, order)), order.Ref
 }
 
 // order sends a wallet's order to its home, and does not wait for the verdict.

@@ -216,7 +216,10 @@ func (w *Writer) load(s statestore.Store) error {
 	if err != nil {
 		return err
 	}
-	w.book, w.wallet = book, wallet{client: w.client, key: w.key, book: book, purse: newPurse()}
+	w.book, w.wallet = book, wallet{client: w.client, key: w.key, book: book, seals: lazyOpener(w.client.net, w.key), purse: newPurse()}
+	if err := w.wallet.seals.restoreLines(s); err != nil {
+		return err
+	}
 	if _, err := get(s, purseKey, w.wallet.purse.code); err != nil {
 		return err
 	}
@@ -385,6 +388,7 @@ func (w *Writer) Close() error {
 		defer w.wallet.mu.Unlock()
 		if w.wallet.changed && !w.wallet.purse.desk {
 			w.unstored = append(w.unstored, put(purseKey, w.wallet.purse.code))
+			w.unstored = append(w.unstored, w.wallet.seals.saveLines()...)
 		}
 	})
 	w.post(w.core.Close)

@@ -22,7 +22,7 @@ The first and the last column were run in turn. The teller paid 9,200 to 9,700 o
 | The exchange by voi's ladder; by Go's own | 56 | 85; 87 | No |
 
 **What is left is the curve.** An order needs two exchanges, a key, a signature and a check, which is about 190 of its 260 µs. None of the three libraries does several exchanges at once with AVX-512.
-The next gain needs a new format: [a verdict sealed under its order's exchange](slips.md).
+The next gain needs a new format: [lines](lines.md).
 
 ## Fewer transitions
 

@@ -4,9 +4,11 @@
 and sealed a note in 1.5 µs, but its recipient could no longer show who wrote it. The new notes had to stay with HPKE, keep that proof, and be cheap between members.
 Their format had to be settled before anything stores them.
 
+[Lines](lines.md) have since taken the place of a bundle's exchange.
+
 ## The options
 
-All four were built, and are in `internal/format/seal/rivals_test.go`. A row is one transition's transfers to one recipient. Figures are µs for each transfer,
+All four were built, and are in `internal/format/seal/rivals_test.go` at `f9469241`. A row is one transition's transfers to one recipient. Figures are µs for each transfer,
 the median of three runs of 0.3 s on one core of a Xeon that other work shared. Runs differed by up to a quarter, so trust the ratios. Notes were opened 128 at a time.
 
 ```console

@@ -29,7 +29,7 @@ func slipNotes(direct bool, slips ...slip.Slip) (notes []*format.Note) {
 		}
 		bundle, notes = append(bundle, seal.Unsealed{Note: &note, Slip: s}), append(notes, &note)
 	}
-	must(seal.Bundle(home, alice, seal.DeskOutputKey(home, alice), bundle))
+	must(seal.NewSealer(home, alice).Bundle(bundle))
 	return notes
 }
 
@@ -57,12 +57,12 @@ func slips() (vectors []vector) {
 	}
 	says := func(direct bool, s slip.Slip) string { return encode(slipNotes(direct, s)[0]) }
 	stolen := format.NewNote(bob.Address(), noteTime, &format.Stamp{Partition: alice.Address(), Number: 2})
-	must(seal.Bundle(home, bob, bob.Seed(), []seal.Unsealed{{Note: &stolen, Slip: transfer}}))
+	must(seal.NewSealer(home, bob).Bundle([]seal.Unsealed{{Note: &stolen, Slip: transfer}}))
 	return append(vectors,
 		bad("a plain note", encode(sealed(bob, nil, dollars)), "unreadable"),
 		bad("a flipped bit", changed(func(n *format.Note) { n.Sealed[50] ^= 1 }), "unreadable"),
 		bad("another place among the outputs", changed(func(n *format.Note) { n.Stamp.Index++ }), "unreadable"),
-		bad("another salt", changed(func(n *format.Note) { n.Sealed[32] ^= 1 }), "forged"),
+		bad("another salt", changed(func(n *format.Note) { n.Sealed[32] ^= 1 }), "unreadable"),
 		bad("signed by a key that did not pay it", encode(&stolen), "forged"),
 		bad("a transfer in a direct note", says(true, transfer), "bad_content"),
 		bad("an advice in a direct note", says(true, new(slip.Advice)), "bad_content"),
@@ -95,7 +95,7 @@ func (b *longBytes) Code(c *codec.Coder) { c.Bytes((*[]byte)(b), slip.MaxEnclosu
 
 func enclosures() []vector {
 	enclosed := func(payer format.Key) *longBytes {
-		return new(longBytes(try.Value(seal.Enclose(home, payer, purchase, []byte("order 17")))))
+		return new(longBytes(try.Value(seal.NewSealer(home, payer).Enclose(purchase, []byte("order 17")))))
 	}
 	cheaper := purchase
 	cheaper.Amount--
@@ -114,7 +114,7 @@ func readEnclosure(t *testing.T, input string) (fields, error) {
 	must(decode(input, &p, &enclosure))
 	memo, err := seal.NewOpener(home, bob).OpenEnclosure(p, enclosure)
 	if err == nil {
-		own, again := try.Value(seal.OpenOwnEnclosure(home, alice, p, enclosure)), try.Value(seal.Enclose(home, alice, p, memo))
+		own, again := try.Value(seal.NewSealer(home, alice).OpenOwnEnclosure(p, enclosure)), try.Value(seal.NewSealer(home, alice).Enclose(p, memo))
 		if !bytes.Equal(own, memo) || !bytes.Equal(again, enclosure) {
 			t.Errorf("Alice reads %q, and encloses it as %x", own, again)
 		}

@@ -121,7 +121,7 @@ func checkFits(t *testing.T, d *Draft) {
 		outputs = append(outputs, seal.Unsealed{Note: &format.Note{To: out.To, Stamp: &format.Stamp{Number: math.MaxUint64, Index: uint16(i)}}, Slip: out.Slip})
 	}
 	for _, bundle := range seal.Bundles(outputs) {
-		if err := seal.Bundle(net, key, seal.OutputKey{}, bundle); err != nil {
+		if err := seal.NewSealer(net, key).Bundle(bundle); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -108,7 +108,7 @@ func (s *branch) orders(count int) []client.Note {
 		order.Enclosure = make([]byte, 256) // which a teller does not open
 		for len(tries[i]) == 0 || len(tries[i]) == 1 && i%100 == 0 {
 			note := format.NewNote(s.key.Address(), now, nil)
-			if err := seal.Direct(s.Network, wallet, &note, order); err != nil {
+			if err := seal.NewSealer(s.Network, wallet).Direct(&note, order); err != nil {
 				s.b.Error(err)
 			}
 			tries[i] = append(tries[i], note)

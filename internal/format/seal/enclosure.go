@@ -1,6 +1,9 @@
 package seal
 
 import (
+	"crypto/subtle"
+	"slices"
+
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/slip"
@@ -12,10 +15,7 @@ import (
 // It has the same bytes on every device, so that a repeat has the same terms. Its salt is a keyed digest of the
 // memo, so two memos never share a key, and the payer can open it again without knowing the memo.
 
-const (
-	enclosureSalt = 16
-	enclosureHead = enclosureSalt + encBytes
-)
+const enclosureHead = saltBytes + encBytes
 
 func enclosureInfo(net *format.Network, p slip.Payment) format.Hash {
 	return net.Digest("enclosure info", p.Code)
@@ -29,33 +29,49 @@ func enclosureDigest(net *format.Network, info format.Hash, memo []byte) format.
 	})
 }
 
-func keyedDigest(net *format.Network, purpose string, key format.Key, info format.Hash, rest []byte) format.Hash {
-	seed := key.Seed()
-	return net.Digest(purpose, func(c *codec.Coder) {
+func (s *Sealer) enclosureSalt(info format.Hash, memo []byte) []byte {
+	seed := s.key.Seed()
+	digest := s.net.Digest("enclosure salt", func(c *codec.Coder) {
 		c.Fixed(seed[:])
 		info.Code(c)
-		c.Fixed(rest)
+		c.Fixed(memo)
 	})
+	return digest[:saltBytes]
 }
 
-// Enclose seals the memo of payer's payment p. An empty memo needs no enclosure.
-func Enclose(net *format.Network, payer format.Key, p slip.Payment, memo []byte) ([]byte, error) {
+// Enclose seals the memo of the key's payment p. An empty memo needs no enclosure.
+func (s *Sealer) Enclose(p slip.Payment, memo []byte) ([]byte, error) {
 	if len(memo) == 0 {
 		return nil, nil
 	}
-	info := enclosureInfo(net, p)
-	salt := keyedDigest(net, "enclosure salt", payer, info, memo)
-	enc, sealer, err := setup(keyedDigest(net, "enclosure secret", payer, info, salt[:enclosureSalt]), p.Payee, info)
+	l, err := s.line(lineName{to: p.Payee})
 	if err != nil {
 		return nil, err
 	}
-	signature := net.Sign(payer, enclosureDigest(net, info, memo))
-	return sealer.seal(append(salt[:enclosureSalt], enc...), append(signature[:], memo...)), nil
+	info := enclosureInfo(s.net, p)
+	salt, signature := s.enclosureSalt(info, memo), s.net.Sign(s.key, enclosureDigest(s.net, info, memo))
+	return l.keys.key(salt, info).box().seal(slices.Concat(salt, l.enc[:]), slices.Concat(signature[:], memo)), nil
+}
+
+// OpenOwnEnclosure returns the memo of a payment that the key has made. Only the key can make its salt, so that stands for the signature.
+func (s *Sealer) OpenOwnEnclosure(p slip.Payment, enclosure []byte) ([]byte, error) {
+	memo, _, err := decryptEnclosure(s.net, p, enclosure, func([encBytes]byte) (exporter, bool) {
+		l, err := s.line(lineName{to: p.Payee})
+		return l.keys, err == nil
+	})
+	if memo != nil && subtle.ConstantTimeCompare(enclosure[:saltBytes], s.enclosureSalt(enclosureInfo(s.net, p), memo)) == 0 {
+		return nil, errForged
+	}
+	return memo, err
 }
 
 // OpenEnclosure returns the memo of a payment to this key.
 func (o *Opener) OpenEnclosure(p slip.Payment, enclosure []byte) ([]byte, error) {
-	return o.decryptEnclosure(p, enclosure).verify(o.net)
+	memo, signed, err := decryptEnclosure(o.net, p, enclosure, o.line)
+	if forged(o.net, []format.Signed{signed}) != nil {
+		return nil, errForged
+	}
+	return memo, err
 }
 
 // An Enclosed is a payment and its enclosure.
@@ -66,71 +82,34 @@ type Enclosed struct {
 
 // OpenEnclosures is OpenEnclosure for many, whose signatures it checks together. One that does not open has a nil memo.
 func (o *Opener) OpenEnclosures(all []Enclosed) [][]byte {
-	unchecked, signatures := make([]signedMemo, len(all)), make([]format.Signed, 0, len(all))
+	memos, signatures := make([][]byte, len(all)), make([]format.Signed, len(all))
 	for i, e := range all {
-		unchecked[i] = o.decryptEnclosure(e.Payment, e.Enclosure)
-		if unchecked[i].memo != nil {
-			signatures = append(signatures, unchecked[i].Signed)
-		}
+		memos[i], signatures[i], _ = decryptEnclosure(o.net, e.Payment, e.Enclosure, o.line)
 	}
-	memos, good := make([][]byte, len(all)), len(signatures) > 2 && o.net.VerifyAll(signatures)
-	for i, m := range unchecked {
-		memos[i] = m.memo
-		if !good {
-			memos[i], _ = m.verify(o.net)
-		}
+	for _, i := range forged(o.net, signatures) {
+		memos[i] = nil
 	}
 	return memos
 }
 
-// OpenOwnEnclosure returns the memo of a payment that payer made.
-func OpenOwnEnclosure(net *format.Network, payer format.Key, p slip.Payment, enclosure []byte) ([]byte, error) {
-	return decryptEnclosure(net, p, enclosure, func(info format.Hash) (*box, bool) {
-		_, opener, err := setup(keyedDigest(net, "enclosure secret", payer, info, enclosure[:enclosureSalt]), p.Payee, info)
-		return opener, err == nil
-	}).verify(net)
-}
-
-// A signedMemo is what an enclosure holds, or why it holds nothing. It is zero for an empty one.
-type signedMemo struct {
-	memo []byte
-	format.Signed
-	err error
-}
-
-func (m signedMemo) verify(net *format.Network) ([]byte, error) {
-	if m.memo != nil && !net.Verify(m.By, m.Digest, m.Signature) {
-		return nil, errForged
-	}
-	return m.memo, m.err
-}
-
-func (o *Opener) decryptEnclosure(p slip.Payment, enclosure []byte) signedMemo {
-	return decryptEnclosure(o.net, p, enclosure, func(info format.Hash) (*box, bool) {
-		return recipientBox(o.key, [encBytes]byte(enclosure[enclosureSalt:]), info[:])
-	})
-}
-
-func decryptEnclosure(net *format.Network, p slip.Payment, enclosure []byte, boxOf func(info format.Hash) (*box, bool)) signedMemo {
+// decryptEnclosure returns the memo, and the signature that must hold for it. An empty enclosure has neither.
+func decryptEnclosure(net *format.Network, p slip.Payment, enclosure []byte, line func([encBytes]byte) (exporter, bool)) ([]byte, format.Signed, error) {
 	if len(enclosure) == 0 {
-		return signedMemo{}
+		return nil, format.Signed{}, nil
 	}
 	if len(enclosure) < enclosureHead {
-		return signedMemo{err: errUnreadable}
+		return nil, format.Signed{}, errUnreadable
 	}
+	keys, ok := line([encBytes]byte(enclosure[saltBytes:]))
 	info := enclosureInfo(net, p)
-	opener, ok := boxOf(info)
-	if !ok {
-		return signedMemo{err: errUnreadable}
-	}
-	plain, err := opener.open(enclosure[enclosureHead:])
-	if err != nil {
-		return signedMemo{err: errUnreadable}
+	plain, err := keys.key(enclosure[:saltBytes], info).box().open(enclosure[enclosureHead:])
+	if !ok || err != nil {
+		return nil, format.Signed{}, errUnreadable
 	}
 	var signature format.Signature
 	memo := plain[copy(signature[:], plain):]
 	if len(memo) == 0 {
-		return signedMemo{err: errMalformed}
+		return nil, format.Signed{}, errMalformed
 	}
-	return signedMemo{memo: memo, Signed: format.Signed{By: p.Payer, Digest: enclosureDigest(net, info, memo), Signature: signature}}
+	return memo, format.Signed{By: p.Payer, Digest: enclosureDigest(net, info, memo), Signature: signature}, nil
 }

@@ -18,7 +18,7 @@ func TestOneFalseEnclosureAmongManyLosesOnlyItsOwnMemo(t *testing.T) {
 			if i == forged {
 				signer = format.GenerateKey()
 			}
-			all[i].Enclosure = try.Value(Enclose(net, signer, all[i].Payment, make([]byte, i)))
+			all[i].Enclosure = try.Value(NewSealer(net, signer).Enclose(all[i].Payment, make([]byte, i)))
 		}
 		for i, memo := range NewOpener(net, shop).OpenEnclosures(all) {
 			if i == forged && memo != nil || i != forged && len(memo) != i {

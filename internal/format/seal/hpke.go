@@ -104,9 +104,21 @@ func (x *exchange) exporter() exporter {
 	return expand(x.root, hpkeSuite, "exp", x.context[:], sha256.Size)
 }
 
-// box returns the box whose key is the RFC's Export for a message's name. Its nonce is zero.
-func (e exporter) box(name []byte) *box {
-	return newBox(expand(e, hpkeSuite, "sec", name, keyBytes), secret{})
+// A messageKey encrypts one message.
+type messageKey [keyBytes]byte
+
+// key is the RFC's Export for a message's salt and name.
+func (e exporter) key(salt []byte, name secret) messageKey {
+	context := append(append(make([]byte, 0, saltBytes+len(name)), salt...), name[:]...)
+	key := expand(e, hpkeSuite, "sec", context, keyBytes)
+	return messageKey(key[:])
+}
+
+// box has a nonce of zero.
+func (k messageKey) box() *box {
+	var key secret
+	copy(key[:], k[:])
+	return newBox(key, secret{})
 }
 
 func newBox(key, nonce secret) *box {

@@ -3,6 +3,7 @@ package seal
 import (
 	"crypto/rand"
 	"errors"
+	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
@@ -23,16 +24,22 @@ var (
 // It also refuses the keys that CheckAddress does, so that a sender's key is decoded only once.
 var usableSigner = &ed25519.Options{Verify: &ed25519.VerifyOptions{AllowSmallOrderR: true, AllowNonCanonicalR: true}}
 
-// An Opener opens one key's notes. It is safe for concurrent use.
+// An Opener opens one key's notes, and remembers their lines. It is safe for concurrent use.
 type Opener struct {
-	net *format.Network
-	key *keyPair
+	net    *format.Network
+	self   format.Address
+	key    func() *keyPair // which a known line does not need
+	lines  recent[[encBytes]byte, exporter]
+	usable recent[format.Address, bool]
 }
 
 // NewOpener returns the opener of key's notes.
 func NewOpener(net *format.Network, key format.Key) *Opener {
-	seed := key.Seed()
-	return &Opener{net, newKeyPair(secret(x25519.EdPrivateKeyToX25519(seed[:])))}
+	return &Opener{net: net, self: key.Address(), key: sync.OnceValue(func() *keyPair {
+		seed := key.Seed()
+		public, _ := exchangeKey(key.Address()) // a key's own address is usable
+		return &keyPair{secret(x25519.EdPrivateKeyToX25519(seed[:])), public}
+	})}
 }
 
 // Opened is a note's content, or why it has none.
@@ -90,7 +97,7 @@ func (o *Opener) unseal(sealed []byte, envelope format.Hash) ([]byte, error) {
 	if len(sealed) < encBytes {
 		return nil, errUnreadable
 	}
-	opener, ok := recipientBox(o.key, [encBytes]byte(sealed), envelope[:])
+	opener, ok := recipientBox(o.key(), [encBytes]byte(sealed), envelope[:])
 	if !ok {
 		return nil, errUnreadable
 	}

@@ -1,7 +1,6 @@
 package seal
 
 import (
-	"bytes"
 	"crypto/rand"
 
 	"noterelay.example/noterelay/internal/format"
@@ -9,24 +8,33 @@ import (
 	"noterelay.example/noterelay/internal/format/slip"
 )
 
-// The slips that one transition sends to one recipient are a bundle. They share one key exchange and
-// one signature, which are nearly all the cost of a note. Yet each is a note of its own, with its own key
+// A bundle is some slips of one transition that share a signature. Yet each is a note of its own, with its own key
 // and its own path to what was signed. So it is consumed, bounced and shown to others without the rest.
 
 // SlipOverhead is the most that a sealed Order, Transfer or Advice adds to its memo, besides an advice's balances.
 const SlipOverhead = 1024
 
-// A bundleHead begins each sealed slip, in the clear.
-type bundleHead [encBytes + saltBytes]byte
+// A slipHead begins each sealed slip, in the clear. It is the line's enc, and then the salt.
+type slipHead [encBytes + saltBytes]byte
 
-const (
-	// With the salt in each note, a payer can open any bounce, and keeps no record for that.
-	saltBytes = 8
-	// slipMark is set in the last byte of enc. No X25519 key has that bit, so a plain note never does.
-	slipMark = 0x80
-)
+// slipMark is set in the last byte of enc. No X25519 key has that bit, so a plain note never does.
+const slipMark = 0x80
 
-func (h *bundleHead) enc() [encBytes]byte {
+// newHead draws the salt. Twin writers and redrafts make different notes with one envelope, and only that keeps their keys apart.
+func newHead(net *format.Network, l line, out Unsealed) (h slipHead) {
+	copy(h[:], l.enc[:])
+	h[encBytes-1] |= slipMark
+	_, _ = rand.Read(h.salt()) // documented never to fail
+	if ref, awaited := answered(out.Slip); awaited {
+		ticket := Ticket(net, out.Note.To, ref)
+		copy(h[format.TicketAt:], ticket[:])
+	}
+	return h
+}
+
+func (h *slipHead) salt() []byte { return h[encBytes:] }
+
+func (h *slipHead) enc() [encBytes]byte {
 	enc := [encBytes]byte(h[:])
 	enc[encBytes-1] &^= slipMark
 	return enc
@@ -34,7 +42,7 @@ func (h *bundleHead) enc() [encBytes]byte {
 
 // IsSlip reports whether a note that is no bounce holds a slip, and not a Content.
 func IsSlip(note *format.Note) bool {
-	return len(note.Sealed) >= len(bundleHead{}) && note.Sealed[encBytes-1]&slipMark != 0
+	return len(note.Sealed) >= len(slipHead{}) && note.Sealed[encBytes-1]&slipMark != 0
 }
 
 // A sealedSlip is the plaintext of one note.
@@ -55,54 +63,36 @@ func (s *sealedSlip) Code(c *codec.Coder) {
 	s.signature.Code(c)
 }
 
-func (s *sealedSlip) leaf(net *format.Network, envelope format.Hash) format.Hash {
+// A cover is what a slip is sealed under.
+type cover struct {
+	head     slipHead
+	envelope format.Hash
+	key      messageKey
+}
+
+func coverOf(net *format.Network, keys exporter, head slipHead, note *format.Note) cover {
+	envelope := note.Envelope(net)
+	return cover{head, envelope, keys.key(head.salt(), envelope)}
+}
+
+// leaf has the head, or whoever knows a plaintext could make a second valid note of it.
+// It has the key since other recipients see it in their paths, and must not test guesses against it.
+func (s *sealedSlip) leaf(net *format.Network, under *cover) format.Hash {
 	return net.Digest("slip", func(c *codec.Coder) {
-		envelope.Code(c)
+		c.Fixed(under.key[:])
+		c.Fixed(under.head[:])
+		under.envelope.Code(c)
 		s.from.Code(c)
 		s.Any.Code(c)
 	})
 }
 
-// bundleInfo is what the notes of a bundle have in common.
-func bundleInfo(net *format.Network, note *format.Note) format.Hash {
-	return net.Digest("bundle info", func(c *codec.Coder) {
-		note.To.Code(c)
-		if note.Stamp != nil {
-			note.Stamp.Partition.Code(c)
-			codec.Uint(c, &note.Stamp.Number)
-		}
-	})
-}
-
-// bundleDigest is what the sender signs. It covers the head and the tree's size,
-// or whoever knows a plaintext could make a second valid note of it.
-func bundleDigest(net *format.Network, head *bundleHead, size uint32, root format.Hash) format.Hash {
+// bundleDigest is what the sender signs. It has the tree's size, since one path may fit two sizes.
+func bundleDigest(net *format.Network, size uint32, root format.Hash) format.Hash {
 	return net.Digest("bundle", func(c *codec.Coder) {
-		c.Fixed(head[:])
 		codec.Uint(c, &size)
 		root.Code(c)
 	})
-}
-
-// sendBundle makes the exchange of the bundle that note is in, and completes a head that has its salt.
-func sendBundle(net *format.Network, key OutputKey, note *format.Note, head *bundleHead) (exporter, error) {
-	recipient, err := exchangeKey(note.To)
-	if err != nil {
-		return exporter{}, err
-	}
-	info := bundleInfo(net, note)
-	random := net.Digest("bundle secret", func(c *codec.Coder) {
-		c.Fixed(key[:])
-		c.Fixed(head[encBytes:])
-		info.Code(c)
-	})
-	enc, x, ok := send(random, recipient, info[:])
-	if !ok {
-		return exporter{}, ErrBadAddress
-	}
-	enc[encBytes-1] |= slipMark
-	copy(head[:], enc[:])
-	return x.exporter(), nil
 }
 
 // An Unsealed is a note from format.NewNote, and what it is to say.
@@ -111,73 +101,80 @@ type Unsealed struct {
 	Slip slip.Slip
 }
 
-// Bundles groups a transition's outputs by recipient, but an answer that is awaited stays alone. Each group can be sealed by itself, on any goroutine.
+// leastBundle is how many slips are worth a signature. Twice as many would save each 3 µs, and cost each 32 bytes at every operator.
+const leastBundle = 4
+
+// Bundles groups a transition's outputs. Those for one recipient stay together, so that it checks one signature.
+// Each group can be sealed by itself, on any goroutine.
 func Bundles(outputs []Unsealed) (bundles [][]Unsealed) {
-	places := map[format.Address]int{}
+	var groups [][]Unsealed
+	places := make(map[format.Address]int, len(outputs))
 	for _, out := range outputs {
-		if _, awaited := answered(out.Slip); awaited {
-			bundles = append(bundles, []Unsealed{out})
-			continue
-		}
 		place, found := places[out.Note.To]
 		if !found {
-			place, places[out.Note.To] = len(bundles), len(bundles)
-			bundles = append(bundles, nil)
+			place, places[out.Note.To] = len(groups), len(groups)
+			groups = append(groups, nil)
 		}
-		bundles[place] = append(bundles[place], out)
+		groups[place] = append(groups[place], out)
+	}
+	var few []Unsealed
+	for _, group := range groups {
+		if len(group) >= leastBundle {
+			bundles = append(bundles, group)
+			continue
+		}
+		few = append(few, group...)
+		if len(few) >= leastBundle {
+			bundles, few = append(bundles, few), nil
+		}
+	}
+	if few != nil {
+		bundles = append(bundles, few)
 	}
 	return bundles
 }
 
-// Bundle completes one group from Bundles. Whoever has key can open those notes, should they bounce.
-// The memo of from's own transfer that does not go straight to its payee becomes an enclosure.
-func Bundle(net *format.Network, from format.Key, key OutputKey, bundle []Unsealed) error {
-	var head bundleHead
-	_, _ = rand.Read(head[encBytes:]) // documented never to fail
-	if ref, awaited := answered(bundle[0].Slip); awaited {
-		ticket := Ticket(net, bundle[0].Note.To, ref)
-		copy(head[format.TicketAt:], ticket[:])
-	}
-	keys, err := sendBundle(net, key, bundle[0].Note, &head)
-	if err != nil {
-		return err
-	}
-	plain, envelopes, leaves := make([]sealedSlip, len(bundle)), make([]format.Hash, len(bundle)), make([]format.Hash, len(bundle))
+// Bundle completes one group from Bundles. Whoever has the DeskOutputKey can open those notes, should they bounce.
+// The memo of the key's own transfer that does not go straight to its payee becomes an enclosure.
+func (s *Sealer) Bundle(bundle []Unsealed) error {
+	plain, covers, leaves := make([]sealedSlip, len(bundle)), make([]cover, len(bundle)), make([]format.Hash, len(bundle))
 	for i, out := range bundle {
-		plain[i] = sealedSlip{direct: out.Note.Stamp == nil, from: from.Address()}
-		plain[i].Slip, err = HideMemo(net, from, out)
+		plain[i] = sealedSlip{direct: out.Note.Stamp == nil, from: s.key.Address()}
+		l, err := s.line(lineName{out.Note.To, !plain[i].direct})
 		if err != nil {
 			return err
 		}
-		envelopes[i] = out.Note.Envelope(net)
-		leaves[i] = plain[i].leaf(net, envelopes[i])
+		plain[i].Slip, err = s.HideMemo(out)
+		if err != nil {
+			return err
+		}
+		covers[i] = coverOf(s.net, l.keys, newHead(s.net, l, out), out.Note)
+		leaves[i] = plain[i].leaf(s.net, &covers[i])
 	}
 	tree := format.NewTree(leaves)
-	signature := net.Sign(from, bundleDigest(net, &head, uint32(len(bundle)), tree.Root()))
+	signature := s.net.Sign(s.key, bundleDigest(s.net, uint32(len(bundle)), tree.Root()))
 	for i, out := range bundle {
 		plain[i].path, plain[i].signature = tree.Path(i), signature
 		codec.Borrow(plain[i].Code, func(encoded []byte) {
-			out.Note.Sealed = keys.box(envelopes[i][:]).seal(bytes.Clone(head[:]), encoded)
+			out.Note.Sealed = covers[i].key.box().seal(covers[i].head[:], encoded) // a copy, since the head has no room
 		})
-		out.Note.Identify(net)
+		out.Note.Identify(s.net)
 	}
 	return nil
 }
 
 // HideMemo returns an output's slip as Bundle seals it. A caller may do that beforehand, on any goroutine.
-func HideMemo(net *format.Network, from format.Key, out Unsealed) (_ slip.Slip, err error) {
+func (s *Sealer) HideMemo(out Unsealed) (_ slip.Slip, err error) {
 	t, isTransfer := out.Slip.(*slip.Transfer)
-	if !isTransfer || t.Payer != from.Address() || t.Payee == out.Note.To || len(t.Memo) == 0 {
+	if !isTransfer || t.Payer != s.key.Address() || t.Payee == out.Note.To || len(t.Memo) == 0 {
 		return out.Slip, nil
 	}
 	hidden := &slip.Transfer{Payment: t.Payment}
-	hidden.Enclosure, err = Enclose(net, from, t.Payment, t.Memo)
+	hidden.Enclosure, err = s.Enclose(t.Payment, t.Memo)
 	return hidden, err
 }
 
 // Direct completes a direct note that holds a slip.
-func Direct(net *format.Network, from format.Key, note *format.Note, s slip.Slip) error {
-	var random OutputKey // it cannot bounce
-	_, _ = rand.Read(random[:])
-	return Bundle(net, from, random, []Unsealed{{note, s}})
+func (s *Sealer) Direct(note *format.Note, says slip.Slip) error {
+	return s.Bundle([]Unsealed{{note, says}})
 }

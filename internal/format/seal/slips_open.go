@@ -1,9 +1,7 @@
 package seal
 
 import (
-	"crypto/rand"
-
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"slices"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -17,96 +15,74 @@ type OpenedSlip struct {
 	Err  error
 }
 
-// An opening remembers the costly results for some notes that are opened together.
-type opening struct {
-	*Opener
-	exchanges map[exchangeName]exporter
-	usable    map[format.Address]bool
-	signed    map[format.Signed]int // the place in batch
-	batch     *ed25519.BatchVerifier
-}
-
-type exchangeName struct {
-	enc  [encBytes]byte
-	info format.Hash
-}
-
 // OpenSlips opens notes for which IsSlip holds. Those of one bundle cost little more than one, so give it neighbours together.
 func (o *Opener) OpenSlips(notes []*format.Note) []OpenedSlip {
-	all := opening{
-		o, map[exchangeName]exporter{}, map[format.Address]bool{}, map[format.Signed]int{},
-		ed25519.NewBatchVerifier().ForceNoPublicKeyExpansion(),
-	}
-	opened, places := make([]OpenedSlip, len(notes)), make([]int, len(notes))
+	opened, signatures := make([]OpenedSlip, len(notes)), make([]format.Signed, len(notes))
 	for i, note := range notes {
-		opened[i], places[i] = all.open(note)
+		opened[i].Slip, signatures[i], opened[i].Err = o.openSlip(note)
+		opened[i].From = signatures[i].By
 	}
-	_, valid := all.batch.Verify(rand.Reader)
-	for i := range opened {
-		switch {
-		case opened[i].Err != nil || valid[places[i]]:
-		case CheckAddress(opened[i].From) != nil:
-			opened[i] = OpenedSlip{Err: errMalformed}
-		default:
-			opened[i] = OpenedSlip{Err: errForged}
-		}
+	for _, i := range forged(o.net, signatures) {
+		opened[i] = OpenedSlip{Err: errForged}
 	}
 	return opened
 }
 
-// open checks all but the signature, and returns the place of that in the batch.
-func (o *opening) open(note *format.Note) (_ OpenedSlip, place int) {
-	keys, ok := o.exchange(note)
+// openSlip checks all but the signature, which it returns.
+func (o *Opener) openSlip(note *format.Note) (slip.Slip, format.Signed, error) {
+	if !IsSlip(note) {
+		return nil, format.Signed{}, errUnreadable
+	}
+	keys, ok := o.line((*slipHead)(note.Sealed).enc())
 	if !ok {
-		return OpenedSlip{Err: errUnreadable}, 0
+		return nil, format.Signed{}, errUnreadable
 	}
 	s, signed, err := decryptSlip(o.net, keys, note)
-	if err != nil {
-		return OpenedSlip{Err: err}, 0
+	if err == nil && (o.isUnusable(signed.By) || slices.ContainsFunc(slip.Named(s), o.isUnusable)) {
+		return nil, format.Signed{}, errMalformed
 	}
-	for _, named := range slip.Named(s) {
-		if named != signed.By && named != note.To && !o.isUsable(named) {
-			return OpenedSlip{Err: errMalformed}, 0
-		}
-	}
-	place, seen := o.signed[signed]
-	if !seen {
-		place, o.signed[signed] = len(o.signed), len(o.signed)
-		o.batch.AddWithOptions(signed.By[:], signed.Digest[:], signed.Signature[:], usableSigner)
-	}
-	return OpenedSlip{From: signed.By, Slip: s}, place
+	return s, signed, err
 }
 
-func (o *opening) exchange(note *format.Note) (_ exporter, ok bool) {
-	if !IsSlip(note) {
-		return exporter{}, false
+func (o *Opener) isUnusable(a format.Address) bool {
+	if a == o.self {
+		return false
 	}
-	name := exchangeName{(*bundleHead)(note.Sealed).enc(), bundleInfo(o.net, note)}
-	keys, known := o.exchanges[name]
-	if known {
-		return keys, true
-	}
-	x, ok := receive(o.key, name.enc, name.info[:])
-	if ok {
-		keys = x.exporter()
-		o.exchanges[name] = keys
-	}
-	return keys, ok
-}
-
-func (o *opening) isUsable(a format.Address) bool {
-	usable, known := o.usable[a]
+	usable, known := o.usable.get(a)
 	if !known {
 		usable = CheckAddress(a) == nil
-		o.usable[a] = usable
+		o.usable.put(a, usable)
 	}
-	return usable
+	return !usable
+}
+
+// forged returns the places of the signatures that do not hold, passing over those that are zero.
+// It checks each only once, and together if that is quicker.
+func forged(net *format.Network, signatures []format.Signed) (places []int) {
+	distinct, holds := make([]format.Signed, 0, len(signatures)), map[format.Signed]bool{{}: true}
+	for _, s := range signatures {
+		if !holds[s] {
+			distinct, holds[s] = append(distinct, s), true
+		}
+	}
+	if len(distinct) > 2 && net.VerifyAll(distinct) {
+		return nil
+	}
+	for _, s := range distinct {
+		holds[s] = net.Verify(s.By, s.Digest, s.Signature)
+	}
+	for i, s := range signatures {
+		if !holds[s] {
+			places = append(places, i)
+		}
+	}
+	return places
 }
 
 // decryptSlip returns a note's slip, and the signature that must hold for it.
 func decryptSlip(net *format.Network, keys exporter, note *format.Note) (slip.Slip, format.Signed, error) {
-	head, envelope := (*bundleHead)(note.Sealed), note.Envelope(net)
-	encoded, err := keys.box(envelope[:]).open(note.Sealed[len(head):])
+	under := coverOf(net, keys, slipHead(note.Sealed), note)
+	encoded, err := under.key.box().open(note.Sealed[len(under.head):])
 	if err != nil {
 		return nil, format.Signed{}, errUnreadable
 	}
@@ -117,23 +93,23 @@ func decryptSlip(net *format.Network, keys exporter, note *format.Note) (slip.Sl
 	if codec.Decode(encoded, &plain) != nil || !slip.Fits(plain.Slip, note.Stamp) {
 		return nil, format.Signed{}, errMalformed
 	}
-	root, err := plain.path.Root(plain.leaf(net, envelope))
+	root, err := plain.path.Root(plain.leaf(net, &under))
 	if err != nil {
 		return nil, format.Signed{}, errMalformed
 	}
-	return plain.Slip, format.Signed{By: plain.from, Digest: bundleDigest(net, head, plain.path.Size, root), Signature: plain.signature}, nil
+	return plain.Slip, format.Signed{By: plain.from, Digest: bundleDigest(net, plain.path.Size, root), Signature: plain.signature}, nil
 }
 
-// OpenOwnSlip opens an output that Bundle sealed with this key.
+// OpenOwnSlip opens an output, given its payer's DeskOutputKey.
 func OpenOwnSlip(net *format.Network, key OutputKey, note *format.Note) (slip.Slip, error) {
 	if note.Stamp == nil || !IsSlip(note) {
 		return nil, errUnreadable
 	}
-	keys, err := sendBundle(net, key, note, new(bundleHead(note.Sealed)))
+	l, err := deriveLine(net, key, note.To)
 	if err != nil {
 		return nil, errUnreadable
 	}
-	s, signed, err := decryptSlip(net, keys, note)
+	s, signed, err := decryptSlip(net, l.keys, note)
 	if err == nil && !net.Verify(signed.By, signed.Digest, signed.Signature) { // the recipient knows the cipher's key too
 		return nil, errForged
 	}

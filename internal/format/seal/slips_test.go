@@ -39,7 +39,7 @@ func bundled(t testing.TB, to format.Key, slips ...slip.Slip) (notes []*format.N
 		bundle = append(bundle, unsealed(to.Address(), i, s))
 		notes = append(notes, bundle[i].Note)
 	}
-	if err := Bundle(net, alice, alicesKey, bundle); err != nil {
+	if err := NewSealer(net, alice).Bundle(bundle); err != nil {
 		t.Fatal(err)
 	}
 	return notes
@@ -61,7 +61,7 @@ func openSlip(key format.Key, note *format.Note) OpenedSlip {
 func TestEachKindOpensOnlyInItsKindOfNote(t *testing.T) {
 	for _, sample := range sliptest.Samples(alice.Address(), bob.Address()) {
 		direct := format.NewNote(bob.Address(), time.Now(), nil)
-		if err := Direct(net, alice, &direct, sample.Slip); err != nil {
+		if err := NewSealer(net, alice).Direct(&direct, sample.Slip); err != nil {
 			t.Fatal(err)
 		}
 		right, wrong := bundled(t, bob, sample.Slip)[0], &direct
@@ -106,34 +106,57 @@ func TestEachNoteOfABundleOpensAloneAndInAnyOrder(t *testing.T) {
 	}
 }
 
-func TestBundlesHaveOneRecipientEach(t *testing.T) {
-	a, b, c := unsealed(bob.Address(), 0, nil), unsealed(carol.Address(), 1, nil), unsealed(bob.Address(), 2, nil)
-	if got := Bundles([]Unsealed{a, b, c}); !reflect.DeepEqual(got, [][]Unsealed{{a, c}, {b}}) {
+func TestBundlesKeepARecipientsSlipsTogetherAndPoolTheFew(t *testing.T) {
+	var outputs []Unsealed
+	for i, to := range "abacadaeebf" {
+		outputs = append(outputs, unsealed(format.Address{byte(to)}, i, nil))
+	}
+	var got []string
+	for _, bundle := range Bundles(outputs) {
+		var recipients []byte
+		for _, out := range bundle {
+			recipients = append(recipients, out.Note.To[0])
+		}
+		got = append(got, string(recipients))
+	}
+	if !slices.Equal(got, []string{"aaaa", "bbcd", "eef"}) {
 		t.Errorf("got %v", got)
 	}
 }
 
+// Twin tellers can answer one order in one millisecond, at one place of one transition, with different balances.
 func TestRivalDraftsShareNoKey(t *testing.T) {
-	if a, b := bundled(t, bob, transfers(1)...)[0], bundled(t, bob, transfers(1)...)[0]; bytes.Equal(a.Sealed[:encBytes], b.Sealed[:encBytes]) {
-		t.Error("two drafts of one number have one exchange")
+	for _, s := range []slip.Slip{transfers(1)[0], &slip.Advice{Event: slip.Paid, Ref: sliptest.Ref}} {
+		blank, keys := unsealed(bob.Address(), 0, s).Note, map[messageKey]bool{}
+		for _, twin := range []*Sealer{NewSealer(net, alice), NewSealer(net, alice)} {
+			for range 2 {
+				note := *blank
+				try.OK(t, twin.Bundle([]Unsealed{{&note, s}}))
+				keys[libraryKey(&note)] = true
+			}
+		}
+		if len(keys) != 4 {
+			t.Errorf("four drafts of a %T have %d keys", s, len(keys))
+		}
 	}
 }
 
-// libraryBox derives a note's cipher as Bob, with the standard library's HPKE.
-func libraryBox(note *format.Note) *box {
-	seed, enc, info, envelope := bob.Seed(), (*bundleHead)(note.Sealed).enc(), bundleInfo(net, note), note.Envelope(net)
+// libraryKey derives a note's key as Bob, with the standard library's HPKE.
+func libraryKey(note *format.Note) messageKey {
+	head := (*slipHead)(note.Sealed)
+	seed, enc, info, envelope := bob.Seed(), head.enc(), lineInfo(net, note.To), note.Envelope(net)
 	scalar := sha512.Sum512(seed[:])
 	key := try.Value(hpke.NewDHKEMPrivateKey(try.Value(ecdh.X25519().NewPrivateKey(scalar[:32]))))
 	context := try.Value(hpke.NewRecipient(enc[:], key, hpke.HKDFSHA256(), hpke.AES128GCM(), info[:]))
-	var exported secret
-	copy(exported[:], try.Value(context.Export(string(envelope[:]), keyBytes)))
-	return newBox(exported, secret{})
+	return messageKey(try.Value(context.Export(string(head.salt())+string(envelope[:]), keyBytes)))
 }
+
+func libraryBox(note *format.Note) *box { return libraryKey(note).box() }
 
 // tampered returns what Bob can make of a note that he has opened.
 func tampered(note *format.Note, change func(*format.Note, *sealedSlip)) *format.Note {
 	var plain sealedSlip
-	head := len(bundleHead{})
+	head := len(slipHead{})
 	if err := codec.Decode(try.Value(libraryBox(note).open(note.Sealed[head:])), &plain); err != nil {
 		panic(err)
 	}
@@ -186,18 +209,18 @@ func TestATellerSeesNoMemo(t *testing.T) {
 		t.Error("the teller opens the enclosure")
 	}
 	payees, payeesErr := NewOpener(net, bob).OpenEnclosure(purchase, got.Enclosure)
-	payers, payersErr := OpenOwnEnclosure(net, alice, purchase, got.Enclosure)
+	payers, payersErr := NewSealer(net, alice).OpenOwnEnclosure(purchase, got.Enclosure)
 	if !bytes.Equal(payees, memo) || !bytes.Equal(payers, memo) {
 		t.Errorf("the payee reads %q, %v, and the payer %q, %v", payees, payeesErr, payers, payersErr)
 	}
 }
 
 func TestAnEnclosureBelongsToOnePaymentOfItsPayer(t *testing.T) {
-	enclosure, opener := try.Value(Enclose(net, alice, purchase, []byte("a"))), NewOpener(net, bob)
-	if !bytes.Equal(enclosure, try.Value(Enclose(net, alice, purchase, []byte("a")))) {
+	enclosure, opener := try.Value(NewSealer(net, alice).Enclose(purchase, []byte("a"))), NewOpener(net, bob)
+	if !bytes.Equal(enclosure, try.Value(NewSealer(net, alice).Enclose(purchase, []byte("a")))) {
 		t.Error("a repeat has other bytes")
 	}
-	if other := try.Value(Enclose(net, alice, purchase, []byte("b"))); bytes.Equal(other[enclosureSalt:enclosureHead], enclosure[enclosureSalt:enclosureHead]) {
+	if other := try.Value(NewSealer(net, alice).Enclose(purchase, []byte("b"))); bytes.Equal(other[:saltBytes], enclosure[:saltBytes]) {
 		t.Error("two memos share a key")
 	}
 	for name, change := range map[string]func(*slip.Payment){
@@ -210,7 +233,7 @@ func TestAnEnclosureBelongsToOnePaymentOfItsPayer(t *testing.T) {
 			t.Errorf("it opens with another %s", name)
 		}
 	}
-	if _, err := opener.OpenEnclosure(purchase, try.Value(Enclose(net, carol, purchase, []byte("a")))); !errors.Is(err, errForged) {
+	if _, err := opener.OpenEnclosure(purchase, try.Value(NewSealer(net, carol).Enclose(purchase, []byte("a")))); !errors.Is(err, errForged) {
 		t.Errorf("a teller's own enclosure: %v", err)
 	}
 }
@@ -218,7 +241,7 @@ func TestAnEnclosureBelongsToOnePaymentOfItsPayer(t *testing.T) {
 func TestTheLargestSlipsFitInANoteAndItsBounce(t *testing.T) {
 	widest, payment := strings.Repeat("A", ledger.MaxAsset), purchase
 	payment.Asset, payment.Amount = widest, 1<<64-1
-	enclosure := try.Value(Enclose(net, alice, payment, make([]byte, MaxMemo)))
+	enclosure := try.Value(NewSealer(net, alice).Enclose(payment, make([]byte, MaxMemo)))
 	note := bundled(t, bob, append(transfers(format.MaxOutputs-1), &slip.Transfer{Payment: payment, Enclosure: enclosure})...)[format.MaxOutputs-1]
 	bounce := format.Bounce(net, format.Hash{}, note)
 	if paid, _, err := bounce.Bounced(); err != nil || len(bounce.Sealed) > MaxMemo+SlipOverhead || openSlip(bob, paid).Err != nil {
@@ -237,7 +260,7 @@ func TestTheLargestSlipsFitInANoteAndItsBounce(t *testing.T) {
 func FuzzOpenSlip(f *testing.F) {
 	want := transfers(1)[0]
 	note := bundled(f, bob, want)[0]
-	cipher, head, opener := libraryBox(note), note.Sealed[:len(bundleHead{})], NewOpener(net, bob)
+	cipher, head, opener := libraryBox(note), note.Sealed[:len(slipHead{})], NewOpener(net, bob)
 	signed := try.Value(cipher.open(note.Sealed[len(head):]))
 	f.Add(signed)
 	f.Fuzz(func(t *testing.T, plain []byte) {

@@ -88,7 +88,7 @@ func (r *protocol) seal(letters []*letter) []format.Note {
 	}
 	for _, bundle := range seal.Bundles(slips) {
 		from := letters[0].from.key
-		must(seal.Bundle(r.net, from, seal.DeskOutputKey(r.net, from), bundle))
+		must(seal.NewSealer(r.net, from).Bundle(bundle))
 	}
 	for i, l := range letters {
 		l.id, r.letters[notes[i].ID] = notes[i].ID, l

@@ -1,0 +1,125 @@
+package seal
+
+import (
+	"sync"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// A line is one HPKE context from a sender to a recipient, which lasts for ever. The sender derives it from a secret, and
+// each message carries its enc. So either side finds it again from its key alone, and remembering it only saves work.
+// It keeps no count: each message has a key of its own, exported for its salt. It proves nothing, so all that it carries is signed.
+type line struct {
+	enc  [encBytes]byte
+	keys exporter
+}
+
+const saltBytes = 16
+
+// deriveLine makes the exchange.
+func deriveLine(net *format.Network, from secret, to format.Address) (line, error) {
+	recipient, err := exchangeKey(to)
+	if err != nil {
+		return line{}, err
+	}
+	info := lineInfo(net, to)
+	enc, x, ok := send(net.Digest("line secret", func(c *codec.Coder) {
+		c.Fixed(from[:])
+		to.Code(c)
+	}), recipient, info[:])
+	if !ok {
+		return line{}, ErrBadAddress
+	}
+	return line{enc, x.exporter()}, nil
+}
+
+func lineInfo(net *format.Network, to format.Address) format.Hash { return net.Digest("line", to.Code) }
+
+// A Sealer seals one key's slips and enclosures, and remembers its lines. It is safe for concurrent use.
+type Sealer struct {
+	net   *format.Network
+	key   format.Key
+	lines recent[lineName, line]
+}
+
+// A key has two lines to each recipient. An heir can read that of its outputs, and operators see whose it is.
+type lineName struct {
+	to      format.Address
+	outputs bool
+}
+
+// NewSealer returns key's sealer.
+func NewSealer(net *format.Network, key format.Key) *Sealer { return &Sealer{net: net, key: key} }
+
+func (s *Sealer) line(name lineName) (line, error) {
+	if l, known := s.lines.get(name); known {
+		return l, nil
+	}
+	from := s.key.Seed()
+	if name.outputs {
+		from = DeskOutputKey(s.net, s.key)
+	}
+	l, err := deriveLine(s.net, from, name.to)
+	if err == nil {
+		s.lines.put(name, l)
+	}
+	return l, err
+}
+
+// line is the recipient's side of the exchange.
+func (o *Opener) line(enc [encBytes]byte) (_ exporter, ok bool) {
+	if keys, known := o.lines.get(enc); known {
+		return keys, true
+	}
+	info := lineInfo(o.net, o.self)
+	x, ok := receive(o.key(), enc, info[:])
+	keys := x.exporter()
+	if ok {
+		o.lines.put(enc, keys)
+	}
+	return keys, ok
+}
+
+// maxRecent is a teller's share of two million wallets. Twice as many lines take about 100 MB.
+const maxRecent = 1 << 18
+
+// A recent remembers at least the last maxRecent keys that were used, and at most twice as many. The zero value is empty.
+// Unlike a list in order of use it has no pointers, which the collector would have to follow.
+type recent[K comparable, V any] struct {
+	mu         sync.Mutex
+	young, old map[K]V
+	added      bool
+}
+
+func (r *recent[K, V]) get(key K) (V, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	value, found := r.young[key]
+	if found {
+		return value, true
+	}
+	value, found = r.old[key]
+	if found {
+		delete(r.old, key)
+		r.renew(key, value)
+	}
+	return value, found
+}
+
+func (r *recent[K, V]) put(key K, value V) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.added = true
+	r.renew(key, value)
+}
+
+func (r *recent[K, V]) renew(key K, value V) {
+	if len(r.young) >= maxRecent {
+		r.young, r.old = nil, r.young
+	}
+	if r.young == nil {
+		r.young = map[K]V{}
+	}
+	r.young[key] = value
+}

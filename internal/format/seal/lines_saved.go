@@ -1,0 +1,88 @@
+package seal
+
+import (
+	"crypto/rand"
+	"maps"
+	"slices"
+
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// A wallet's program runs for one payment, so it saves its lines for the next. They open notes, and a state folder
+// has no key, so they are encrypted.
+
+// maxSaved is how many are saved in each direction: those of the homes, and of a few shops and payers.
+const maxSaved = 8
+
+// SaveLines returns the lines that one key's sealer and opener have used last. It is nil if they have found no new one.
+func SaveLines(s *Sealer, o *Opener) []byte {
+	if !s.lines.hasAdded() && !o.lines.hasAdded() {
+		return nil
+	}
+	salt := make([]byte, saltBytes)
+	_, _ = rand.Read(salt) // documented never to fail
+	return s.savingBox(salt).seal(salt, codec.Encode(savedLines{s, o}))
+}
+
+// RestoreLines gives a new sealer and opener what SaveLines returned. It ignores anything else.
+func RestoreLines(s *Sealer, o *Opener, saved []byte) {
+	if len(saved) < saltBytes {
+		return
+	}
+	if plain, err := s.savingBox(saved[:saltBytes]).open(saved[saltBytes:]); err == nil {
+		_ = codec.Decode(plain, savedLines{s, o}) // this key has written it
+	}
+}
+
+func (s *Sealer) savingBox(salt []byte) *box {
+	seed := s.key.Seed()
+	return newBox(s.net.Digest("saved lines", func(c *codec.Coder) {
+		c.Fixed(seed[:])
+		c.Fixed(salt)
+	}), secret{})
+}
+
+type savedLines struct {
+	sealer *Sealer
+	opener *Opener
+}
+
+func (s savedLines) Code(c *codec.Coder) {
+	s.sealer.lines.code(c, func(name *lineName, l *line) {
+		name.to.Code(c)
+		c.Bool(&name.outputs)
+		c.Fixed(l.enc[:])
+		c.Fixed(l.keys[:])
+	})
+	s.opener.lines.code(c, func(enc *[encBytes]byte, keys *exporter) {
+		c.Fixed(enc[:])
+		c.Fixed(keys[:])
+	})
+}
+
+func (r *recent[K, V]) hasAdded() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.added
+}
+
+// code writes the young entries first, and reads all as old. So those that a run has not used give way.
+func (r *recent[K, V]) code(c *codec.Coder, entry func(*K, *V)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	keys := slices.AppendSeq(slices.Collect(maps.Keys(r.young)), maps.Keys(r.old))
+	keys = keys[:min(len(keys), maxSaved)]
+	if c.Decoding() {
+		r.old = map[K]V{}
+	}
+	codec.Each(c, &keys, maxSaved, func(_ *codec.Coder, key *K) {
+		value, isYoung := r.young[*key]
+		if !isYoung {
+			value = r.old[*key]
+		}
+		entry(key, &value)
+		if c.Decoding() {
+			r.old[*key] = value
+		}
+	})
+}

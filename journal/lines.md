@@ -1,0 +1,64 @@
+# Lines: one exchange for each pair of keys
+
+**Problem.** Wallets, tellers and desks together took about 1,360 µs a payment, so [the load bound every figure](tellers-at-size.md). In a profile, 810 of 1,450 µs were the curve.
+[Bundles](slips.md) had been timed at 32 and 128 slips. But a teller's transition has about ten orders, for many shops, so most real bundles held one or two.
+
+## The count
+
+In µs on the shared Xeon: an ephemeral key with the decoding of its recipient (K) 35, an exchange (X) 55, a signature (S) 22, and a check (V) 30 in a large batch, 37 with a table and 60 alone.
+The second column takes a bundle between members as two slips.
+
+| step | before | now | more, the first time for a pair |
+| --- | --- | --- | --- |
+| **A purchase:** the memo, from wallet to shop | K + 2X + S + V | S + V | K + 2X |
+| The order, for which the wallet also made its own key again | 2K + 2X + S + V | S + V | K + 2X |
+| The verdict, and the wallet's X25519 key | 2K + 2X + S + V | S/4 + V | K + 2X |
+| The transfer | (K + 2X + S + V)/2 | S/4 + V/2 | |
+| In all | 790 | 170 | 145 for a new shop |
+| **A payout:** the memo, the transfer and the advice | 3.5K + 5X + 2.5S + 2.5V = 590 | 1.5S + 2.5V = 125 | 145 for a new payee |
+| **A clearing** of 16 advices: the wallet signs a transition, and checks a certificate | S + 3V | The same | |
+
+So the roofline is 170 µs for a purchase, while each of its four notes proves its writer and each is checked. `BenchmarkSteps` in `internal/format/seal` gives these, with the hashes and the cipher:
+
+| step | before | a new line | a known one |
+| --- | --- | --- | --- |
+| The wallet encloses; seals the order; opens the verdict | 90; 110; 104 or more | 115; 121; 122 | 23; 27; 39 |
+| The teller opens the order; seals the verdict | 85; 131 | 95; 95 | 34; 13 |
+| The shop opens the memo | 85 | 92 | 33 |
+
+They are single runs, and the last two columns had a busier machine. A teller that knows no line, as after a takeover, is no slower than it was.
+
+## The options
+
+Only the last was built. The others' figures are from the count.
+
+| option | a purchase | why not |
+| --- | --- | --- |
+| A verdict under its order's exchange | 610 | It leaves payouts as they are, and a held or repeated answer needs the order's secret. |
+| The two addresses' own exchange, in place of the outputs' signatures | 105 | A wallet could write its own advices, so they would be no evidence. A lying operator could forge the bounce of a payment to a key of its own. An heir could open no bounce. |
+| A line whose `enc` is signed once, or HPKE's auth mode | 105 | The first two again. The stamp does not help: a wallet may not read the transition that it names. |
+| One ephemeral key for all of a sender's recipients | 24 less for a new shop | The RFC forbids it. |
+| **A line for each pair, and every signature kept** | 170 | Chosen |
+
+## Why it is safe
+
+[Slips](../docs/slips.md#a-line) has the bytes. A line is RFC 9180's base mode, used only through `Export`. A test opens its notes with Go's own HPKE.
+
+- **Who wrote a note** rests on the same signatures as before. A line is trusted for nothing but secrecy, so a cached one, or one that a stranger names, vouches for nobody.
+  A leaf has the note's key and head, so one signature still fits only one note.
+- **No key encrypts two messages.** There is no counter for a twin, a standby, a redraft or a restored folder to repeat. A slip's key is exported for its salt and its envelope.
+  Two plaintexts share it only if they have the same millisecond, recipient and stamp, and the same 96 or 128 random bits. An answer had 32 such bits before, and other slips 64.
+  An enclosure's salt is a keyed digest of all that its plaintext depends on, as it was. An envelope and an enclosure's info are digests for different purposes.
+- **Any device gets everything from the key.** Each note has its `enc`, and the sender derives the line. Saved lines are encrypted under the seed, and ignored if they do not open.
+- **Tellers read no memo.** That line is from the payer's seed to the payee. An heir gets only the output key, which opens just what it did before.
+- **A bundle now has several recipients,** and each sees the others' leaves in its path. A payer knows all of its payee's advice but the balance, and could have tried each amount. So a leaf has its note's secret key.
+- **Showing one note** gives away its own key, and not the line's.
+
+## What it costs
+
+- **Operators can link a wallet's orders** to one teller, since all begin with one `enc`. By reading the code, they could before: a transition lists the orders that it consumes, and then their verdicts, to the wallets' addresses, in the same order.
+  What is new is that this holds for an order that is never answered too, and that shuffling the outputs would no longer help. Hiding it would take a new line for each order, which a sender may do without telling anyone.
+  Plain direct notes are as unlinkable as they were. The manual now says that orders are not.
+- A line's secret, if it leaks from memory, opens all of that pair's notes. The key is in the same memory, and there was no forward secrecy before.
+- A thief of a wallet's key can now open its past orders. Their verdicts told the same, but for a refused order's memo.
+- A note has 8 more bytes of salt, and an advice about 64 of path. A member remembers up to 524,288 lines each way.
