@@ -1,6 +1,6 @@
 # Hung disks leave a new write in doubt that nobody admitted
 
-This is not fixed. The answer is true, but a refusal would be more use.
+The answer is true, though a refusal would be more use. No client that sends a write in its first request [can do better](#why-no-rule-fixes-it).
 
 **Found by** a model that reran a case about `node status`. With one operator down and two whose syncs hang, that case wants a write to be refused, and at times it was in doubt.
 That happened in none of 6 runs with cores to spare, and in 2 of 6 on crowded ones. So the product is at fault, and not the case.
@@ -15,3 +15,24 @@ That proves nothing, and a test of the pool alone did not fail without the chang
 A node declines a write for a silent sibling only after 0.8 to 0.9 s, so a slow machine has little to spare. That is inferred from the times, and not traced. Nor are 7 direct notes that ended in doubt while nodes started.
 
 **Test.** `stalls/hung-disks-leave-a-new-write-in-doubt.sh` in knownbugs.
+
+## Why no rule fixes it
+
+A client has sent a write to operator A, and hears nothing from it until the deadline. Every other operator that it asks says "no majority". Two runs look just like that:
+
+| | A is slow | A is the one that reaches two others |
+| --- | --- | --- |
+| What A did | It has not read the write, and will decline it. | It saved the write, and its answer is held up. |
+| Why the others decline | There is an outage. | Each reaches only A, or nobody. |
+| The true outcome | Refused | Saved |
+
+The promises cover the second run, so the client must not refuse there, and so it cannot in the first. Any wait that ends has a machine that is slower.
+
+| other way | why not |
+| --- | --- |
+| Withdraw the write | That takes a majority's record, which is what an outage lacks. |
+| Give the write a time after which no node admits it | That stops A's later reading. It says nothing of whether A saved it in time. |
+| Ask first, and send only to an operator that has just shown a majority | This would work, since in an outage the write would never leave. But each visit would pay [the round trip that it has just been spared](../visits.md), on every day, to change an answer that is already true. Not built. |
+
+A write under the caller's own id is in doubt in every outage anyway, and the remedy is the same: repeat it.
+So **outages refuse** in the independent check holds only where nodes answer within a second, and it stays as strict as it is.
