@@ -80,6 +80,7 @@ type run struct {
 	start     time.Time
 	shift     time.Duration // by which every program's wall clock is ahead
 	headroom  int           // bytes of garbage between collections
+	collected []int         // the seconds in which it ran out
 	clientCPU time.Duration
 	tellerCPU time.Duration // of that
 	ran       time.Duration // how long the clock ran
@@ -256,7 +257,7 @@ func (r *run) measure(ctx context.Context) {
 		before := cputime.Used()
 		r.Duration.Reach(ctx, r.start)
 		r.clientCPU = cputime.Used() - before
-		r.ran = time.Since(r.start)
+		r.ran, r.collected = time.Since(r.start), collectedAt(r.start)
 	}
 	if err := r.profileSelf(clock); r.options.Profiles == "" {
 		r.trouble.warn("measure the tellers' CPU", err)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -72,8 +73,6 @@ func pinClients(clients, servers []int, operators int) (byOperator [][]int, rele
 	return byOperator, func() error { return pinProcess(all) }, pinProcess(clients)
 }
 
-// profileSelf writes this process's CPU profile of the time that during takes, and
-// then its heap profile, to files whose names start with prefix.
 // socketsPerVisit allows for a client's spare, and for a third operator when it turns away from one.
 const socketsPerVisit = 3
 
@@ -94,14 +93,14 @@ func roomForVisits(connections, desks int) (int, error) {
 
 // A note or a poll, a wallet's transition, and a handshake make the load process allocate about this much.
 const (
-	garbagePerNote        = 16 << 10
+	garbagePerNote        = 24 << 10
 	garbagePerWalletWrite = 96 << 10
 	garbagePerReconnect   = 256 << 10
 )
 
 // headroom is how much garbage the load process may make between collections. One
 // process stands in for thousands of machines, and its collection would stall them
-// all at once. So this covers the whole run, if a sixth of the machine's memory does.
+// all at once. So this covers the whole run, if a quarter of the machine's memory does.
 func headroom(w *workload.Workload, parts int) int {
 	seconds := float64(w.Duration)
 	notes := w.Offered() + seconds*(w.PollsPerS+float64(w.InFlight))
@@ -110,7 +109,7 @@ func headroom(w *workload.Workload, parts int) int {
 	if w.Visits != nil {
 		garbage += notes * garbagePerReconnect
 	}
-	return int(min(garbage/float64(parts), float64(machineMemory()/6)))
+	return int(min(garbage/float64(parts), float64(machineMemory()/4)))
 }
 
 // machineMemory returns the bytes of memory that are available, or 0 where the system does not say.
@@ -128,6 +127,18 @@ func machineMemory() uint64 {
 func calmCollector(headroom int) (release func()) {
 	ballast := make([]byte, headroom)
 	return func() { runtime.KeepAlive(ballast) }
+}
+
+// collectedAt returns the seconds of the clock in which this process ended a garbage collection.
+func collectedAt(start time.Time) (seconds []int) {
+	var stats debug.GCStats
+	debug.ReadGCStats(&stats)
+	for _, ended := range slices.Backward(stats.PauseEnd) {
+		if ended.After(start) {
+			seconds = append(seconds, int(ended.Sub(start).Seconds()))
+		}
+	}
+	return slices.Compact(seconds)
 }
 
 // nap sleeps in the kernel, since the runtime's timers can be a millisecond late.

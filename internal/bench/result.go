@@ -39,6 +39,7 @@ type Result struct {
 	ClientCPU     *float64 `json:"client_cpu_us_per_note"`
 	ClientCores   *float64 `json:"client_cores_busy"`
 	TellerCores   *float64 `json:"teller_cores_busy"`
+	ClientGCAt    []int    `json:"client_gc_at_s,omitempty"`
 
 	Violations  *int           `json:"violations"` // nil for a stopped run or one part of a run, which cannot be judged
 	Unsupported []string       `json:"unsupported"`
@@ -97,7 +98,7 @@ func (r *run) result() *Result {
 
 	acked := result.AckedPerS * r.ran.Seconds()
 	result.ClientCPU, result.ClientCores = ratio(float64(r.clientCPU.Microseconds()), acked), r.cores(r.clientCPU)
-	result.TellerCores = r.cores(r.tellerCPU)
+	result.TellerCores, result.ClientGCAt = r.cores(r.tellerCPU), r.collected
 	if r.cluster != nil {
 		const mib = 1 << 20
 		used := r.cluster.Usage()

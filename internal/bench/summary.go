@@ -22,6 +22,9 @@ func (result *Result) brief() string {
 			figure(result.ServerCores), figure(result.NodeCores), figure(result.NodeRSSMiB), figure(result.ServerCPU)),
 		fmt.Sprintf("load %s cores, lag %.1f ms", figure(result.ClientCores), result.SendLag.P99),
 	}
+	if at := result.ClientGCAt; len(at) > 0 {
+		parts = append(parts, fmt.Sprintf("the load's own garbage collector slowed %d of its seconds, first at %d s", len(at), at[0]))
+	}
 	if result.TellerCores != nil {
 		parts = append(parts, fmt.Sprintf("tellers %s of the load's cores", figure(result.TellerCores)))
 	}
