@@ -201,6 +201,9 @@ func (c *Core) Pending() bool {
 // HoldBackground says whether rounds must leave out the work that no client waits for, such as the pages for a peer that catches up.
 func (c *Core) HoldBackground(hold bool) { c.holdsBackground = hold }
 
+// SetBusy says what share of its cores the node has lately used.
+func (c *Core) SetBusy(share float64) { c.h.SetBusy(share) }
+
 // Close ends the round.
 func (c *Core) Close() host.Round {
 	if !c.holdsBackground {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol"
 )
 
 // Waking, syncing, signing and writing to a socket cost the same for one note as for fifty. So a node lets its
@@ -84,6 +85,8 @@ func (l *Loop) FitTick(nodes int, cores float64) {
 		s.crowding += (float64(times.waited)/float64(times.ran) - s.crowding) / 4
 	}
 	t.length.Store(int64(s.tick()))
+	busy := s.busy
+	l.Post(func(core *protocol.Core) { core.SetBusy(busy) })
 }
 
 // countAwaited counts what clients wait for in a peer's mail: writes, calls and roots.

@@ -76,6 +76,44 @@ func TestAPageThatAVoteAwaitsGoesFirstAndAsAWrite(t *testing.T) {
 	}
 }
 
+func TestABusyNodeRestsBetweenPagesThatNoClientWaitsFor(t *testing.T) {
+	const rounds, gap = 20, 5 * time.Millisecond
+	for name, c := range map[string]struct {
+		busy        float64
+		laggards    int
+		least, most int
+	}{
+		"with time to spare":           {restsFrom, 1, rounds, rounds},
+		"for a peer that is level":     {1, 0, rounds, rounds},
+		"for a laggard that is needed": {1, 2, rounds, rounds},
+		"for one that is not":          {1, 1, rounds / 4, rounds/4 + 2},
+	} {
+		h, peers := firstOfThree(t)
+		h.SetBusy(c.busy)
+		h.flow.pacer = h.peer(peers[1])
+		h.peer(peers[0]).granted = mostCredit
+		for _, id := range peers[:c.laggards] {
+			h.peer(id).lagging = true
+		}
+		served := 0
+		for question := range 2 * rounds {
+			h.ServePage(peers[0], question, func() int {
+				served++
+				return RoundBudget
+			})
+		}
+		for range rounds {
+			h.RunBackground()
+			h.Close()
+			h.Synced()
+			h.Advance(h.Now + gap)
+		}
+		if served < c.least || served > c.most {
+			t.Errorf("%s, it served %d pages in %d rounds", name, served, rounds)
+		}
+	}
+}
+
 func TestAGrantForABurstThatTookSecondsBringsNoSuchBurstAgain(t *testing.T) {
 	const burst = 8 << 20
 	h, peers := firstOfThree(t)

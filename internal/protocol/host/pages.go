@@ -3,6 +3,7 @@ package host
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
 )
@@ -11,11 +12,22 @@ import (
 // credit, so they come as fast as it stores them, and wait here and not in its way.
 const maxPages = 1 << 16
 
+// Pages at full speed take half a core. So a node that has not that much to spare rests between them, and serves
+// as little as a quarter. With less, busy chains would grow faster than they are sent. See journal/returns.md.
+const (
+	restsFrom   = 0.6 // of its cores in use
+	restsMostAt = 0.8
+	longestRest = 20 * time.Millisecond
+)
+
 // pages is the pages that peers wait for.
 type pages struct {
 	askers  []wire.NodeID // in the order of their turns
 	asked   map[any]bool
 	serving bool // servePages will run
+
+	rest      time.Duration // that a round's budget of pages for laggards must be followed by
+	restUntil time.Duration
 }
 
 type page struct {
@@ -74,11 +86,34 @@ func (h *Host) needs(p *peer) bool {
 	return p == pacer || pacer != nil && pacer.lagging && p.lagging
 }
 
+// SetBusy says what share of its cores the node has lately used.
+func (h *Host) SetBusy(share float64) {
+	h.pages.rest = time.Duration(float64(longestRest) * min(max(share-restsFrom, 0)/(restsMostAt-restsFrom), 1))
+}
+
+// canWait reports whether no client waits for a peer's pages. A node that lags serves none.
+func (h *Host) canWait(p *peer) bool { return p.lagging && !h.needs(p) }
+
+// restAfter has the pages that can wait do so, for as long as their last one has earned.
+func (h *Host) restAfter(cost int) {
+	all := &h.pages
+	all.restUntil = max(all.restUntil, h.Now-all.rest) + all.rest*time.Duration(cost)/RoundBudget
+	if all.restUntil <= h.Now {
+		return
+	}
+	h.After(all.restUntil-h.Now, func() {
+		for _, id := range all.askers {
+			h.wakePages(h.peer(id))
+		}
+	})
+}
+
 func (h *Host) takesPage(p *peer) bool {
 	if len(p.pages) > 0 && p.pages[0].awaited {
 		return p.owed() < Overdraft*h.credit(p)
 	}
-	return len(p.pages) > 0 && p.owed() < h.pageCredit(p)
+	rests := h.Now < h.pages.restUntil && h.canWait(p)
+	return len(p.pages) > 0 && p.owed() < h.pageCredit(p) && !rests
 }
 
 // wakePages goes on serving, if a peer has both a question and credit.
@@ -117,6 +152,9 @@ func (h *Host) servePages() (spent int) {
 		delete(all.asked, next.question)
 		cost := max(next.serve(), KeyCost)
 		h.charge(id, p, cost)
+		if !next.awaited && h.canWait(p) {
+			h.restAfter(cost)
+		}
 		spent += cost
 	}
 	h.AfterSync(func() { h.Background(h.servePages) })
