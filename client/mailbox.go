@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,7 @@ type mailbox struct {
 	drain    *link.Pool // connections for a backlog, so that full pages delay no write
 
 	restarted time.Time // when it first started again from the front, since it last found a new note
+	setback   error     // why it last left an operator, since then
 
 	filter func(*wire.Page) // set for a desk that is leaving its account
 }
@@ -38,13 +40,13 @@ func (m *mailbox) next(ctx context.Context, wait bool, floor uint64) (*wire.Page
 	}
 	fetch := &wire.Fetch{Cursor: m.cursor, Wait: wait, MaxBytes: uint32(m.size.Bytes())}
 	began := time.Now()
-	call := link.Call{Body: fetch, Key: &m.key, Prefer: &m.operator}
+	call := link.Call{Body: fetch, Key: &m.key, Prefer: &m.operator, Setback: &m.setback}
 	page, operator, err := link.Do(ctx, pool, call, func(page *wire.Page) error { return m.check(page, floor) })
 	if err != nil {
 		return nil, err
 	}
 	if !wait && m.getsNowhere(page) {
-		return nil, errStartsOver
+		return nil, m.whyStuck()
 	}
 	m.operator, m.cursor = operator, page.Cursor
 	size := sizeOf(page)
@@ -70,8 +72,11 @@ func (m *mailbox) getsNowhere(page *wire.Page) bool {
 	return time.Since(m.restarted) > m.pool.Timeout
 }
 
+// whyStuck is the error of a mailbox that gets nowhere. What an operator said tells more than that it was left.
+func (m *mailbox) whyStuck() error { return cmp.Or(m.setback, errStartsOver) }
+
 // found tells that the last page had a new note.
-func (m *mailbox) found() { m.restarted = time.Time{} }
+func (m *mailbox) found() { m.restarted, m.setback = time.Time{}, nil }
 
 func sizeOf(page *wire.Page) (bytes int) {
 	for i := range page.Runs {

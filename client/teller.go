@@ -115,7 +115,7 @@ func (c *Client) HasMail(ctx context.Context, key Key) (bool, error) {
 	const glanceBytes = 64 << 10 // so that consumed notes, which count until they are swept, take few pages
 	box := mailbox{pool: c.pool, key: key, operator: link.None}
 	for {
-		call := link.Call{Body: &wire.Fetch{Cursor: box.cursor, MaxBytes: glanceBytes}, Key: &key, Prefer: &box.operator}
+		call := link.Call{Body: &wire.Fetch{Cursor: box.cursor, MaxBytes: glanceBytes}, Key: &key, Prefer: &box.operator, Setback: &box.setback}
 		page, operator, err := link.Do(ctx, c.pool, call, func(page *wire.Page) error { return box.check(page, 0) })
 		switch {
 		case err != nil:
@@ -123,7 +123,7 @@ func (c *Client) HasMail(ctx context.Context, key Key) (bool, error) {
 		case len(page.Runs) > 0 || !page.More:
 			return len(page.Runs) > 0, nil
 		case box.getsNowhere(page):
-			return false, errStartsOver
+			return false, box.whyStuck()
 		}
 		box.operator, box.cursor = operator, page.Cursor
 	}

@@ -5,7 +5,7 @@ import type { Note, Run } from "./format.js";
 import type { Pool } from "./pool.js";
 import { ask, Unanswered } from "./request.js";
 import { checkNoteID } from "./seal.js";
-import type { ReplyOf } from "./wire.js";
+import type { Problem, ReplyOf } from "./wire.js";
 
 /** The largest page has about 2,000 of the smallest notes, well within what one transition may consume. */
 const pageBytes = { least: 8 * 1024, first: 32 * 1024, most: 256 * 1024 };
@@ -27,17 +27,22 @@ export type Page = Pick<ReplyOf<"page">, "cursor" | "more" | "number"> & { notes
 /** Yields the pages from a cursor to the end of its pass, without the notes whose ids are in `seen`, to which it adds. */
 export async function* pagesFrom(pool: Pool, floor: bigint, cursor: Cursor, seen: Set<string>): AsyncGenerator<Page> {
   const isNew = ({ id }: Note) => seen.size < seen.add(bytesToHex(id)).size;
+  let setback: Problem | undefined; // why it last left an operator, since it last found a new note
   for (let more = true, maxBytes = pageBytes.first, foundAt = performance.now(); more;) {
     const began = performance.now();
-    const page = await ask(pool, { type: "fetch", cursor, maxBytes, wait: false }, "page", (page) => checkPage(pool, page, floor));
+    const page = await ask(pool, { type: "fetch", cursor, maxBytes, wait: false }, "page", (page, problem) => {
+      setback = problem ?? setback;
+      return checkPage(pool, page, floor);
+    });
     const wasQuick = performance.now() - began < quickPageMs;
     maxBytes = wasQuick ? Math.min(2 * maxBytes, pageBytes.most) : Math.max(maxBytes / 2, pageBytes.least);
     const startsOver = cursor.session !== 0n && page.more && page.cursor.session !== cursor.session;
-    if (startsOver && performance.now() - foundAt > pool.timeoutMs) throw new Unanswered("no operator gets further in the mailbox", false);
+    if (startsOver && performance.now() - foundAt > pool.timeoutMs)
+      throw new Unanswered(`no operator gets further in the mailbox${setback ? `: ${setback.message}` : ""}`, false, setback);
     ({ more, cursor } = page);
     const notes = page.runs.flatMap(({ position, notes }) => notes.filter(isNew).map((note) => ({ position, note })));
     yield { cursor, more, number: page.number, notes };
-    if (notes.length > 0) foundAt = performance.now();
+    if (notes.length > 0) [foundAt, setback] = [performance.now(), undefined];
   }
 }
 

@@ -59,17 +59,18 @@ export class TellerSilent extends Unanswered {
 /**
  * Returns what `accept` makes of the first reply of this type that it does not throw on, or rejects with an Unanswered.
  * It asks `withheld` just before each attempt leaves, and gives up if that says so.
+ * `accept` is also told of the last problem that an operator answered with, if any did.
  */
 export function ask<K extends Reply["type"], T>(
   pool: Pool,
   request: Request,
   type: K,
-  accept: (reply: ReplyOf<K>) => T,
+  accept: (reply: ReplyOf<K>, setback?: Problem) => T,
   withheld = () => false,
 ): Promise<T> {
-  const acceptAny = (reply: Reply) => {
+  const acceptAny = (reply: Reply, setback?: Problem) => {
     check(reply.type === type, "bad_reply", `unexpected reply: ${reply.type}`);
-    return accept(reply as ReplyOf<K>);
+    return accept(reply as ReplyOf<K>, setback);
   };
   return new Promise((resolve, reject) => new OpenRequest(pool, request, acceptAny, withheld, resolve, reject).advance());
 }
@@ -92,7 +93,7 @@ class OpenRequest<T> {
   constructor(
     private readonly pool: Pool,
     private readonly request: Request,
-    private readonly accept: (reply: Reply) => T,
+    private readonly accept: (reply: Reply, setback?: Problem) => T,
     private readonly withheld: () => boolean,
     private readonly resolve: (value: T) => void,
     private readonly reject: (error: Unanswered) => void,
@@ -177,7 +178,7 @@ class OpenRequest<T> {
         if (reply.reason !== Reason.inDoubt) this.#undeclined--;
         throw connection.problemOf(reply);
       }
-      this.resolve(this.accept(reply));
+      this.resolve(this.accept(reply, this.#problem));
       this.#end();
       if (this.request.type !== "await") this.pool.served(link, performance.now() - sent);
     } catch (error) {

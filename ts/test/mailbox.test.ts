@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { waitingPages } from "../src/mailbox.js";
 import { Pool } from "../src/pool.js";
-import { Operators, token } from "./operators.js";
+import { Operators, problem, token } from "./operators.js";
 import { alice, home } from "./world.js";
 
 test("a fetch that only ever starts again ends", async (t) => {
@@ -16,4 +16,19 @@ test("a fetch that only ever starts again ends", async (t) => {
   const pool = new Pool({ network: home, token: home.parseToken(token), key: alice, dial: operators.dial }, 5000);
   t.after(() => pool.close());
   await assert.rejects(waitingPages(pool, 0n).next(), { name: "Unanswered", message: /no operator gets further/ });
+});
+
+test("a fetch that each operator breaks off gives their reason", async (t) => {
+  const operators = new Operators();
+  const notReady = 3;
+  let [fetches, now] = [0n, 0];
+  t.mock.method(performance, "now", () => now);
+  operators.page = () => {
+    now += 100;
+    if (++fetches % 2n === 0n) return { ...problem(notReady), detail: "cannot read that far back" };
+    return { type: "page", runs: [], cursor: { session: fetches, next: 1n, end: 2n }, more: true, number: 0n };
+  };
+  const pool = new Pool({ network: home, token: home.parseToken(token), key: alice, dial: operators.dial }, 5000);
+  t.after(() => pool.close());
+  await assert.rejects(waitingPages(pool, 0n).next(), { name: "Unanswered", message: /that far back/, busy: false });
 });

@@ -15,6 +15,8 @@ type Call struct {
 	OneDial bool // give up as soon as a dial fails
 	// UnlessFull gives up once every operator has said that its disk is full, for a write that is not worth a wait for room.
 	UnlessFull bool
+	// Setback, if not nil, is set when a reply comes only after a failure: to the error with which the call would have timed out.
+	Setback *error
 }
 
 // A Calling is a Call under way.
@@ -23,6 +25,7 @@ type Calling struct {
 	body     codec.Value
 	report   func(reply codec.Value, operator int, err error)
 	answered int // the operator whose reply was reported
+	setback  *error
 
 	unlessFull bool
 	full       set
@@ -30,7 +33,7 @@ type Calling struct {
 
 // Call starts a call. It reports the first reply that is no Problem, or else why there is none.
 func (p *Pool) Call(call Call, report func(reply codec.Value, operator int, err error)) *Calling {
-	c := &Calling{body: call.Body, report: report, unlessFull: call.UnlessFull}
+	c := &Calling{body: call.Body, report: report, setback: call.Setback, unlessFull: call.UnlessFull}
 	c.retrier = retrier{pool: p, task: c, kind: retry.KindOf(call.Body), key: call.Key, prefer: None, oneDial: call.OneDial}
 	if call.Prefer != nil {
 		c.prefer = *call.Prefer
@@ -58,6 +61,9 @@ func (c *Calling) take(a *Attempt, answer Answer) {
 	switch {
 	case answer.Failure == nil:
 		c.answered = a.Operator
+		if c.setback != nil && c.cause != nil {
+			*c.setback = timeout{c.cause}
+		}
 		c.crown(a)
 		c.end()
 		c.report(answer.Reply, a.Operator, nil)
