@@ -107,7 +107,7 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 	peers := peer.New(ctx, peer.Config{Network: cfg.Network, Self: self, Key: tlsKey, Advertise: cfg.Advertise, Data: cfg.Data, Dial: cfg.Dial, Log: cfg.Log, Loop: l, Workers: workers, QueueBytes: cfg.queueBytes()})
 	peers.RewriteHandovers()
 	place := cfg.forCluster()
-	place.Usage = d.Usage
+	place.Usage, place.Tables = d.Usage, d.TablesByShard
 	view := cluster.New(place, l, peers)
 	server := serve.New(serve.Config{
 		Network: cfg.Network, Self: self, TLSKey: tlsKey, MaxConnections: cfg.MaxConnections, MaxStrangers: cfg.room().Peers / 4, QueueBytes: cfg.queueBytes(), Log: cfg.Log,

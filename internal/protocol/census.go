@@ -44,6 +44,9 @@ func (c *Core) Writable() wire.ShardSet { return outlook.Of(c.h.Net, c.h.Stance(
 // LiveLanes counts the lanes that are in memory.
 func (c *Core) LiveLanes() int { return c.lanes.Live() }
 
+// WaitingBytes returns about how many bytes of notes wait in each shard.
+func (c *Core) WaitingBytes() []uint64 { return c.boxes.WaitingBytes() }
+
 // Count takes one short step of a search for the fullest mailboxes, and reports whether it passed the last.
 func (c *Core) Count(census *mailbox.Census) bool { return c.boxes.Count(census) }
 

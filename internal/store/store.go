@@ -13,7 +13,7 @@
 //	checkpoint.go, absorb.go       moving a layer into them
 //	segments.go, segwriter.go      the segments beside the map, where notes wait
 //	block.go, offsets.go           what is in one, and where
-//	foresee.go                     reading them ahead of the owner
+//	foresee.go, weigh.go           reading the tables ahead of the owner, and sizing their parts
 //	rest.go, reclaim.go            pacing table writes, and getting space back
 //	direct_linux.go                system calls that steer the page cache and the disk
 //	limits.go, room.go             fitting the machine, and a disk that is nearly full
@@ -55,7 +55,7 @@ type Store struct {
 	stop     func()
 	workers  sync.WaitGroup
 	close    func() error
-	scrubs   sync.RWMutex // read-locked by every Scrub and Foresee
+	scrubs   sync.RWMutex // read-locked by every Scrub, Weigh and Foresee
 
 	depth int // how many of the owner's calls are under way
 
@@ -199,7 +199,7 @@ func poke(c chan<- struct{}) {
 }
 
 // Close releases the store, and returns the error that failed it, if any. Rounds
-// that were not synced are lost. Only Scrub and Foresee may still be running; Close ends them.
+// that were not synced are lost. Only Scrub, Weigh and Foresee may still be running; Close ends them.
 func (s *Store) Close() error { return s.close() }
 
 func (s *Store) shutDown() error {

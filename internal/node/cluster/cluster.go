@@ -33,6 +33,7 @@ type Config struct {
 	Log       *slog.Logger
 	CPUTime   func() time.Duration                  // used so far
 	Usage     func() (used, spare int64, err error) // bytes, of the data folder
+	Tables    func() map[format.Shard]uint64        // the bytes of each shard in the store's tables
 }
 
 // A Cluster is that view.
@@ -61,15 +62,12 @@ type Cluster struct {
 	voting   bool
 	retiring bool
 	standing standing
-	own      load            // on its disk
-	loads    map[uint32]load // on the siblings', as they last said
 }
 
 // New returns the view that the node last saved.
 func New(cfg Config, l *loop.Loop, peers *peer.Peers) *Cluster {
 	c := &Cluster{Config: cfg, loop: l, peers: peers, replicas: -1, unsaved: true, changed: pause.NewSignal(), began: time.Now()}
 	c.members = map[uint32]placement.Member{cfg.Self.Index: {Address: cfg.Advertise}}
-	c.loads = map[uint32]load{}
 	c.directory.init(cfg.Network)
 	c.planner = placement.Planner{Self: cfg.Self.Index, Operator: cfg.Self.Operator, Grace: cfg.Grace, Table: placement.NewTable(cfg.Network.Shards)}
 	c.saver = saver{folder: cfg.Data, log: cfg.Log, wake: pause.NewSignal(), unsaved: map[string][]byte{}}

@@ -64,7 +64,7 @@ func (c *Cluster) Run(ctx context.Context) error {
 	}
 	var stirred time.Time
 	for {
-		c.measureRoom()
+		c.measureRoom(ctx)
 		var news placement.Holdings
 		var table []byte
 		if !c.loop.Do(ctx, func(core *protocol.Core) { news, table = c.step(core, plan, time.Since(c.began)) }) {

@@ -1,77 +1,83 @@
 package cluster
 
 import (
-	"math"
-	"slices"
+	"context"
 	"time"
 
-	"noterelay.example/noterelay/internal/protocol/placement"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/protocol"
 )
 
 const (
 	measureEvery  = time.Second // while shards may come
 	measureSeldom = 5 * time.Second
 	warnEvery     = 30 * time.Second
+	tablesRest    = 500 // times as long as weighing the tables took, before they are weighed again
 
 	// passingBytes bounds what a copy takes for a while beyond its own size, in the logs: up to twice that size.
 	passingBytes = 1 << 30
 )
 
-// A roomGauge is when the disk was last measured, and when a lack of room was last logged.
-type roomGauge struct{ measured, warned time.Time }
-
-// A load is the size of a node's store, and how many whole replicas are in it.
-type load struct{ bytes, shards uint64 }
-
-// roomIn measures spare bytes in shards of the usual size. What the silent nodes have
-// above the usual is set aside first, since their shards are taken over together.
-func roomIn(spare int64, own load, live map[uint32]load, silent []load) placement.Room {
-	if own.shards == 0 && spare > 0 {
-		return placement.Room{Shards: math.Inf(1)}
-	}
-	usual := float64(max(own.bytes, 1)) / float64(max(own.shards, 1))
-	excess := func(other load) float64 { return max(float64(other.bytes)/usual-float64(other.shards), 0) }
-	room := placement.Room{Shards: float64(max(spare/3, spare-passingBytes)) / usual, Excess: map[uint32]float64{}}
-	for _, other := range silent {
-		room.Shards -= excess(other)
-	}
-	for index, other := range live {
-		room.Excess[index] = excess(other)
-	}
-	return room
+// A roomGauge measures the disk.
+type roomGauge struct {
+	measured, warned time.Time
+	tables           map[format.Shard]uint64 // bytes, as last weighed
+	tablesDue        time.Time
 }
 
-// measureRoom tells the planner how many more shards fit.
-func (c *Cluster) measureRoom() {
+// apportion makes the shards' own bytes add up to the store's. What belongs to none, such as the log, is shared evenly.
+func apportion(own map[format.Shard]uint64, store uint64) {
+	var sum uint64
+	for _, bytes := range own {
+		sum += bytes
+	}
+	for id, bytes := range own {
+		if sum > store {
+			own[id] = uint64(float64(bytes) / float64(sum) * float64(store))
+		} else {
+			own[id] += (store - sum) / uint64(len(own))
+		}
+	}
+}
+
+// measureRoom tells the planner the sizes of this node's shards, and how much more fits.
+func (c *Cluster) measureRoom(ctx context.Context) {
 	c.mu.Lock()
-	every, cramped := measureEvery, c.planner.Cramped()
+	every, cramped, moving := measureEvery, c.planner.Cramped(), c.planner.Moving()
 	if c.planner.Settled() {
 		every = measureSeldom
 	}
 	c.mu.Unlock()
-	if c.Gossip == "" || time.Since(c.room.measured) < every {
+	g, now := &c.room, time.Now()
+	if c.Gossip == "" || now.Sub(g.measured) < every {
 		return
 	}
-	c.room.measured = time.Now()
+	g.measured = now
+	if !moving && now.After(g.tablesDue) {
+		g.tables = c.Tables()
+		g.tablesDue = now.Add(min(tablesRest*time.Since(now), 10*time.Minute))
+	}
 	used, spare, err := c.Usage()
 	if err != nil { // the disk's own watcher reports that
 		return
 	}
-	if cramped && time.Since(c.room.warned) >= warnEvery {
-		c.room.warned = time.Now()
+	if cramped && now.Sub(g.warned) >= warnEvery {
+		g.warned = now
 		c.Log.Warn("the disk has no room for more of the operator's shards; grow it, or add or start a node", "spare_mib", max(spare, 0)>>20)
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.own = load{uint64(used), uint64(c.whole)}
-	var silent []load
-	live, holders := map[uint32]load{}, c.planner.Table.Homes()
-	for index, said := range c.loads {
-		if _, lives := c.members[index]; lives {
-			live[index] = said
-		} else if slices.Contains(holders, index) {
-			silent = append(silent, said)
+	c.loop.Do(ctx, func(core *protocol.Core) {
+		own, waiting := map[format.Shard]uint64{}, core.WaitingBytes()
+		for s := range core.Shards {
+			own[s.ID] = g.tables[s.ID] + waiting[s.ID]
 		}
-	}
-	c.planner.SetRoom(roomIn(spare, c.own, live, silent))
+		apportion(own, uint64(used))
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		for id, bytes := range own {
+			if core.Shard(id).Current() {
+				c.planner.SetSize(id, bytes)
+			}
+		}
+		c.planner.SetRoom(max(spare/3, spare-passingBytes))
+	})
 }

@@ -191,16 +191,19 @@ func (g *siblings) NotifyMsg(data []byte) {
 type state struct {
 	table placement.Holdings
 	pins  placement.Pins
+	sizes placement.Sizes
 }
 
 func (s *state) Code(c *codec.Coder) {
 	s.table.Code(c)
 	s.pins.Code(c)
+	s.sizes.Code(c)
 }
 
 func (g *siblings) MergeRemoteState(data []byte, _ bool) {
 	var theirs state
 	if codec.Decode(data, &theirs) == nil {
+		g.mergeSizes(theirs.sizes)
 		g.merge(theirs.table)
 		g.mergePins(theirs.pins)
 	}
@@ -216,7 +219,7 @@ func (g *siblings) read(data []byte) (news placement.Holdings) {
 func (g *siblings) LocalState(bool) []byte {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return codec.Encode(&state{placement.Holdings(g.planner.Table), g.planner.Pins})
+	return codec.Encode(&state{placement.Holdings(g.planner.Table), g.planner.Pins, g.planner.Sizes()})
 }
 
 func (g *siblings) NotifyJoin(n *memberlist.Node) { g.NotifyUpdate(n) }

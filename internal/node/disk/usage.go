@@ -3,6 +3,8 @@ package disk
 import (
 	"path/filepath"
 
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/store"
 )
 
@@ -11,6 +13,17 @@ func (d Config) Usage() (used, spare int64, err error) {
 	usage, err := d.FS.GetDiskUsage(d.Data)
 	folder := filepath.Join(d.Data, storeFolder)
 	return d.size(folder) - d.size(filepath.Join(folder, store.BallastFile)), int64(usage.AvailBytes) - int64(reserveOf(usage.TotalBytes)), err
+}
+
+// TablesByShard returns about how many bytes each shard has in the store's tables.
+func (d *Disk) TablesByShard() map[format.Shard]uint64 {
+	sizes := map[format.Shard]uint64{}
+	_ = d.Store.Weigh(host.KeyPrefix, func(prefix []byte, bytes uint64) { // what it fails to read, the scrub reports
+		if host.Table(prefix[0]) >= host.TableLane { // the earlier ones are the node's
+			sizes[host.ShardOfKey(prefix)] += bytes
+		}
+	})
+	return sizes
 }
 
 // size leaves out the files that go while it looks.

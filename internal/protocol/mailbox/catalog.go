@@ -165,6 +165,8 @@ func (b *Boxes) uncount(r Ref, mailbox func() group) {
 		t := sh.tally(mailbox())
 		if t != nil && hasRow {
 			t.Notes, t.Bytes = t.Notes-r.Notes, t.Bytes-r.Bytes
+		} else if hasRow {
+			lessen(&sh.untallied[mailbox().shard()], r.Bytes)
 		}
 		return t
 	}

@@ -268,3 +268,32 @@ func TestAPositionThatComesAgainIsFoundAfterAMerge(t *testing.T) {
 		m.compare()
 	}
 }
+
+func TestAShardWeighsAboutWhatWaitsInIt(t *testing.T) {
+	m := newModel(t, 1, 64)
+	expect := func(when string) {
+		m.settle()
+		var want uint64
+		for _, r := range m.runs {
+			want += uint64(r.Size())
+		}
+		if got := m.boxes.WaitingBytes()[0]; got < want || got > want+want/4 {
+			t.Fatalf("%s, %d bytes wait, and the shard weighs %d", when, want, got)
+		}
+	}
+	for i := range 1000 { // a deep mailbox, and many others
+		m.addTo(0, format.Address{byte(i % 2 * i), byte(i % 2 * i >> 8)})
+		if i%90 == 0 {
+			expect("while notes come")
+		}
+	}
+	m.settle()
+	m.crash()
+	for len(m.runs) > 0 {
+		expect("while they go")
+		for range 100 {
+			m.remove()
+		}
+	}
+	expect("at the end")
+}

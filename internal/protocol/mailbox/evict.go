@@ -55,7 +55,7 @@ func (b *Boxes) evictKeyed(s *shard) (done bool) {
 		return left > 0
 	})
 	if left > 0 {
-		s.evicting, s.index = host.Key{}, index{}
+		s.evicting, s.index, s.keyedBytes = host.Key{}, index{}, 0
 	}
 	return left > 0
 }

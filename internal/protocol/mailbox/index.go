@@ -26,6 +26,7 @@ type index struct {
 
 	freeEntry, freeBox id // each leads to the next by its next
 	runs, mailboxes    int
+	bytes              uint64
 }
 
 // An entry is a run. Those of a mailbox are linked in the order of their arrival.
@@ -80,6 +81,7 @@ func (x *index) add(mailbox *format.Address, r Ref) id {
 	b.last = i
 	b.notes += uint32(r.Notes)
 	b.bytes += r.Bytes
+	x.bytes += r.Bytes
 	l.ids, l.last = append(l.ids, i), r.Seq
 	return i
 }
@@ -102,6 +104,7 @@ func (x *index) remove(i id) {
 	b := &x.boxes[e.box]
 	b.notes -= uint32(e.notes)
 	b.bytes -= uint64(e.bytes)
+	x.bytes -= uint64(e.bytes)
 	if e.previous == 0 {
 		b.first = e.next
 	} else {

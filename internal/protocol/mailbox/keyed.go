@@ -124,6 +124,7 @@ func (b *Boxes) removeKeyed(s *shard, mailbox format.Address, refs []Ref, front 
 		b.h.Disk.Delete(b.key(host.TableRun, mailbox).Uint(r.Arrival))
 		b.h.Disk.Delete(entryKey(s.id, r.Position))
 		u.Notes, u.Bytes = u.Notes-r.Notes, u.Bytes-r.Bytes
+		lessen(&s.keyedBytes, r.Bytes)
 	}
 	u.Front = max(u.Front, front)
 	if key := b.key(host.TableMailbox, mailbox); u.Notes == 0 {

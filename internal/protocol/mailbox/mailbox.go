@@ -74,9 +74,10 @@ type shard struct {
 	covered uint64 // the runs that arrived before this have left the index
 	tallied uint64 // at least the bytes in its mailboxes' tallies
 
-	spilled  host.Count // the runs that arrived before this have keys
-	hasKeys  bool       // it may have runs with keys
-	evicting host.Key   // where evict goes on among those, or zero
+	spilled    host.Count // the runs that arrived before this have keys
+	hasKeys    bool       // it may have runs with keys
+	keyedBytes uint64     // about their size
+	evicting   host.Key   // where evict goes on among those, or zero
 }
 
 // Limits are the sizes that the mailboxes keep to.
@@ -114,8 +115,8 @@ func New(h *host.Host, limits Limits, secret [16]byte) *Boxes {
 	h.Disk.Load(host.TableArrivals.Key(0), &b.arrivals)
 	b.saved = b.arrivals
 	h.Disk.Evict = b.evict
-	b.startQuota(limits.Quota)
 	b.loadShards()
+	b.startQuota(limits.Quota)
 	b.loadCatalog(secret)
 	b.loadSegments()
 	b.loadListed()

@@ -79,7 +79,7 @@ func (b *Boxes) beginMerge(sheets []*sheet) {
 }
 
 func (b *Boxes) begin(j *job) {
-	j.out.filter = newFilter(uint64(j.out.live))
+	j.out.filter, j.out.untallied = newFilter(uint64(j.out.live)), make([]uint64, len(b.shards))
 	b.catalog.jobs = append(b.catalog.jobs, j)
 }
 
@@ -268,6 +268,7 @@ func (j *job) endGroup() {
 	for i := range j.untallied {
 		bytes += uint64(j.untallied[i].bytes)
 	}
+	j.out.untallied[j.last.shard()] += bytes
 	j.out.most, j.fullest = max(j.out.most, bytes), max(j.fullest, j.groupRuns)
 	j.groupRuns, j.untallied, j.tally = 0, j.untallied[:0], nil
 }

@@ -35,6 +35,7 @@ func (b *Boxes) startQuota(limit uint64) {
 		var u Usage
 		host.MustDecode(value, &u)
 		shard := b.h.Net.ShardOf(mailbox)
+		b.shards[shard].keyedBytes += u.Bytes
 		q.most[shard] = max(q.most[shard], u.Bytes)
 	}}
 	q.walk.Start()

@@ -3,6 +3,7 @@ package mailbox
 import (
 	"sort"
 
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/kv"
@@ -11,10 +12,11 @@ import (
 // A sheet has the sorted rows of the runs that arrived in a range, in segments of its own. It never changes.
 // A run's block says whether the run is still held, so a row may be dead, and a removal writes to no sheet.
 type sheet struct {
-	from, to uint64 // arrivals
-	blocks   []sheetBlock
-	runs     uint64 // that have rows
-	most     uint64 // the bytes of the fullest mailbox that has no tally
+	from, to  uint64 // arrivals
+	blocks    []sheetBlock
+	runs      uint64   // that have rows
+	most      uint64   // the bytes of the fullest mailbox that has no tally
+	untallied []uint64 // by shard: about the bytes of all such mailboxes
 
 	live    host.Count // runs that are still held
 	tallies []tally    // in order
@@ -44,6 +46,7 @@ func (sh *sheet) Code(c *codec.Coder) {
 	codec.Uint(c, &sh.to)
 	codec.Uint(c, &sh.runs)
 	codec.Uint(c, &sh.most)
+	codec.Each(c, &sh.untallied, format.MaxShards, codec.Uint)
 	codec.Each(c, &sh.blocks, 1<<30, func(c *codec.Coder, k *sheetBlock) {
 		codec.Uint(c, &k.first.kind)
 		codec.Uint(c, &k.first.name)

@@ -44,7 +44,7 @@ func (p *Planner) claim(now time.Duration, id format.Shard, replicas Replicas) c
 		return catchup.Order{}
 	case free && !wary:
 		return catchup.Order{Hold: true, Once: true}
-	case v.counted >= p.Grace && prospect == catchup.Served && p.makeRoom(id, replicas.Shard(id), 1):
+	case v.counted >= p.Grace && prospect == catchup.Served && p.makeRoom(id, replicas.Shard(id)):
 		p.replacing[id] = true
 		return catchup.Order{Hold: true, Once: true, Replaces: true}
 	}

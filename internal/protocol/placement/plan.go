@@ -67,16 +67,13 @@ type Planner struct {
 	replacing map[format.Shard]bool // it has claimed the shard from a silent node, and has yet to vote
 	voted     map[format.Shard]bool // in this process, and no other node is known to have the shard since
 
-	room              Room
-	measured, cramped bool
-	joining           bool
+	room room
 }
 
 // Step gives the replicas their orders, given the live members. It returns news to gossip.
 func (p *Planner) Step(now time.Duration, members map[uint32]Member, replicas Replicas) (news Holdings) {
 	p.count(now, members, replicas)
-	p.noteJoining()
-	p.waiting, p.usurped, p.cramped = false, false, false
+	p.waiting, p.usurped, p.room.cramped = false, false, false
 	for id := range format.Shard(len(p.Table)) {
 		s := replicas.Shard(id)
 		p.note(id, s)
@@ -344,7 +341,7 @@ func (p *Planner) order(now time.Duration, members map[uint32]Member, id format.
 		hold.Replaces = p.replacing[id]
 		return hold
 	}
-	source, member := members[held.Node]
+	_, member := members[held.Node]
 	vacant, mine := held.Epoch == 0 || p.isSilent(held.Node), p.wanted[id] == p.Self && now-p.since >= settle
 	switch {
 	case promised(s) && !vacant:
@@ -359,7 +356,7 @@ func (p *Planner) order(now time.Duration, members map[uint32]Member, id format.
 		return catchup.Order{}
 	case !mine || !held.Current || !member || len(p.moving) >= movesAtOnce || !p.hasTurn(now, id, replicas):
 		return catchup.Order{}
-	case !p.makeRoom(id, s, p.roomToMove(id, source)): // one huge shard here must not keep all others away
+	case !p.makeRoom(id, s): // one huge shard here must not keep all others away
 		return catchup.Order{}
 	}
 	p.moving[id], hold.From = &move{source: held.Node}, &held.Node

@@ -1,59 +1,103 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/protocol/host"
 )
 
-// A node that filled its disk with a sibling's shards would lose its own too. So it takes only those that should fit.
+// A node that filled its disk with a sibling's shards would lose its own too. So it takes only those that fit.
 
-// Room is measured in shards of the usual size.
-type Room struct {
-	Shards float64 // how many more fit on the disk
-	// Excess is what each live sibling holds above the usual. It may all be in the first shard that comes from there.
-	Excess map[uint32]float64
+// A Size is what a shard takes on the disk of the node that votes in it. Version 0 means that it is unknown.
+type Size struct {
+	Shard          format.Shard
+	Version, Bytes uint64
 }
 
-// roomToMove returns the room that a move must find. All of a retiring node's excess must go somewhere, and a move by load
-// is optional and likely to be of a hot shard. But a new node is often added because a disk is full, so its share needs none.
-func (p *Planner) roomToMove(id format.Shard, source Member) float64 {
-	balanced := slices.Equal(p.Pins.Nodes, p.nodes) // so a shard that is away from its home had a pin
-	if source.Retiring || p.Pins.pinsTo(id, p.Self) || balanced && !p.joining {
-		return p.room.Excess[p.Table[id].Node]
+// Code implements codec.Value.
+func (s *Size) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Shard)
+	codec.Uint(c, &s.Version)
+	codec.Uint(c, &s.Bytes)
+}
+
+// Sizes is those of some shards.
+type Sizes []Size
+
+// Code implements codec.Value.
+func (ss *Sizes) Code(c *codec.Coder) { codec.List(c, (*[]Size)(ss), format.MaxShards) }
+
+// room is what a planner knows of the disks.
+type room struct {
+	sizes             map[format.Shard]Size
+	mean              uint64 // of those, which stands in for one that is unknown
+	free              int64  // bytes that are not set aside yet
+	measured, cramped bool
+}
+
+// SetSize is for a shard that this node votes in. Its word then outranks all that it has heard.
+func (p *Planner) SetSize(id format.Shard, bytes uint64) {
+	p.MergeSizes(Sizes{{id, p.room.sizes[id].Version + 1, bytes}})
+}
+
+// MergeSizes takes those that are newer than the planner's.
+func (p *Planner) MergeSizes(sizes Sizes) {
+	if p.room.sizes == nil {
+		p.room.sizes = map[format.Shard]Size{}
 	}
-	return 0
+	for _, s := range sizes {
+		if int(s.Shard) < len(p.Table) && s.Version > p.room.sizes[s.Shard].Version {
+			p.room.sizes[s.Shard] = s
+		}
+	}
 }
 
-// noteJoining keeps track of whether this node began with no shard, and has yet to get its share.
-func (p *Planner) noteJoining() {
-	holdsAny, lacksAny := false, false
+// Sizes returns all that are known, the largest first.
+func (p *Planner) Sizes() (sizes Sizes) {
+	for _, s := range p.room.sizes {
+		sizes = append(sizes, s)
+	}
+	slices.SortFunc(sizes, func(a, b Size) int { return cmp.Or(cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(a.Shard, b.Shard)) })
+	return sizes
+}
+
+// SetRoom says how many more bytes fit. Until it is called, anything does.
+func (p *Planner) SetRoom(bytes int64) {
+	r, total := &p.room, uint64(0)
+	for _, s := range r.sizes {
+		total += s.Bytes
+	}
+	r.mean, r.free, r.measured = total/uint64(max(len(r.sizes), 1)), bytes, true
 	for id := range format.Shard(len(p.Table)) {
-		holdsAny = holdsAny || p.holds(id)
-		lacksAny = lacksAny || p.wanted[id] == p.Self && !p.holds(id) && !p.Pins.pinsTo(id, p.Self)
+		if p.moving[id] != nil || p.replacing[id] {
+			r.free -= r.sizeOf(id)
+		}
 	}
-	p.joining = !holdsAny || p.joining && lacksAny
 }
 
-// SetRoom says what fits. Until it is called, anything does.
-func (p *Planner) SetRoom(room Room) {
-	room.Shards -= float64(len(p.moving) + len(p.replacing))
-	p.room, p.measured = room, true
+func (r *room) sizeOf(id format.Shard) int64 {
+	if s, known := r.sizes[id]; known {
+		return int64(s.Bytes)
+	}
+	return int64(r.mean)
 }
 
 // Cramped reports whether, at the last Step, a shard stayed away for lack of room.
-func (p *Planner) Cramped() bool { return p.cramped }
+func (p *Planner) Cramped() bool { return p.room.cramped }
 
-// makeRoom reports whether a shard may begin to come, if so much of a usual one fits, and sets its room aside. s may be nil.
-func (p *Planner) makeRoom(id format.Shard, s *host.Replica, least float64) bool {
-	if !p.measured || p.replacing[id] || s != nil && s.Last() != 0 { // most of it is here
+// makeRoom reports whether a shard may begin to come, and sets its room aside. s may be nil.
+func (p *Planner) makeRoom(id format.Shard, s *host.Replica) bool {
+	r := &p.room
+	if !r.measured || p.replacing[id] || s != nil && s.Last() != 0 { // most of it is here
 		return true
 	}
-	if p.room.Shards <= least {
-		p.cramped = true
+	if r.free <= r.sizeOf(id) {
+		r.cramped = true
 		return false
 	}
-	p.room.Shards--
+	r.free -= r.sizeOf(id)
 	return true
 }
