@@ -87,7 +87,8 @@ The independent check now runs with a window of 2 s, and deletes every archive i
 
 A language model that had not written it tried it as a user would, and found that a folder which hangs raised no alert, since only an error did. An errand of the keeper now counts as trouble after two minutes, and a reader's failure brings on a check.
 It also found that with every archive down, one repeat of an old note held up its whole mailbox, since the design had the fetch answer `NotReady`. To leave the note out in silence would break the second promise.
-So a bit in the cursor says that the pass has left something out, and such a pass never reports its end. Clients needed no change.
+So a bit in the cursor says that the pass has left something out, and such a pass never reports its end. Clients then went from one operator to the next until their time was up, and called the network busy.
+They now end with what the last operator said.
 
 ## The exact state
 

@@ -13,10 +13,19 @@ A second such model then filled a disk with no fault at all, by retiring a node 
 that this one has above the usual fits too. The first form of that counted the ballast as data, and stalled a retirement that fitted. It also held for any live sibling, which by reading could keep a new node from relieving a full one.
 [A move by load](balancer-fills-a-siblings-disk.md) needs that room too.
 
-**Tests.** `TestASilentNodesHotShardIsAllowedFor`, `TestATakeoverTakesOnlyTheShardsThatFit`, `TestNoShardMovesOntoALowDisk` and `TestNoShardMovesFromARetiringSiblingWhoseHotShardWouldNotFit`.
+A third model gave the heir a hot mailbox too. Its usual shard then seemed large, its sibling seemed to have nothing above the usual, and the disk filled as before. So did that of a new node, which has no usual shard.
+A node knew only the size of its whole store, so no rule over those figures could tell that from an even spread.
 
-**Cost.** The operator does not vote in the shards that did not fit, and a retirement waits for room, even with shards that would fit. A node that has started since its sibling fell silent does not know that one's size, so a shard that is far larger than the rest can still fill its disk.
+**The rule that replaced all those.** A shard comes only if its own size fits. Its holder weighs it, and siblings swap the sizes with their state, so a new node has them before it plans. The largest 64 also ride on pings.
 
-**Still open.** A model that tested that fix gave the heir a hot mailbox too. Its usual shard then seems large, its sibling seems to have nothing above the usual, and the disk fills as before. So does that of a new node, which has no usual shard yet.
-A node knows only the size of its whole store, so no rule over these figures tells that from an even spread. It needs each shard's size, or a copy that is given up when the disk runs low.
-Neither has been tried. `TestKnownToLetAHotShardOntoAnHeirThatHasOneToo` is expected to fail.
+- Waiting notes are counted by the index, the sheets' tallies, and one sum for each shard in each sheet. No write saves anything for that.
+- The tables are weighed by Pebble's estimate for each table and shard, scaled by the large values that the first 64 keys point to. That takes at most a 500th of the time.
+- The rest of the store, such as the log, is shared evenly.
+
+An exact count of the tables was the other choice. But a put does not read what it replaces, and older stores would have needed a scan.
+
+**Tests.** `TestANewNodeTakesItsShareButForAShardThatWouldFillIt` on real nodes, `TestAHugeShardMovesOnlyWhereItFits`, `TestATakeoverTakesOnlyTheShardsThatFit` and `TestNoShardMovesOntoALowDisk`.
+
+**Cost.** The operator does not vote in a silent node's shards that did not fit, and a retirement waits for room.
+
+**Left.** Sizes are only in memory. If all live nodes have started since a sibling fell silent, its shards count as the mean. The history that an heir then copies into an archive on the same disk is not counted.
