@@ -136,7 +136,7 @@ func (d *draft) consume(note *Incoming) money.Verdict {
 	if !verdict.Done() {
 		return verdict
 	}
-	passedOn := !d.teller && note.Amount > 0 && d.Balances.Of(note.Asset) == before
+	passedOn := d.account != nil && !d.teller && note.Amount > 0 && d.Balances.Of(note.Asset) == before
 	if note.Discarded == reasonBounceSealed && note.opened.Slip != nil { // its key came after the note was fetched
 		note.describeBounced(note.opened.Slip)
 		passedOn = note.For != nil
@@ -196,7 +196,9 @@ func (d *draft) recordFate(note *Incoming, verdict money.Verdict) {
 	case note.Declines() && !note.Stamp.IsBounce():
 		d.Set(ledger.DeclinedKey(note.From, note.Returns.Note), []byte{1})
 	case cameBack && note.Kind == KindReturn:
-		d.Set(ledger.CameBackKey(note.Ref), codec.Encode(&note.Reason))
+		var back ledger.CameBack
+		d.load(ledger.CameBackKey(note.Ref), &back)
+		d.Set(ledger.CameBackKey(note.Ref), codec.Encode(back.With(note.Asset, note.Amount)))
 	}
 }
 

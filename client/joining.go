@@ -28,6 +28,7 @@ func (w *Writer) checkMayJoin(ctx context.Context, account *Account) error {
 		for _, note := range openAll(opener, notesOf(page, func(n *Note) bool { return n.Stamp != nil && facts.Counts(n.Stamp) })) {
 			if a, is := note.opened.Slip.(*slip.Advice); is && a.Open {
 				used = used || a.Event == slip.Paid || a.Event == slip.Refused || note.Stamp.Account != id
+				w.duties.conversion.opened.Store(true)
 			}
 		}
 	})

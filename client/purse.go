@@ -20,7 +20,7 @@ type purse struct {
 	number  uint64 // of the chain
 	desk    bool   // the chain is bound to an account, so the key has none at a teller
 	own     Balances
-	records records // of the register, only the views and the dues, as the advices in seen leave them
+	records records // of the register, only those that a balance needs, as the advices in seen leave them
 	// seen has the waiting notes from tellers that the application has been given.
 	seen map[mark]gist
 	// carried has the messages of carry-overs that waited at the last look.
@@ -84,7 +84,7 @@ func (c *Client) purseAt(ctx context.Context, key Key, e *Event, register money.
 	if _, err := c.withoutShares(ctx, d, facts); err != nil {
 		return p, err
 	}
-	keys := []string{money.DuesKey}
+	keys := []string{money.DuesKey, money.UncreditedKey}
 	for _, treasury := range c.net.Trusted {
 		keys = append(keys, money.ViewKey(treasury))
 	}

@@ -281,7 +281,10 @@ func (c *Client) findCreditedReturns(ctx context.Context, key Key, after uint64,
 		for _, edit := range past.Edits {
 			for _, leg := range legs {
 				if edit.Key == ledger.CameBackKey(leg.returnRef()) {
-					leg.Fate, leg.Reason = Returned, ""
+					var back ledger.CameBack
+					if codec.Decode(edit.Value, &back) == nil { // a thief may have written it
+						leg.MarkReturned(back.Asset, back.Amount, "")
+					}
 				} else if leg.Ref == (Ref{}) {
 					leg.heed(edit.Key, listsPayments)
 				}
@@ -328,7 +331,7 @@ func (leg *Leg) heed(record string, listsPayments map[uint64]bool) {
 // FateOf sums up a payment's legs: it is that of the leg which has come least far, unless some were returned.
 func FateOf(legs []Leg) Fate {
 	some := func(fate Fate) bool { return slices.ContainsFunc(legs, func(l Leg) bool { return l.Fate == fate }) }
-	for _, fate := range []Fate{Unknown, Waiting, Unclaimed, Arrived, Consumed} {
+	for _, fate := range []Fate{PartlyReturned, Unknown, Waiting, Unclaimed, Arrived, Consumed} {
 		switch {
 		case some(fate) && some(Returned):
 			return PartlyReturned

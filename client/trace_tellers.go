@@ -7,13 +7,17 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/slip"
 )
 
 // What became of a payment that passed a teller.
 
 // A trail is what a wallet's advices say of one order.
-type trail struct{ verdict, back *Movement }
+type trail struct {
+	verdict *Movement
+	refunds []Movement
+}
 
 // trailOf reads the mailbox and then the chain, since advices move that way.
 func (c *Client) trailOf(ctx context.Context, key Key, source keyed.Source) (t trail, _ error) {
@@ -22,8 +26,8 @@ func (c *Client) trailOf(ctx context.Context, key Key, source keyed.Source) (t t
 		case m.Treasury != source.Treasury, m.Ref != source.Ref:
 		case m.Kind == MovementPaid, m.Kind == MovementRefused:
 			t.verdict = &m
-		case m.Kind == MovementRefunded:
-			t.back = &m
+		case m.Kind == MovementRefunded && !slices.ContainsFunc(t.refunds, func(known Movement) bool { return known.Entry == m.Entry }):
+			t.refunds = append(t.refunds, m)
 		}
 	}
 	for note, err := range c.Inbox(ctx, key) {
@@ -61,8 +65,13 @@ func (c *Client) traceOrder(ctx context.Context, key Key, leg *Leg) error {
 	switch {
 	case err != nil, !leg.Saved:
 		return err
-	case t.back != nil:
-		leg.Fate, leg.Amount, leg.Reason = Returned, t.verdict.Amount, cmp.Or(t.back.Memo, t.back.Reason.String())
+	case t.refunds != nil:
+		leg.Asset, leg.Amount = t.verdict.Asset, t.verdict.Amount
+		back := new(ledger.CameBack)
+		for _, m := range t.refunds {
+			back = back.With(m.Asset, m.Amount)
+			leg.MarkReturned(back.Asset, back.Amount, cmp.Or(m.Memo, m.Reason.String()))
+		}
 		return nil
 	}
 	leg.Fate, leg.To, leg.Amount, leg.Via = Arrived, t.verdict.Party, t.verdict.Amount, c.homeOf(leg.treasury, key.Address())

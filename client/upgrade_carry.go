@@ -27,7 +27,11 @@ func (w *Writer) carryOver(leaver *Address, debt Debt, done func(Result)) {
 		done(refused(NoteID{}, err))
 		return
 	}
-	message := Payment{To: debt.Wallet, Asset: debt.Asset, Memo: money.Carried{Amount: debt.Amount, Uncollected: debt.Uncollected}.Memo()}
+	message := Payment{To: debt.Wallet, Asset: debt.Asset, Memo: money.Carried{Amount: debt.Amount, Uncollected: debt.Uncollected, Notes: debt.Notes}.Memo()}
+	if _, said := money.CarriedIn(message.Memo); !said || message.Check() != nil { // or it would be saved, and record no debt
+		done(refused(NoteID{}, invalid(errors.New("a tally's notes were altered: make it again"))))
+		return
+	}
 	w.submit([]Outgoing{{ID: upgrade.CarryID(leaver, debt), Payment: message}}, done)
 }
 

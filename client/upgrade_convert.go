@@ -13,6 +13,7 @@ import (
 	"noterelay.example/noterelay/client/internal/upgrade"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/money"
 )
@@ -29,6 +30,7 @@ type conversion struct {
 	moves
 
 	paidAsWallet atomic.Bool // this desk may have money in an account at a teller
+	opened       atomic.Bool // its key opened that before it joined
 
 	// shown has the outputs of the folder's events of earlier releases, once a note has needed them. Any goroutine may use it.
 	shown atomic.Pointer[map[Ref]shownOutput]
@@ -225,6 +227,9 @@ func (w *Writer) untilStep(now time.Time) time.Duration {
 
 // draftStep puts the next step into a draft. The last may go with notes, since on full disks only those make room.
 func (c *conversion) draftStep(d *draft) {
+	if d.number == 1 && c.opened.Load() {
+		d.Set(upgrade.AccountKey, []byte{1})
+	}
 	if c.due {
 		c.due, d.needed = !c.plan.Make(d, c.step), true
 		c.step++
@@ -278,6 +283,10 @@ const (
 func (d *draft) book(note *money.Note) money.Verdict {
 	if !d.teller && upgrade.Concerns(note) {
 		return d.earlier.Book(d.Draft, d.facts, note)
+	}
+	if upgrade.IsCollected(d, d.facts, note) {
+		d.paidAsWallet = true
+		return money.Verdict{Why: slip.Why{Reason: slip.AtHome, Words: "it was paid to this desk's account at a teller, and will come as a payment from there"}}
 	}
 	verdict := d.Book(note)
 	d.paidAsWallet = d.paidAsWallet || !d.teller && d.earlier.NoteAccount(d, note, verdict)

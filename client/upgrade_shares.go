@@ -49,7 +49,7 @@ func (p *purse) ownLessCarried(c *Client, key Key) Balances {
 	if len(p.carried) == 0 {
 		return p.own
 	}
-	d, _ := c.trial(key, records{}, p.own)
+	d, _ := c.trial(key, p.records, p.own)
 	for _, message := range p.carried {
 		d.Book(new(*message.opened))
 	}

@@ -145,7 +145,7 @@ func (r *Records) markUnspendable(flows []upgrade.Flow, returned map[returnedNot
 func (e *Event) shares() (shares []upgrade.Share) {
 	for _, out := range e.Paid {
 		if carried, said := money.CarriedIn(out.Memo); said && strings.HasPrefix(out.ID, carryIDPrefix) {
-			debt := Debt{Wallet: out.To, Asset: out.Asset, Amount: carried.Amount, Uncollected: carried.Uncollected}
+			debt := Debt{Wallet: out.To, Asset: out.Asset, Amount: carried.Amount, Uncollected: carried.Uncollected, Notes: carried.Notes}
 			shares = append(shares, upgrade.Share{Desk: upgrade.CarriedFor(e.Partition, out.ID), Debt: debt})
 		}
 	}

@@ -256,6 +256,10 @@ func rareBookings(add func(string, booking)) {
 		}))
 	}
 	view := &money.View{Number: 7, Open: true, Balances: ledger.Balances{{Asset: "EUR", Amount: uint128.From64(9)}, {Asset: "USD", Amount: uint128.From64(5)}}}
+	add("an advice at a device that does not trust its treasury", with(func(b *booking) {
+		b.Trusted, b.Register = map[format.Hash][]format.Address{}, recordsOf(map[string][]byte{money.ViewKey(trustedTreasury): codec.Encode(view)})
+		b.Note = &bookedNote{From: teller, Stamp: encode(&format.Stamp{Account: trustedTreasury, Partition: teller, Number: 1}), Slip: encode(&slip.Any{Slip: &slip.Advice{Number: 8}})}
+	}))
 	for name, advice := range map[string]slip.Advice{
 		"the next partial advice":                {Number: 8, Entry: 8, Balances: usd(uint128.From64(2))},
 		"a partial advice that empties an asset": {Number: 8, Entry: 8},
@@ -300,6 +304,19 @@ func conversions() (all []booking) {
 	} {
 		add(name, uint128.From64(500), booking{Note: note})
 	}
+	short := all[slices.IndexFunc(all, func(b booking) bool { return b.Name == "an earlier carry-over" })].Want.Edits
+	for name, amount := range map[string]uint64{"a return within a carry-over's shortfall": 30, "a return beyond it": 130} {
+		register := recordsOf(map[string][]byte{ledger.PaidOutKey(bob.Address(), open, "USD"): codec.Encode(&ledger.Sum{Lo: amount})})
+		maps.Copy(register, short)
+		back := &slip.Return{By: bob.Address(), Payment: slip.Payment{Payer: bob.Address(), Payee: open, Asset: "USD", Amount: amount}, Why: slip.Why{Reason: slip.Untrusted}}
+		add(name, uint128.Zero, booking{Register: register, Note: &bookedNote{From: open, Stamp: stamp(trustedTreasury), Slip: encode(&slip.Any{Slip: back})}})
+	}
+	owed := &bookedNote{ID: format.NoteID{31: 7}, From: open, Stamp: stamp(trustedTreasury), Plain: encode(&seal.Content{Asset: "USD", Amount: 20}, new(seal.Route))}
+	add("a payment that is owed", uint128.From64(500), booking{Note: owed})
+	naming := &slip.Transfer{Payment: slip.Payment{Payer: open, Payee: bob.Address(), Asset: "USD"}, Memo: money.Carried{Amount: 200, Uncollected: 3, Notes: money.NoteMark(owed.ID)}.Memo()}
+	add("a carry-over that names it", uint128.From64(500), booking{
+		Register: all[len(all)-1].Want.Edits, Note: &bookedNote{From: open, Stamp: stamp(trustedTreasury), Slip: encode(&slip.Any{Slip: naming})},
+	})
 	home := operatorKey(0).Address()
 	for name, advice := range map[string]*slip.Advice{
 		"a desk is stated to have swept": {Number: 1, Entry: 1, Open: true, Event: slip.Stated, Desks: []format.Address{open}},

@@ -30,7 +30,7 @@ on this machine or another.
             or it was sent back to a desk that is leaving, has left, or owes too little
 
 A payment from or to a wallet passes a teller, and stays arrived unless it is returned.
-A batch has a line for each note, and is partly_returned if only some came back.
+A batch has a line for each note, and a payment is partly_returned if only some of it came back.
 
 If a payment is saved, but only another state folder knows its mailbox, this says so and exits with 1.`,
 		Example: "  noterelay fate --key wallet.key --id order-17",
@@ -270,7 +270,7 @@ func (f *foundNote) markReturn(leg *client.Leg, received []deskd.Received) {
 	for _, note := range received {
 		declines := leg.Direct() && note.Declines == leg.NoteID || f.viaDesks && client.Ref(note.Declines[:]) == ref
 		if note.Returns != (client.NoteID{}) && note.Ref == ref || note.From == leg.Via && (note.Returns == leg.NoteID || declines) {
-			leg.Fate, leg.Reason = client.Returned, string(note.Raw())
+			leg.MarkReturned(note.Asset, note.Amount, string(note.Raw()))
 		}
 	}
 }

@@ -1,11 +1,8 @@
 package money
 
 import (
-	"bytes"
 	"cmp"
-	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"noterelay.example/noterelay/internal/format"
@@ -41,6 +38,7 @@ func (d *Draft) bookEarlier(note *Note) Verdict {
 	case d.madeADebt(note.Stamp, d.facts.Treasury, d.facts.Self, route.Payout):
 		r := earlierReturn(note, note.From, d.facts.Self, note.ID)
 		r.Treasury = note.Stamp.Account
+		d.noteUncredited(note)
 		return d.owedEarlier(note, r)
 	}
 	return d.transfer(note, &slip.Transfer{Payment: earlierReturn(note, note.From, d.facts.Self, note.ID).Payment})
@@ -162,50 +160,6 @@ func (d *Draft) ReleaseEarlier(key string, to format.Address, held *seal.Content
 		}
 		return d.giveBack(cause, to, why, r)
 	})
-}
-
-// The first release recorded no debts. A desk carries such a balance over with a message to the wallet.
-const (
-	memoCarriedOver = "the desk carries over an earlier balance of " // and the amount
-	memoUncollected = ", of which the wallet had not collected "     // and that part, if there is one
-)
-
-// CarryMemo returns the message that tells a wallet of such a debt.
-func CarryMemo(amount uint64) []byte { return fmt.Append(nil, memoCarriedOver, amount) }
-
-// Carried is what such a message says. Uncollected is the part of Amount that never reached the wallet's own balance.
-type Carried struct{ Amount, Uncollected uint64 }
-
-// Memo returns the message.
-func (c Carried) Memo() []byte {
-	if c.Uncollected == 0 {
-		return CarryMemo(c.Amount)
-	}
-	return fmt.Append(CarryMemo(c.Amount), memoUncollected, c.Uncollected)
-}
-
-// CarriedIn is the inverse of Memo.
-func CarriedIn(memo []byte) (_ Carried, said bool) {
-	figures, said := bytes.CutPrefix(memo, []byte(memoCarriedOver))
-	if !said {
-		return Carried{}, false
-	}
-	whole, part, hasPart := strings.Cut(string(figures), memoUncollected)
-	if !hasPart {
-		part = "0"
-	}
-	amount, err := strconv.ParseUint(whole, 10, 64)
-	uncollected, partErr := strconv.ParseUint(part, 10, 64)
-	return Carried{amount, min(uncollected, amount)}, err == nil && partErr == nil
-}
-
-// message books an output with no amount. A wallet has no share for money that is carried over, so only this takes it out of its own balance.
-func (d *Draft) message(stamp *format.Stamp, asset string, memo []byte) Verdict {
-	_, trusted := d.facts.Trusted[stamp.Account]
-	if carried, said := CarriedIn(memo); said && trusted && d.facts.Account == nil {
-		d.debitAtMost(asset, amount{Lo: carried.Amount - carried.Uncollected})
-	}
-	return Verdict{}
 }
 
 // bouncedEarlier books an earlier payment, or an earlier return, that a closed desk did not consume.

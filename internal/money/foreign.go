@@ -9,6 +9,13 @@ import (
 // Such a desk never orders. So it turns the payment down, and the payer takes back the debt if it still has that.
 // Otherwise the payer tells the home, which puts in suspense all that is swept to that address, before or afterwards.
 
+type deskKind uint8
+
+const (
+	foreignDesk deskKind = iota + 1
+	elderDesk
+)
+
 func (f *Facts) isForeign(treasury format.Hash) bool {
 	return f.Account != nil && treasury != format.Hash{} && treasury != f.Treasury
 }
@@ -35,9 +42,20 @@ func (d *Draft) markForeign(desk format.Address) Verdict {
 	if a.Holder != nil || !d.facts.isForeign(d.ask(Need{Question: Heirs, Desk: desk}).Treasury) {
 		return because(Read, slip.Claimed)
 	}
-	a.Foreign = true
+	a.Desk = foreignDesk
 	d.keepSwept(a)
 	return Verdict{}
+}
+
+// markElder follows a desk's own sweep. If its join was in doubt at the upgrade, a colleague may have swept a debt to it that is void after all.
+func (d *Draft) markElder(desk format.Address) {
+	if !d.facts.keeps(slip.WalletOf(desk)) {
+		return
+	}
+	if a := d.account(slip.WalletOf(desk)); a.Holder == nil && a.Desk == 0 && d.isElder(desk) {
+		a.Desk = elderDesk
+		d.keepSwept(a)
+	}
 }
 
 // noteSwept follows the credit of a debt.
@@ -50,12 +68,12 @@ func (d *Draft) noteSwept(debt slip.Holding) {
 
 // keepSwept stores an account that is not open. A foreign desk turns its other credits down one by one.
 func (d *Draft) keepSwept(a *account) {
-	if a.Foreign {
+	if a.Desk != 0 {
 		for _, b := range a.Swept {
-			if d.debitAccount(a, b.Asset, b.Amount) {
+			if d.debitAccount(a, b.Asset, b.Amount) && a.Desk != elderDesk {
 				d.suspend(a.wallet, b.Asset, b.Amount, slip.PayeeIsDesk)
-				a.Number++
 			}
+			a.Number++
 		}
 		a.Swept = nil
 	}

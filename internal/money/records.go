@@ -40,8 +40,8 @@ type Account struct {
 	Balances ledger.Balances // without those that are 0
 
 	// These are kept only until it is open.
-	Swept   ledger.Balances // the part of Balances that sweeps brought
-	Foreign bool            // its key is another treasury's desk
+	Swept ledger.Balances // the part of Balances that sweeps brought
+	Desk  deskKind        // if its key has turned out to be one's
 }
 
 // AccountKey holds a wallet's Account.
@@ -63,7 +63,7 @@ func (a *Account) Code(c *codec.Coder) {
 	a.Balances.Code(c)
 	if !open {
 		a.Swept.Code(c)
-		c.Bool(&a.Foreign)
+		codec.Uint(c, &a.Desk)
 	}
 	if c.Decoding() && len(a.Balances) > slip.MaxAccountAssets {
 		c.Fail(errors.New("an account has too many assets"))

@@ -114,7 +114,10 @@ func (d *Draft) undoPayment(r *slip.Return) Verdict {
 	case f.isTeller():
 		advice := slip.Advice{Event: slip.Returned, Ref: r.Ref, Party: r.Payee, Asset: r.Asset, Amount: ledger.Sum(sum), Why: r.Why}
 		credited = r.By == f.Self && f.keeps(payer) && !f.Account.IsTeller(r.Payer) && d.creditAccount(payer, &r.Payer, advice)
-	case f.Account == nil, r.Payer == r.By, f.inRoster(r.Payer) && d.isElder(r.Payer): // a debt to an elder would be void
+	case f.Account == nil:
+		sum = d.lessShortfall(r.Asset, sum)
+		credited = d.credit(r.Asset, sum, ledger.MaxAssets)
+	case r.Payer == r.By, f.inRoster(r.Payer) && d.isElder(r.Payer): // a debt to an elder would be void
 		credited = d.credit(r.Asset, sum, ledger.MaxAssets)
 	default: // a desk passed it on for a wallet, and must sweep it again
 		d.add(debtKey(payer, r.Asset), sum)

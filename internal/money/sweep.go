@@ -97,6 +97,9 @@ func (d *Draft) swept(note *Note, sweep *slip.Sweep) Verdict {
 			d.noteSwept(debt)
 		}
 	}
+	if len(sweep.Debts) == 0 { // as EndSweep's is, so no money waits for the answer
+		d.markElder(note.From)
+	}
 	got, _ := load[sweeps](d, sweepKey(note.From))
 	d.put(sweepKey(note.From), &sweeps{got.count + 1, max(got.total, sweep.Total)})
 	return verdict

@@ -13,7 +13,7 @@ import (
 type View struct {
 	Number   uint64
 	Open     bool // until then its credits can be recalled, so the wallet must send an Inquiry
-	Stale    bool // a partial advice came after a gap, so only an Inquiry tells the other balances
+	Stale    bool // an advice was missed, so only an Inquiry or the next whole one tells the balances
 	Balances ledger.Balances
 }
 
@@ -60,6 +60,7 @@ func (d *Draft) advised(note *Note, a *slip.Advice) Verdict {
 		return d.turnDown(note, a)
 	}
 	if !d.facts.Counts(note.Stamp) {
+		d.missed(note.Stamp.Account, a)
 		return because(Read, slip.Untrusted)
 	}
 	if view := d.View(note.Stamp.Account); view.hear(a) {
@@ -67,6 +68,14 @@ func (d *Draft) advised(note *Note, a *slip.Advice) Verdict {
 	}
 	d.strikeDues(a)
 	return Verdict{}
+}
+
+// missed has the wallet's other devices inquire, after one that does not trust a treasury has consumed what may be its advice.
+func (d *Draft) missed(treasury format.Hash, a *slip.Advice) {
+	if view := d.View(treasury); view.Number > 0 && a.Number > view.Number && !d.facts.isWalletOf(treasury) {
+		view.Stale = true
+		d.put(ViewKey(treasury), &view)
+	}
 }
 
 // turnDown undoes a credit to a member's address. Its payer was of another treasury, or did not know that the desk had joined.

@@ -43,7 +43,8 @@ export function follow(sent: Sent | SentElsewhere, known: Fate | undefined, note
   const parts = sent.parts ?? [{ via: sent.to, amount: sent.amount, noteID: sent.noteID ?? "" }];
   const legs = (known?.legs ?? parts.map((part): Leg => ({ ...part, state: "unknown" }))).map(mark);
   const back = legsIn(legs, "returned").length;
-  const cameBack = back === 0 ? (sent as Partial<SentElsewhere>).cameBack : back < legs.length ? "part" : "all";
+  const none = back + legsIn(legs, "partly_returned").length === 0;
+  const cameBack = none ? (sent as Partial<SentElsewhere>).cameBack : back < legs.length ? "part" : "all";
   if (!isOnHold(sent)) return { ...sent, legs, cameBack };
   // What is not sent again has its outcome once the statement has it, or the operators have its note.
   if (stated?.kind === "refused") return { ...sent, outcome: "refused", reason: reasonText(stated.reason ?? 0), legs, cameBack };

@@ -1,7 +1,7 @@
 // Makes one transition: it has the rules book each note and payment, keeps within a transition's limits, and signs.
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { encode, u8 } from "./codec.js";
+import { encode, maxU64 } from "./codec.js";
 import { HeldReturn, heldTable, slipFor } from "./earlier/notes.js";
 import { convert, duesIn } from "./earlier/shares.js";
 import { Tags } from "./earlier/tags.js";
@@ -16,7 +16,7 @@ import { encodeMovements, entryBytes, type Entry } from "./movements.js";
 import type { Network } from "./network.js";
 import type { Waiting } from "./opening.js";
 import { choosePolicy, type Wishes } from "./policy.js";
-import { Edits, Policy, records, type Register } from "./register.js";
+import { CameBack, Edits, Policy, records, type Register } from "./register.js";
 import { Unanswered } from "./request.js";
 import type { Origin } from "./route.js";
 import { Books, factsOf, Output, type Facts, type Verdict } from "./slips/book.js";
@@ -182,8 +182,10 @@ export class Draft {
       return { returns: bytesToHex(earlier.note) };
     }
     if (slip?.type !== "return" && !(slip?.type === "transfer" && paid)) return {};
-    const { ref } = slip.payment;
-    this.#edits.set(records.cameBack(ref), encode(u8, reason));
+    const { ref, asset, amount } = slip.payment;
+    const before = this.#edits.read(records.cameBack(ref), CameBack);
+    const sum = amount + (before?.asset === asset ? before.amount : 0n);
+    this.#edits.set(records.cameBack(ref), encode(CameBack, { asset, amount: sum < maxU64 ? sum : maxU64 }));
     const payout = this.register.payouts.get(bytesToHex(payoutKeyOf(network, key, ref)));
     return { returns: payout ? bytesToHex(payout.note) : noteIDOf(bytesToHex(ref)) };
   }

@@ -14,7 +14,7 @@ import type { Sent } from "./outbox.js";
 import type { Part } from "./payer.js";
 import type { Pool } from "./pool.js";
 import { undone } from "./recall.js";
-import { records } from "./register.js";
+import { CameBack, Edits, records } from "./register.js";
 import { reasons, reasonText, wordsOf } from "./slips/reasons.js";
 import type { Slip } from "./slips/slip.js";
 import { newRef } from "./slips/source.js";
@@ -27,7 +27,7 @@ import type { Writer } from "./writer.js";
  * Unclaimed: it is in the account of a key that has never been used. Consumed: the recipient has taken it, and may still send it back.
  * Returned: it was not credited, or was recalled. Unknown: the operators do not have it, or only another store knows its notes.
  */
-export type LegState = "unknown" | "waiting" | "unclaimed" | "arrived" | "consumed" | "returned";
+export type LegState = "unknown" | "waiting" | "unclaimed" | "arrived" | "consumed" | "returned" | "partly_returned";
 
 /** One note of a payment, and where it is. */
 export interface Leg extends Part {
@@ -40,7 +40,7 @@ export interface Leg extends Part {
 
 export interface Fate {
   /** That of the leg which has come least far, unless some were returned. */
-  state: LegState | "partly_returned";
+  state: LegState;
   legs: Leg[];
 }
 
@@ -108,11 +108,13 @@ export class Tracer {
   }
 
   /** The statement has the verdict and any return. Only the payee's teller knows whether the payee has claimed the money. */
-  async #ofOrder({ to, ref = "" }: Sent, treasury: string): Promise<Omit<Leg, keyof Part>> {
+  async #ofOrder({ to, asset, amount, ref = "" }: Sent, treasury: string): Promise<Omit<Leg, keyof Part>> {
     const { network, key } = this.pool.login;
     const entries = (await this.history.statement()).entries.filter((entry) => entry.treasury === treasury && entry.ref === ref);
-    const back = entries.find(({ kind }) => kind === "refunded");
-    if (back) return { state: "returned", reason: wordsOf({ reason: back.reason ?? reasons.none, words: back.memo ?? new Uint8Array() }) };
+    const refunds = entries.filter((entry) => entry.kind === "refunded" && entry.asset === asset);
+    const [back] = refunds;
+    const state = refunds.reduce((sum, each) => sum + each.amount, 0n) < amount ? "partly_returned" : "returned";
+    if (back) return { state, reason: wordsOf({ reason: back.reason ?? reasons.none, words: back.memo ?? new Uint8Array() }) };
     const payee = parseAddress(to);
     const teller = network.homeOf(payee, hexToBytes(treasury));
     if (!teller || !entries.some(({ kind }) => kind === "paid")) return { state: "unknown" };
@@ -149,7 +151,9 @@ export class Tracer {
     for (const [index, leg] of legs.entries()) {
       const cameBack = sent.ref ? records.cameBack(hexToBytes(sent.ref)) : records.returned(sent.number, index);
       const wasDeclined = leg.via !== sent.to && register.records.has(records.declined(...placeOf(leg)));
-      if (wasDeclined || register.records.has(cameBack)) leg.state = "returned";
+      const back = sent.ref ? new Edits(register).read(cameBack, CameBack) : undefined;
+      if (back && (back.asset !== sent.asset || back.amount < sent.amount)) leg.state = "partly_returned";
+      else if (wasDeclined || register.records.has(cameBack)) leg.state = "returned";
     }
   }
 
@@ -169,5 +173,5 @@ export class Tracer {
 
 function summarize(states: LegState[]): Fate["state"] {
   if (states.includes("returned")) return states.every((state) => state === "returned") ? "returned" : "partly_returned";
-  return (["unknown", "waiting", "arrived"] as const).find((state) => states.includes(state)) ?? "consumed";
+  return (["partly_returned", "unknown", "waiting", "arrived"] as const).find((state) => states.includes(state)) ?? "consumed";
 }

@@ -103,8 +103,7 @@ export class Outbox {
     const own = given === undefined;
     // A payment's drawn id changes if its source turns out to be an account. Until then nobody is given it.
     const drawPayID = () => idOf(network, key, { treasury: zeroHash, ref: newRef() }, termsOf(network, orderOf(terms)));
-    const id = own ? (direct ? boundID(network, key, orderOf(terms)) : drawPayID()) : given;
-    checkID(id);
+    const id = own ? (direct ? boundID(network, key, orderOf(terms)) : drawPayID()) : await this.#asSpeltBefore(given);
     check(
       direct ? !isPayID(id) && !namesSource(id) : drawnAt(id) === undefined,
       "id_reused",
@@ -173,6 +172,14 @@ export class Outbox {
       return hasEnded(letter) && !restsOnOperators(letter) ? shown(letter) : { ...shown(letter), ...taken };
     };
     return this.#turns.take(placeOf(id), async () => task(await read()), look);
+  }
+
+  /** Earlier releases took ids with spaces at their ends. If this store has used one, the id without those stands for it. */
+  async #asSpeltBefore(id: string): Promise<string> {
+    checkID(id);
+    const padded = (await Promise.all([" ", `${id} `].map((start) => this.store.list(start)))).flat() as Letter[];
+    const earlier = padded.find(({ sent }) => sent.id.trim() === id && sent.outcome !== "refused");
+    return earlier && !(await this.store.get(id)) ? earlier.sent.id : id;
   }
 
   /**

@@ -19,6 +19,9 @@ export const PastPayouts = list(PastPayout, 4096);
 export const recordName = (table: string, ...fields: Uint8Array[]): string => bytesToHex(concatBytes(fromText(table), ...fields));
 const place = (number: bigint, index: number) => [numberToBytesBE(number, 8), numberToBytesBE(index, 2)];
 
+/** How much of a payment has come back. An outsider may return a part. */
+export const CameBack = struct({ asset: text(32), amount: u64 });
+
 export const records = {
   policy: recordName("p"),
   schedule: recordName("c"),

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { carriedIn } from "../src/earlier/notes.js";
+import { carriedIn } from "../src/earlier/carry.js";
 
 test("a carry-over takes from a wallet's own balance only what it had collected", () => {
   const taken = (rest: string) => carriedIn(new TextEncoder().encode(`the desk carries over an earlier balance of 10${rest}`));

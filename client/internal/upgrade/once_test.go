@@ -10,14 +10,14 @@ import (
 // Two desks paid a wallet 100 each, and it spent 100 at a third.
 func TestSpendingIsChargedToWhatTheWalletCollectedUnlessThatIsCarriedOver(t *testing.T) {
 	account := &format.Account{Partitions: []format.Address{address(0), address(1), address(2)}}
-	debt := Debt{address(9), "USD", 100, 0}
+	debt := Debt{Wallet: address(9), Asset: "USD", Amount: 100}
 	for _, c := range []struct {
 		shares []Share
 		want   [2]uint64
 	}{
 		{nil, [2]uint64{100, 0}},
 		{[]Share{{address(1), debt}}, [2]uint64{0, 100}},
-		{[]Share{{address(0), Debt{debt.Wallet, "USD", 30, 0}}}, [2]uint64{30, 70}},
+		{[]Share{{address(0), Debt{Wallet: debt.Wallet, Asset: "USD", Amount: 30}}}, [2]uint64{30, 70}},
 	} {
 		for i, want := range c.want {
 			debts, err := Unspent(account, address(i), &Tally{Desk: address(0), Paid: []Debt{debt}, Unspendable: []Debt{debt}},
@@ -32,7 +32,9 @@ func TestSpendingIsChargedToWhatTheWalletCollectedUnlessThatIsCarriedOver(t *tes
 func TestAReturnWithNoAmountLowersTheDebtWhenItIsSettled(t *testing.T) {
 	for _, carriedFirst := range []bool{true, false} {
 		books, payee := records{}, address(0)
-		carry := func() { Carry(books, desk.Address(), Debt{payee, "USD", 100, 0}, new(ledger.Balances)) }
+		carry := func() {
+			Carry(books, desk.Address(), Debt{Wallet: payee, Asset: "USD", Amount: 100}, new(ledger.Balances))
+		}
 		if carriedFirst {
 			carry()
 		}

@@ -133,7 +133,7 @@ func TestNoOrderOfEventsCountsMoneyTwice(t *testing.T) {
 		uncarried := []int{0, 1, 2, 3}
 		carry := func() {
 			if len(uncarried) > 0 {
-				Carry(books, desk.Address(), Debt{address(uncarried[0]), "USD", older, 0}, &held)
+				Carry(books, desk.Address(), Debt{Wallet: address(uncarried[0]), Asset: "USD", Amount: older}, &held)
 				uncarried = uncarried[1:]
 			}
 		}

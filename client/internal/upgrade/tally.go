@@ -6,8 +6,10 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/money"
 )
 
 // A Debt is an amount of one asset between a desk and a key outside its account.
@@ -17,6 +19,8 @@ type Debt struct {
 	Amount uint64         `json:"amount,string"`
 	// Uncollected is the part of a debt to carry over that is not in the wallet's own balance.
 	Uncollected uint64 `json:"uncollected,string,omitempty"`
+	// Notes is as in money.Carried.
+	Notes string `json:"notes,omitempty"`
 }
 
 // A Tally sums what went between a desk and outsiders with no record of a debt.
@@ -28,6 +32,8 @@ type Tally struct {
 	Early []Debt `json:"early,omitempty"`
 	// Unspendable is the part of Paid that the wallet has not collected, or has returned.
 	Unspendable []Debt `json:"unspendable,omitempty"`
+	// Consumed is the rest of Paid, with the notes that paid it.
+	Consumed []Debt `json:"consumed,omitempty"`
 	// Shares is what the desk has carried over by now, also for others.
 	Shares []Share `json:"shares,omitempty"`
 	// Final says that the desk had left, and Carried is then the part of Paid that it had carried over.
@@ -79,10 +85,13 @@ type Flow struct {
 // Sum fills in a tally from a desk's flows, in their order.
 func (t *Tally) Sum(flows []Flow) {
 	paid, credited, unspent, early := sums{}, sums{}, sums{}, sums{}
-	unspendable := sums{}
+	unspendable, consumed, marks := sums{}, sums{}, map[purse][]string{}
 	for _, f := range flows {
 		if f.Unspendable {
 			unspendable.add(f.Wallet, f.Asset, f.Amount)
+		} else if p := (purse{f.Wallet, f.Asset}); f.Paid {
+			consumed.add(f.Wallet, f.Asset, f.Amount)
+			marks[p] = append(marks[p], money.NoteMark(f.Note))
 		}
 		if f.Paid {
 			paid.add(f.Wallet, f.Asset, f.Amount)
@@ -93,7 +102,11 @@ func (t *Tally) Sum(flows []Flow) {
 		}
 	}
 	t.Paid, t.Credited, t.Early = append([]Debt{}, paid.list()...), append([]Debt{}, credited.list()...), early.list()
-	t.Unspendable = unspendable.list()
+	t.Unspendable, t.Consumed = unspendable.list(), consumed.list()
+	for i, debt := range t.Consumed {
+		all := marks[purse{debt.Wallet, debt.Asset}]
+		t.Consumed[i].Notes = strings.Join(all[max(len(all)-money.MaxNoteMarks, 0):], " ")
+	}
 }
 
 func sumsOf(debts []Debt) sums {
@@ -182,17 +195,27 @@ func Unspent(account *format.Account, desk format.Address, tallies ...*Tally) ([
 	return withUncollected(share.list(), desk, kept[desk], tallies), nil
 }
 
-// withUncollected fills that in. A share that is carried over keeps what its message said, or a repeat would be another payment.
+// withUncollected fills that in, and the notes. A share that is carried over keeps what its message said, or a repeat would be another payment.
 func withUncollected(debts []Debt, desk format.Address, uncollected sums, tallies []*Tally) []Debt {
+	notes := map[purse]string{}
+	for _, tally := range tallies {
+		for _, debt := range tally.Consumed {
+			if tally.Desk == desk {
+				notes[purse{debt.Wallet, debt.Asset}] = debt.Notes
+			}
+		}
+	}
 	for _, tally := range tallies {
 		for _, share := range tally.Shares {
 			if share.Desk == desk {
 				uncollected.add(share.Wallet, share.Asset, share.Uncollected)
+				notes[purse{share.Wallet, share.Asset}] = share.Notes
 			}
 		}
 	}
 	for i, debt := range debts {
-		debts[i].Uncollected = uncollected[purse{debt.Wallet, debt.Asset}]
+		p := purse{debt.Wallet, debt.Asset}
+		debts[i].Uncollected, debts[i].Notes = uncollected[p], notes[p]
 	}
 	return debts
 }

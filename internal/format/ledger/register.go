@@ -126,8 +126,28 @@ func DeclinedKey(recipient format.Address, note format.NoteID) string {
 	return ReturnedKey(0, 0) + string(recipient[:16]) + string(note[:])
 }
 
-// CameBackKey holds the reason for which the payment with this Ref has come back.
+// CameBackKey holds the CameBack of the payment with this Ref.
 func CameBackKey(ref [16]byte) string { return ReturnedKey(0, 0) + string(ref[:]) }
+
+// CameBack is how much of a payment has come back. An outsider may return a part.
+type CameBack struct {
+	Asset  string
+	Amount uint64
+}
+
+// Code implements codec.Value.
+func (b *CameBack) Code(c *codec.Coder) {
+	c.Text(&b.Asset, MaxAsset)
+	codec.Uint(c, &b.Amount)
+}
+
+// With adds a return. One of another asset begins anew.
+func (b CameBack) With(asset string, amount uint64) *CameBack {
+	if b.Asset == asset {
+		amount += min(b.Amount, ^amount)
+	}
+	return &CameBack{asset, amount}
+}
 
 // Lasting reports whether a record is written once and kept for ever, as those under a TagsKey or a ReturnedKey are.
 func Lasting(key string) bool { return key != "" && (key[0] == tagsTable || key[0] == returnedTable) }

@@ -69,7 +69,7 @@ var moneyRules = []breakage{
 	inEconomy("a bank chooses whose payout it returns to a desk", "forgery credited", "returns.go", "r.Payer != r.By && !note.Tagged", "false"),
 	atALimit("an outsider's heir cannot return", "TestOnlyAnOutsiderOrItsHeirReturnsItsPayout", "want waits", "returns.go", "slices.Contains(d.ask(Need{Question: Heirs, Desk: r.Payee}).Heirs, from)", "slices.Contains([]format.Address{}, from)"),
 	inEconomy("a payout is not added up", "return dropped", "pay.go", "\tcase payout:", "\tcase payout && false:"),
-	inEconomy("a desk keeps a wallet's returned money", "wrong balance", "returns.go", "case f.Account == nil, r.Payer == r.By,", "case true, r.Payer == r.By,"),
+	inEconomy("a desk keeps a wallet's returned money", "wrong balance", "returns.go", "case r.Payer == r.By,", "case true, r.Payer == r.By,"),
 	inEconomy("a desk keeps another treasury's advice", "a desk keeps a wallet's credit", "wallet.go", "if a.Event != slip.Credited || a.Open ||", "if true ||"),
 
 	// Heirs
@@ -111,6 +111,8 @@ var moneyRules = []breakage{
 	inEconomy("an earlier payment that is owed is credited too", "counted twice", "earlier.go", "case d.madeADebt(note.Stamp, d.facts.Treasury, d.facts.Self, route.Payout):", "case d.facts.Account != nil && d.madeADebt(note.Stamp, d.facts.Treasury, d.facts.Self, route.Payout):"),
 	inEconomy("a late return counts twice", "money made or lost", "earlier.go", "!bank && covers(debt):", "!bank && (covers(debt) || true):"),
 	inEconomy("a late payment is passed on after the sweep", "money made or lost", "earlier.go", "!d.take(debtKey(slip.WalletOf(note.From), t.Asset), amountOf(&t.Payment))", "!d.take(debtKey(slip.WalletOf(note.From), t.Asset), amountOf(&t.Payment)) && false"),
+	atALimit("a carry-over forgets what was on its way", "TestACarryOverTakesExactlyWhatWasCredited", "own balance", "carry.go", "held.Cmp(credited) < 0", "false"),
+	atALimit("a carry-over takes what was never credited", "TestACarryOverTakesExactlyWhatWasCredited", "own balance", "earlier.go", "d.noteUncredited(note)", ""),
 
 	// Cheats
 	atALimit("an id's record has only its short terms", "TestARepeatWithTheSameShortTermsIsNotCalledPaid", "is told", "teller.go", "fingerprintOf(from, o)", "func() (f fingerprint) { copy(f[:], terms[:]); return f }()"),

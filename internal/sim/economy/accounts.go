@@ -122,6 +122,7 @@ func (j judge) bookedAtTeller() {
 		if j.verdict.Outcome == money.Read {
 			return
 		}
+		j.account(j.p, j.arrival.from.address) // an elder's gets a mark
 		pair := [2]*party{j.arrival.from, j.p}
 		j.unswept[pair] = slices.DeleteFunc(j.unswept[pair], func(l *letter) bool { return l == j.arrival.letter })
 		for _, debt := range s.Debts {

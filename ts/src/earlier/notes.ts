@@ -1,7 +1,7 @@
 // Notes never expire, so outputs from before there were tellers go on arriving. Each is read as the slip that says the same.
 // But a desk's payment made a debt, unless it was a payout. That debt is the money, so the payment is never credited.
 import { equalBytes } from "@noble/curves/utils.js";
-import { bytes, maxU64, struct, text, toText, u64, type Of } from "../codec.js";
+import { bytes, struct, text, toText, u64, type Of } from "../codec.js";
 import { Address, isOfAccount, type Stamp } from "../format.js";
 import type { AskStanding } from "../heirs.js";
 import { parseAddress, usable } from "../keys.js";
@@ -13,7 +13,7 @@ import { maxWords, why, type Payment, type SlipOf } from "../slips/slip.js";
 
 export type Meaning =
   | { is: "nothing"; reason: number }
-  | { is: "message" | "request to pass on" }
+  | { is: "message" | "owed" | "request to pass on" }
   | { is: "transfer"; payment: Payment }
   | { is: "return"; payment: Payment; reason: number }
   | { is: "bounced return"; slip: SlipOf<"return"> };
@@ -55,18 +55,7 @@ export function meaningOf(self: Uint8Array, note: Arrival, stamp: Stamp, plain: 
     const reason = note.paid ? reasons.payeeLeft : reasons.turnedDown;
     return note.tagged ? { is: "return", payment: paymentOf(plain, self, note.from, note.id), reason } : nothing(reasons.neverPaid);
   }
-  return owed ? nothing(reasons.atHome) : { is: "transfer", payment: paymentOf(plain, note.from, self, note.id) };
-}
-
-const carryMemo = /^the desk carries over an earlier balance of 0*(\d{1,20})(?:, of which the wallet had not collected 0*(\d{1,20}))?$/;
-
-/** The first release recorded no debts. Returns how much of the wallet's own balance a desk's message says it has since taken on. */
-export function carriedIn(memo: Uint8Array): bigint | undefined {
-  const [, whole, part = "0"] = carryMemo.exec(toText(memo)) ?? [];
-  if (whole === undefined) return undefined;
-  const [amount, uncollected] = [BigInt(whole), BigInt(part)];
-  if (amount > maxU64 || uncollected > maxU64) return undefined;
-  return amount > uncollected ? amount - uncollected : 0n;
+  return owed ? { is: "owed" } : { is: "transfer", payment: paymentOf(plain, note.from, self, note.id) };
 }
 
 /** The table of the returns that an earlier release held back, and their form. */

@@ -2,7 +2,8 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { bool, encode, fromText, struct, u64, type Of } from "../codec.js";
-import { carriedIn, meaningOf } from "../earlier/notes.js";
+import { carriedIn, noteUncredited, shortfallKey } from "../earlier/carry.js";
+import { meaningOf } from "../earlier/notes.js";
 import { debitAtMost, strikeDues } from "../earlier/shares.js";
 import { Address, isOfAccount, zeroHash, type Stamp } from "../format.js";
 import type { Line } from "../heirs.js";
@@ -203,7 +204,10 @@ export class Books {
     return this.#undo(payment, why.reason);
   }
 
-  #undo(payment: Payment, reason: number): Verdict {
+  #undo(whole: Payment, reason: number): Verdict {
+    const short = this.#sum(shortfallKey(whole.asset));
+    const payment = { ...whole, amount: whole.amount > short ? whole.amount - short : 0n };
+    if (short > 0n) this.#add(shortfallKey(whole.asset), payment.amount - whole.amount);
     return credit(this.balances, payment.asset, payment.amount)
       ? { outcome: "credited", reason }
       : this.#suspend(payment, reasons.manyAssets);
@@ -232,6 +236,7 @@ export class Books {
   }
 
   #advised(stamp: Stamp, advice: Advice): Verdict {
+    if (!this.facts.trusted.has(bytesToHex(stamp.account))) this.#missed(stamp.account, advice);
     if (!isHome(this.facts.trusted, this.facts.self, stamp)) return read(reasons.untrusted);
     const view = hear(this.view(stamp.account), advice);
     if (view) this.edits.set(recordName("W", stamp.account), encode(View, view));
@@ -239,9 +244,18 @@ export class Books {
     return read();
   }
 
+  /** Has the wallet's other devices inquire, which may trust that treasury. */
+  #missed(treasury: Uint8Array, { number }: Advice): void {
+    const view = this.view(treasury);
+    if (view.number > 0n && number > view.number) this.edits.set(recordName("W", treasury), encode(View, { ...view, stale: true }));
+  }
+
   /** A wallet has no share for money that a desk carries over, so only that desk's message takes it out of its own balance. */
   #message(stamp: Stamp, asset: string, memo: Uint8Array): Verdict {
-    if (this.facts.trusted.has(bytesToHex(stamp.account))) debitAtMost(this.balances, asset, carriedIn(memo) ?? 0n);
+    if (!this.facts.trusted.has(bytesToHex(stamp.account))) return read();
+    const [credited, held] = [carriedIn(memo, this.edits) ?? 0n, this.balances.get(asset) ?? 0n];
+    if (held < credited) this.#add(shortfallKey(asset), credited - held);
+    debitAtMost(this.balances, asset, credited);
     return read();
   }
 
@@ -249,6 +263,9 @@ export class Books {
   #earlier(note: Arrival, stamp: Stamp, plain: Content): Verdict {
     const meaning = meaningOf(this.facts.self, note, stamp, plain);
     switch (meaning.is) {
+      case "owed":
+        if (this.facts.trusted.has(bytesToHex(stamp.account))) noteUncredited(this.edits, note.id, plain.amount);
+        return read(reasons.atHome);
       case "nothing":
         return read(meaning.reason);
       case "message":

@@ -1,0 +1,126 @@
+package money
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// The first release recorded no debts. A desk carries such a balance over with a message to the wallet. That has no share
+// for the money, so only the message takes it out of its own balance: once, and only what was ever credited there.
+
+// Carried is what such a message says.
+type Carried struct {
+	Amount      uint64
+	Uncollected uint64 // the part of Amount that the wallet had not consumed, or had returned
+	Notes       string // the NoteMark of each other payment, with spaces between. Only the wallet knows whether it credited them.
+}
+
+// MaxNoteMarks is how many a message names, and a wallet remembers. Both keep the latest.
+const MaxNoteMarks = 256
+
+// NoteMark is enough of a note's id to tell it from a wallet's others.
+func NoteMark(id format.NoteID) string { return fmt.Sprintf("%x", id[len(id)-8:]) }
+
+const (
+	memoCarriedOver = "the desk carries over an earlier balance of "
+	memoUncollected = ", of which the wallet had not collected "
+	memoNotes       = ", paid by the notes that end in "
+)
+
+var carryMemo = regexp.MustCompile(`^` + memoCarriedOver + `(\d+)(?:` + memoUncollected + `(\d+))?(?:` + memoNotes + `([0-9a-f ]+))?$`)
+
+// CarryMemo returns the message for an amount that is all in the wallet's own balance.
+func CarryMemo(amount uint64) []byte { return fmt.Append(nil, memoCarriedOver, amount) }
+
+// Memo returns the message.
+func (c Carried) Memo() []byte {
+	memo := CarryMemo(c.Amount)
+	if c.Uncollected > 0 {
+		memo = fmt.Append(memo, memoUncollected, c.Uncollected)
+	}
+	if c.Notes != "" {
+		memo = fmt.Append(memo, memoNotes, c.Notes)
+	}
+	return memo
+}
+
+// CarriedIn is the inverse of Memo.
+func CarriedIn(memo []byte) (_ Carried, said bool) {
+	parts := carryMemo.FindSubmatch(memo)
+	if parts == nil {
+		return Carried{}, false
+	}
+	amount, err := strconv.ParseUint(string(parts[1]), 10, 64)
+	uncollected, partErr := strconv.ParseUint("0"+string(parts[2]), 10, 64)
+	return Carried{amount, min(uncollected, amount), string(parts[3])}, err == nil && partErr == nil
+}
+
+// UncreditedKey holds the earlier payments that a wallet has consumed and not credited, since they are owed to it.
+const UncreditedKey = DuesKey + "u"
+
+type uncredited struct {
+	mark   string
+	amount uint64
+}
+
+type uncrediteds []uncredited
+
+func (l *uncrediteds) Code(c *codec.Coder) {
+	codec.Each(c, (*[]uncredited)(l), MaxNoteMarks, func(c *codec.Coder, u *uncredited) {
+		c.Text(&u.mark, 16)
+		codec.Uint(c, &u.amount)
+	})
+}
+
+// shortfallKey holds the sum that such messages found missing from the wallet's own balance, since it was on its way to a payee.
+func shortfallKey(asset string) string { return DuesKey + "s" + asset }
+
+func (f *Facts) isWalletOf(treasury format.Hash) bool {
+	_, trusted := f.Trusted[treasury]
+	return trusted && f.Account == nil
+}
+
+func (d *Draft) noteUncredited(note *Note) {
+	if d.facts.isWalletOf(note.Stamp.Account) {
+		all, _ := load[uncrediteds](d, UncreditedKey)
+		all = append(all[max(len(all)+1-MaxNoteMarks, 0):], uncredited{NoteMark(note.ID), note.Plain.Amount})
+		d.put(UncreditedKey, &all)
+	}
+}
+
+// message books an output with no amount.
+func (d *Draft) message(stamp *format.Stamp, asset string, memo []byte) Verdict {
+	carried, said := CarriedIn(memo)
+	if !said || !d.facts.isWalletOf(stamp.Account) {
+		return Verdict{}
+	}
+	credited := amount{Lo: carried.Amount - carried.Uncollected}
+	all, _ := load[uncrediteds](d, UncreditedKey)
+	for _, u := range all {
+		if strings.Contains(carried.Notes, u.mark) {
+			credited.Lo -= min(u.amount, credited.Lo)
+		}
+	}
+	if held := d.Balances.Of(asset); held.Cmp(credited) < 0 {
+		d.add(shortfallKey(asset), credited.Sub(held))
+	}
+	d.debitAtMost(asset, credited)
+	return Verdict{}
+}
+
+// lessShortfall makes that up from a payment which has come back, and returns the rest.
+func (d *Draft) lessShortfall(asset string, back amount) amount {
+	short := d.sum(shortfallKey(asset))
+	if short.Cmp(back) > 0 {
+		short = back
+	}
+	if !short.IsZero() {
+		d.take(shortfallKey(asset), short)
+	}
+	return back.Sub(short)
+}
