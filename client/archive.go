@@ -69,19 +69,26 @@ func (s shelf) latest(ctx context.Context) (*archive.Manifest, *Header, error) {
 // upTo returns the last archive that covers no transition past a number. It is the zero one if there is none.
 func (s shelf) upTo(ctx context.Context, number uint64) (*archive.Manifest, error) {
 	m, listed, err := s.latest(ctx)
-	side := s.side(manifests)
-	for at := listed.Number; err == nil && m.Number > number; at-- {
-		m = new(archive.Manifest)
-		if at == 1 {
-			break
-		}
-		var page *wire.History
-		page, err = s.client.readChain(ctx, side, wire.ReadChain{Partition: side.Address(), From: at - 1, Changes: true}, at)
+	if err != nil || m.Number <= number {
+		return m, err
+	}
+	side, found := s.side(manifests), new(archive.Manifest)
+	for fits, past := uint64(0), listed.Number; fits+1 < past; {
+		at, m := fits+(past-fits)/2, new(archive.Manifest)
+		page, err := s.client.readChain(ctx, side, wire.ReadChain{Partition: side.Address(), From: at, Changes: true}, at)
 		if err == nil {
 			err = keyed.Open(s.client.net, side, &page.Stretch.Headers[0], page.Changes[0], m)
 		}
+		switch {
+		case err != nil:
+			return m, err
+		case m.Number <= number:
+			fits, found = at, m
+		default:
+			past = at
+		}
 	}
-	return m, err
+	return found, nil
 }
 
 // hashOf returns a lasting record's hash in the index, given its key in the store.

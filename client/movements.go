@@ -228,7 +228,8 @@ func (r *postingReader) isRepeat(m Movement) bool {
 	return repeat
 }
 
-func (r *postingReader) begin(ctx context.Context, c *Client, first *Header) error {
+// meetDesks is all that it takes to read movements.
+func (r *postingReader) meetDesks(ctx context.Context, c *Client, first *Header) error {
 	r.balances, r.entered = map[string]Amount{}, map[accountEntry]bool{}
 	r.views, r.whole = map[string]Balances{}, first.Number == 1
 	if first.Account != (Hash{}) { // read after the chain's head, so it has every desk that a record names
@@ -239,8 +240,12 @@ func (r *postingReader) begin(ctx context.Context, c *Client, first *Header) err
 			r.desks = account.Partitions
 		}
 	}
-	if first.Number == 1 {
-		return nil
+	return nil
+}
+
+func (r *postingReader) begin(ctx context.Context, c *Client, first *Header) error {
+	if err := r.meetDesks(ctx, c, first); err != nil || first.Number == 1 {
+		return err
 	}
 	before, err := c.rebuild(ctx, r.key, first.Number-1, nil)
 	if spoiled(r.key, err) {

@@ -42,7 +42,7 @@ idempotency key that the earlier one paid is not paid again.
 	listen := cmd.Flags().String("listen", "127.0.0.1:0", "the API's loopback `host:port`; port 0 picks a free one")
 	admin := cmd.Flags().String("admin", "", "a `host:port` on which other machines may read /healthz and /metrics, and nothing else, such as 0.0.0.0:7502")
 	secret := cmd.Flags().String("secret", "", "the `file` of the API's bearer secret, made if it is missing (default one in --state)")
-	history := cmd.Flags().Uint32("max-history-mib", 0, "delete the oldest handled events, and so their statement, to keep about this many `MiB` (default: keep all)")
+	history := cmd.Flags().Uint32("max-history-mib", 0, "delete the oldest handled events, and so their memos, to keep about this many `MiB` (default: keep all)")
 	noBookmark := cmd.Flags().Bool("no-bookmark", false, "the software never moves the bookmark: go on consuming past 128 MiB of unhandled notes, though a standby then lacks the oldest")
 	cmd.Flags().Bool(yieldFlag, false, "exit with 5 if the desk was last started elsewhere, or once it is fenced; for a service that restarts")
 	addCreditFlag(cmd)
@@ -54,7 +54,7 @@ idempotency key that the earlier one paid is not paid again.
 		}
 		stated.desk = true
 		cfg := deskd.Config{Client: s.Client, Timeout: s.flags.timeout, Key: s.key, Listen: *listen, MaxHistory: uint64(*history) << 20,
-			Admin: *admin, TokenExpires: s.flags.tokenExpires, Log: asService(cmd, textLog)}
+			Admin: *admin, Statement: s.serveStatement, TokenExpires: s.flags.tokenExpires, Log: asService(cmd, textLog)}
 		cfg.Ready = func(endpoint deskd.Endpoint, info deskd.Info) {
 			if err := emitDesk(cmd, endpoint, info); err != nil {
 				cfg.Log.Warn("could not print the API's address", "error", err)

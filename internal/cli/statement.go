@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"bufio"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"io"
 	"math/big"
 	"regexp"
 	"slices"
@@ -31,6 +34,8 @@ const (
 	kindRaised     = "raised"
 	kindLowered    = "lowered"
 	kindGap        = "gap"
+	kindOpening    = "opening"
+	kindClosing    = "closing"
 )
 
 // An entry is one line of a statement.
@@ -231,7 +236,7 @@ func (e entry) String() string {
 
 func statementCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "statement --key FILE [--json | --csv]",
+		Use:   "statement --key FILE [--from WHEN] [--to WHEN] [--party ADDRESS] [--json | --csv]",
 		Short: "List the notes that the key received and paid, with their memos",
 		Long: `List the notes that the key received and paid, oldest first, dated by the key's
 own clock. It reads the writer's --state, or asks the running desk. What those lack
@@ -239,25 +244,85 @@ comes from the key's chain, which has each movement of money, but memos only for
 wallet's account. A wallet's advices that still wait come last. It consumes nothing,
 and fences no writer.
 
+--from and --to take a day in UTC, a time such as 2027-01-31T17:00:00+01:00, or how
+long ago, such as 90m. They add the opening and closing balance of each asset, which
+are of all parties. With a teller's key, --wallet lists the changes to one account.
+
 In CSV, control characters are escaped, and text that a spreadsheet would take for a
 formula gets an apostrophe in front. JSON has the exact text.`,
-		Example: "  noterelay statement --key net/desks/0.key --csv > statement.csv",
+		Example: "  noterelay statement --key net/desks/0.key --from 2027-01-01 --to 2027-01-31 --csv > statement.csv",
 	}
 	asCSV := cmd.Flags().Bool("csv", false, "print CSV, with a header")
-	after := cmd.Flags().Uint64("after", 0, "start after this transition's `number`")
-	return asKeyHolder(cmd, "a desk or a wallet", func(s *session) error {
-		write := func(e entry) error { _, err := fmt.Fprintln(cmd.OutOrStdout(), e); return err }
-		switch table := csv.NewWriter(cmd.OutOrStdout()); {
+	cmd.Flags().Uint64("after", 0, "start after this transition's `number`")
+	cmd.Flags().String("from", "", "start at this `moment`")
+	cmd.Flags().String("to", "", "end before this `moment`, or with this day")
+	cmd.Flags().String("party", "", "list only the rows that name this `address`")
+	cmd.Flags().String("wallet", "", "as a teller, answer for the wallet with this `address`")
+	cmd.Flags().Bool("balances", false, "add the opening and closing balances, even with no dates")
+	return asKeyHolder(cmd, "a desk, a teller or a wallet", func(s *session) error {
+		given := map[string]string{}
+		for _, name := range []string{"after", "from", "to", "party", "wallet", "balances"} {
+			if flag := cmd.Flag(name); flag.Changed {
+				given[name] = flag.Value.String()
+			}
+		}
+		q, err := parseQuery(given, "--", time.Now())
+		form := inWords
+		switch {
+		case err != nil:
+			return err
+		case given["party"] != "" && given["wallet"] != "":
+			return badInput(errors.New("a teller's chain does not say whom a wallet dealt with: give --party with the wallet's own key"))
 		case *asCSV && wantsJSON(cmd):
 			return badInput(errors.New("give --json or --csv, not both"))
 		case wantsJSON(cmd):
-			write = func(e entry) error { return writeJSON(cmd.OutOrStdout(), e) }
+			form = inJSON
 		case *asCSV:
-			write = func(e entry) error { return table.WriteAll([][]string{e.record()}) }
-			if err := table.WriteAll([][]string{csvColumns}); err != nil {
-				return err
-			}
+			form = inCSV
 		}
-		return s.writeStatement(*after, write)
+		l := &ledger{Client: s.Client, ctx: cmd.Context(), key: s.key, history: s.historyTo}
+		l.warn = func(format string, args ...any) { progress(cmd, format, args...) }
+		return l.print(&q, form, cmd.OutOrStdout())
 	})
+}
+
+// A row is an entry or a balance.
+type row interface {
+	fmt.Stringer
+	record() []string
+}
+
+// A rowForm is how a statement is printed.
+type rowForm uint8
+
+const (
+	inWords rowForm = iota
+	inJSON
+	inCSV
+)
+
+// print writes nothing if it fails before the first row.
+func (l *ledger) print(q *query, form rowForm, to io.Writer) error {
+	out, rows := bufio.NewWriterSize(to, 64<<10), 0
+	table := csv.NewWriter(out) // which shares that buffer
+	if form == inCSV {
+		_ = table.Write(csvColumns) // a failure shows in the flush
+	}
+	err := l.answer(q, func(r row) (err error) {
+		rows++
+		switch form {
+		case inJSON:
+			err = writeJSON(out, r)
+		case inCSV:
+			err = table.Write(r.record())
+		case inWords:
+			_, err = fmt.Fprintln(out, r)
+		}
+		return err
+	})
+	if err != nil && rows == 0 {
+		return err
+	}
+	table.Flush()
+	return cmp.Or(err, out.Flush())
 }

@@ -31,9 +31,23 @@ const slowHead = 50 * time.Millisecond
 
 var errDown = errors.New("no majority of the operators can be reached")
 
+// An eventLog yields a writer's events after a number. It first tells ends which transition is the last so far.
+type eventLog func(after uint64, ends func(client.Leaf)) iter.Seq2[*deskd.Event, error]
+
+// A ledger is what a statement is made from.
+type ledger struct {
+	*client.Client
+	ctx     context.Context
+	key     client.Key
+	history eventLog
+	warn    func(format string, args ...any)
+
+	needsChain bool // it fails in an outage, and does not make do with the events
+}
+
 // A statement is being written.
 type statement struct {
-	*session
+	*ledger
 	out      func(entry) error
 	covered  uint64 // the last transition that it has dealt with
 	entries  int
@@ -58,13 +72,13 @@ type advice struct {
 	entry    uint64
 }
 
-func (s *session) writeStatement(after uint64, write func(entry) error) error {
-	st := &statement{session: s, out: write, covered: after, stop: func() {}, advised: map[advice]bool{}}
+func (l *ledger) writeStatement(after, upTo uint64, write func(entry) error) error {
+	st := &statement{ledger: l, out: write, covered: after, stop: func() {}, advised: map[advice]bool{}}
 	defer func() { st.stop() }()
-	st.head, st.unreached = s.headUnlessDown() // first, so that a running writer's events reach it
+	st.head, st.unreached = l.headUnlessDown() // first, so that a running writer's events reach it
 	waiting := st.waitingAdvices()
-	for event, err := range s.historyTo(after, st.compare) {
-		if err == nil && st.isLost(event) {
+	for event, err := range l.history(after, st.compare) {
+		if err == nil && (event.Number > upTo || st.isLost(event)) {
 			break
 		}
 		if err == nil {
@@ -75,7 +89,7 @@ func (s *session) writeStatement(after uint64, write func(entry) error) error {
 		}
 	}
 	hasNothing := st.covered == 0
-	if err := st.fill(st.head.Number, nil, gapElsewhere); err != nil {
+	if err := st.fill(min(st.head.Number, upTo), nil, gapElsewhere); err != nil {
 		return err
 	}
 	for i := range waiting {
@@ -84,14 +98,14 @@ func (s *session) writeStatement(after uint64, write func(entry) error) error {
 	switch err := errors.Join(st.write(waiting), st.endGap()); {
 	case err != nil:
 		return err
-	case st.unreached != nil && hasNothing:
+	case st.unreached != nil && (hasNothing || l.needsChain):
 		return st.unreached
 	case st.unreached != nil:
-		progress(s.cmd, "The chain could not be read, so this has only what the --state has: %s", printable(st.unreached.Error()))
+		l.warn("The chain could not be read, so this has only what the --state has: %s", printable(st.unreached.Error()))
 	case st.astray:
-		progress(s.cmd, "Only what the chain has is listed, since %v.", errFolderAstray)
+		l.warn("Only what the chain has is listed, since %v.", errFolderAstray)
 	case st.entries == 0 && after == 0:
-		progress(s.cmd, "No notes are on record.")
+		l.warn("No notes are on record.")
 	}
 	return nil
 }
@@ -106,7 +120,7 @@ func (st *statement) waitingAdvices() (entries []entry) {
 	if !st.mayHaveAccounts() {
 		return nil
 	}
-	for note, err := range st.Inbox(st.cmd.Context(), st.key) {
+	for note, err := range st.Inbox(st.ctx, st.key) {
 		if err != nil {
 			st.unreached = err
 			return nil
@@ -116,29 +130,32 @@ func (st *statement) waitingAdvices() (entries []entry) {
 		}
 	}
 	slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(a.advice, b.advice) })
-	st.head, st.unreached = st.Head(st.cmd.Context(), st.key, st.key.Address())
+	st.head, st.unreached = st.Head(st.ctx, st.key, st.key.Address())
 	return entries
 }
 
 // headUnlessDown reads the chain's head, but gives up early if a majority of the operators turn its connections away.
-func (s *session) headUnlessDown() (client.Header, error) {
-	ctx, cancel := context.WithCancelCause(s.cmd.Context())
+func (l *ledger) headUnlessDown() (client.Header, error) {
+	if l.needsChain {
+		return l.Head(l.ctx, l.key, l.key.Address())
+	}
+	ctx, cancel := context.WithCancelCause(l.ctx)
 	defer cancel(nil)
 	defer time.AfterFunc(slowHead, func() {
 		soon, stop := context.WithTimeout(ctx, time.Second) // silence may be a slow line, which the timeout is for
 		defer stop()
-		all := s.Status(soon).Operators
+		all := l.Status(soon).Operators
 		up := slices.DeleteFunc(slices.Clone(all), func(o client.OperatorStatus) bool { return o.Err != nil })
 		if len(up) <= len(all)/2 && soon.Err() == nil {
 			cancel(errDown)
 		}
 	}).Stop()
-	return s.Head(ctx, s.key, s.key.Address())
+	return l.Head(ctx, l.key, l.key.Address())
 }
 
 // compare asks whether the chain has the folder's last transition, and so all of them.
 func (st *statement) compare(last client.Leaf) {
-	ctx := st.cmd.Context()
+	ctx := st.ctx
 	switch {
 	case last.Number == 0 && errors.Is(st.unreached, errDown): // there is nothing to print, so the operators are worth a wait
 		st.head, st.unreached = st.Head(ctx, st.key, st.key.Address())
@@ -204,7 +221,7 @@ func explains(entries []entry, before, after map[string]string) bool {
 	return expected != nil && maps.Equal(expected, after)
 }
 
-var signs = map[string]int64{kindReceived: 1, kindPaid: -1}
+var signs = map[string]int64{kindReceived: 1, kindRaised: 1, kindPaid: -1, kindLowered: -1, kindTakenBack: -1}
 
 // fill writes the transitions up to a number. It has some entries of the last already.
 func (st *statement) fill(upTo uint64, own []entry, reason string) error {
@@ -240,7 +257,7 @@ func (st *statement) posting(number uint64) *client.Posting {
 	for fresh := false; st.unreached == nil; {
 		if st.next == nil || number <= st.read || number > st.read+nearPostings {
 			st.stop()
-			st.next, st.stop = iter.Pull2(st.Postings(st.cmd.Context(), st.key, number-1, 0))
+			st.next, st.stop = iter.Pull2(st.Postings(st.ctx, st.key, number-1, 0))
 			st.read, fresh = number-1, true
 		}
 		posting, err, more := st.next()
@@ -313,7 +330,11 @@ func (st *statement) write(entries []entry) error {
 	return nil
 }
 
+// endGap comes before each row, and last.
 func (st *statement) endGap() error {
+	if st.needsChain && st.unreached != nil {
+		return st.unreached
+	}
 	gap := st.gap
 	if gap == nil {
 		return nil

@@ -25,6 +25,28 @@ func ReadRecords(ctx context.Context, shelf Shelf, f File, first uint64) (Record
 	return readPart[Records](ctx, shelf, f, first)
 }
 
+// FindRecord returns one record's value, or nil.
+func FindRecord(ctx context.Context, shelf Shelf, f File, key string) ([]byte, error) {
+	for first, end := uint64(0), f.Pages; first < end; {
+		var page Records
+		middle := first + (end-first)/2
+		if err := shelf.Get(ctx, f.pageName(middle), &page); err != nil {
+			return nil, err
+		}
+		switch i, found := slices.BinarySearchFunc(page, key, func(e ledger.Edit, key string) int { return cmp.Compare(e.Key, key) }); {
+		case found:
+			return page[i].Value, nil
+		case i == 0:
+			end = middle
+		case i == len(page):
+			first = middle + 1
+		default:
+			return nil, nil
+		}
+	}
+	return nil, nil
+}
+
 // mergeRecords writes the records of a file again, with the edits of a tail.
 func mergeRecords(ctx context.Context, shelf Shelf, old File, tail *Tail) (File, error) {
 	edits := tail.Records

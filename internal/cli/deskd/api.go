@@ -36,6 +36,8 @@ type api struct {
 	stopped context.Context
 	monitor *monitor
 
+	writeStatement Statement
+
 	openBytes atomic.Int64
 }
 
@@ -59,6 +61,7 @@ func (a *api) routes() map[string]handler {
 		"GET /v1/suspense":  a.suspense,
 		"POST /v1/suspense": a.settle,
 		"GET /v1/events":    a.events,
+		"GET /v1/statement": a.statement,
 		"PUT /v1/bookmark":  a.setPlace((*client.Writer).SetBookmark, (*client.Writer).Bookmark),
 		"PUT /v1/cursor":    a.setPlace((*client.Writer).SetCursor, (*client.Writer).Cursor),
 		"POST /v1/stop":     a.shutDown,

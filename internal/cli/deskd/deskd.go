@@ -45,11 +45,12 @@ type Config struct {
 	SecretFile string               // made if it is missing
 	Board      Board                // the first folder must be writable
 	Log        *slog.Logger
+	Statement  Statement            // serves GET /v1/statement
 	Ready      func(Endpoint, Info) // called once the desk is the writer, and serves
 	// Announce, if set, is called just before Ready. With confirm it can learn whether the desk is still the writer.
 	Announce func(confirm func(context.Context) error)
 	// MaxHistory bounds the stored events that are handled, in bytes, so that the state folder stops growing with them.
-	// It is off by default, since they are the only copy of the statement. Set it if the software keeps
+	// It is off by default, since they are the only copy of the memos. Set it if the software keeps
 	// its own record of what it handles. See journal/desk-service.md.
 	MaxHistory uint64
 
@@ -75,6 +76,7 @@ type desk struct {
 func Run(ctx context.Context, cfg Config) error {
 	d := &desk{Config: cfg, hints: rate.Sometimes{Interval: 10 * time.Second}}
 	d.nearLimit.Interval, d.overLimit.Interval, d.atLimit.Interval = warnEvery, warnEvery, warnEvery
+	d.writeStatement = cfg.Statement
 	d.monitor = newMonitor(&d.api, cfg.TokenExpires)
 	d.stopped, d.stop = context.WithCancel(ctx)
 	defer d.stop()

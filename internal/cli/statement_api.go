@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"iter"
+	"time"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/cli/deskd"
+)
+
+// serveStatement is a running desk's deskd.Statement. A response has no place for a warning, so it is whole or it fails.
+func (s *session) serveStatement(ctx context.Context, writer *client.Writer, given map[string]string, asCSV bool, out io.Writer) error {
+	q, err := parseQuery(given, "", time.Now())
+	if err != nil {
+		return err
+	}
+	l := &ledger{Client: s.Client, ctx: ctx, key: s.key, history: historyOf(writer), warn: func(string, ...any) {}, needsChain: true}
+	if asCSV {
+		return l.print(&q, inCSV, out)
+	}
+	return l.print(&q, inJSON, out)
+}
+
+// historyOf goes on past events that are deleted while it reads.
+func historyOf(writer *client.Writer) eventLog {
+	return func(after uint64, ends func(client.Leaf)) iter.Seq2[*deskd.Event, error] {
+		return func(yield func(*deskd.Event, error) bool) {
+			ends(writer.Last())
+			for again := true; again; {
+				trimmed := writer.Trimmed()
+				if !yieldDeleted(after, trimmed, yield) {
+					return
+				}
+				after, again = max(after, trimmed), false
+				for event, err := range writer.Events(after) {
+					if err != nil {
+						again = writer.Trimmed() > after
+						if !again {
+							yield(nil, err)
+						}
+						break
+					}
+					after = event.Number
+					if !yield(deskd.EventOf(event), nil) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
