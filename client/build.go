@@ -8,6 +8,7 @@ import (
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/money"
 )
 
 // consumeEvery spaces out the transitions that only consume, since nobody waits for those.
@@ -96,6 +97,9 @@ func (d drafting) End() (*writer.Transition, error) {
 	w.askForDraft(d.draft)
 	if d.draft.spoilt() != nil || d.empty() && !w.mustWrite(now) && w.untilBookmark(now) > 0 {
 		return nil, d.draft.spoilt()
+	}
+	if !d.draft.opaque {
+		d.draft.RecordFlows(d.draft.number, money.FoldEvery)
 	}
 	var snapshot uint64
 	snapshot, p.repeated = w.draftSnapshot(d.draft, w.tip().Number+1)

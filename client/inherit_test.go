@@ -14,6 +14,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/money"
 	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/testnet"
 	"noterelay.example/noterelay/internal/testnet/try"
@@ -80,7 +81,7 @@ func TestATakeoverOfALargeChainEndsWithItsLastEdits(t *testing.T) {
 		try.OK(t, standby.Claim(t.Context()))
 		want := map[string]string{ledger.OwedKey(wallet(0), "USD"): string(codec.Encode(&ledger.Sum{Lo: transitions}))}
 		got := try.Value(standby.Register())
-		for _, converted := range []string{upgrade.VersionKey, upgrade.UnsweptKey} {
+		for _, converted := range []string{upgrade.VersionKey, upgrade.UnsweptKey, money.FlowTable} {
 			want[converted] = got[converted]
 		}
 		if !maps.Equal(got, want) {

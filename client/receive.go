@@ -36,6 +36,7 @@ func (w *Writer) Follow(ctx context.Context) error {
 	defer opening.Wait()
 	defer cancel()
 	opening.Go(func() { w.keepAccountsOpen(ctx) })
+	opening.Go(func() { w.keepAnswering(ctx) })
 	return w.turns.follow(ctx, func(ctx context.Context) error { return w.receive(ctx, true) })
 }
 

@@ -105,6 +105,9 @@ func (c *Client) amend(ctx context.Context, key Key, p *Proposal, approvals []Ap
 	if removes && !abandon {
 		amendment.Farewell, err = c.takeLeave(ctx, key, p)
 	}
+	if err == nil && !abandon && slices.Contains(p.Leavers(), key.Address()) {
+		err = onlyIfPassing(ctx, c.leaveLastAnswer(ctx, key, p)) // full disks must not keep a desk from leaving
+	}
 	var committed *Stretch
 	if err == nil {
 		committed, err = c.submitAmendment(ctx, key, &amendment)

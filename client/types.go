@@ -84,7 +84,7 @@ func SaveKey(path string, key Key) error { return files.WriteKey(path, key) }
 
 // A Proof is something that can be saved, and verified offline.
 type Proof interface {
-	*Receipt | *Stretch | *Root | *Disclosure
+	*Receipt | *Stretch | *Root | *Disclosure | *Report
 	codec.Value
 }
 

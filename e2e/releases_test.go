@@ -62,6 +62,7 @@ func TestTheMoneyOfEveryReleaseAddsUpAfterTheUpgrade(t *testing.T) {
 			}
 			c.total().prints(fmt.Sprintf(`"total":"%d"`, deposited))
 			c.as("net/auditor.key", "audit").exits(0)
+			c.closeWith(c.desks(), "--expect", fmt.Sprint("USD=", deposited)).exits(0)
 		})
 	}
 }

@@ -20,8 +20,9 @@ func liveCommand() *cobra.Command {
 		Short: "Print links to the operators' live pages",
 		Long: `Print a link to each operator's live page. A link holds a ticket, which shows the page and
 can do nothing else. With the key of a desk or an auditor, it also holds a pass that shows
-the account's root and its desks' mailboxes. The token and the key are not in the link.
-Revoking the token ends the link early.`,
+the account's root, its desks' mailboxes and its last close. The token and the key are not in
+the link. Revoking the token ends the link early, but with any other token its holder can
+still read the totals of later closes.`,
 		Example: "  noterelay live --account net/treasury.toml --key net/auditor.key",
 	}
 	accountFile := cmd.Flags().String("account", "", "the `file` of the account to show")
@@ -91,13 +92,13 @@ func (s *session) viewPass(accountFile, keyFile string, token *format.Token, lif
 			return nil, fmt.Errorf("the root cannot be read, and no operator knows of a desk that has joined; leave out --account and --key for a link without it: %w", err)
 		}
 		progress(s.cmd, "The root cannot be read now, and the page will show it once it can: %s", printable(err.Error()))
-		return web.NewPass(s.Network(), key, desk, token, expires), nil
+		return web.NewPass(s.Network(), key, desk, token, expires).ShowCloses(s.Network(), key, account), nil
 	}
 	bound := slices.IndexFunc(root.Leaves, func(l client.Leaf) bool { return l.Number > 0 })
 	if bound < 0 {
 		return nil, fmt.Errorf("no desk of %s is in its root yet; try again once one has written", accountFile)
 	}
-	return web.NewPass(s.Network(), key, root.Leaves[bound].Partition, token, expires), nil
+	return web.NewPass(s.Network(), key, root.Leaves[bound].Partition, token, expires).ShowCloses(s.Network(), key, account), nil
 }
 
 // anyJoinedDesk returns a desk from whose chain a page can learn the account.

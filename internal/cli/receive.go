@@ -207,6 +207,7 @@ func (s *session) receiveAll(writer *client.Writer) error {
 		err := s.printConsumed(writer, writer.Receive)
 		if err == nil {
 			s.publishRefusals(writer)
+			s.answerCloses(writer)
 			return s.mentionHeldReturns(writer)
 		}
 		if !errors.Is(err, client.ErrUnhandled) || writer.Unhandled().Full {

@@ -19,11 +19,12 @@ const leftOutOfTotal = "payments that are on their way between members or not de
 
 var expectedFigure = regexp.MustCompile(`^([!-~]+)=([0-9]{1,50})$`)
 
+func addTotalsFlag(cmd *cobra.Command) *[]string {
+	return cmd.Flags().StringArray("expect", nil, "the total that the books should show, as `ASSET=AMOUNT`; repeat it for each asset")
+}
+
 // parseExpected returns the figures of --expect by asset, in their shortest digits.
-func parseExpected(figures []string, withTotal bool) (map[string]string, error) {
-	if len(figures) > 0 && !withTotal {
-		return nil, errors.New("give --total too")
-	}
+func parseExpected(figures []string) (map[string]string, error) {
 	expected := map[string]string{}
 	for _, figure := range figures {
 		parts := expectedFigure.FindStringSubmatch(figure)

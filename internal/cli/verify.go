@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,16 +15,17 @@ import (
 func verifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "verify FILE...",
-		Short: "Verify saved receipts, certificates, roots, proofs and disclosures, offline",
-		Long: `Verify what 'save', 'prove' and 'disclose' wrote, and print what each file shows.
+		Short: "Verify reports, receipts, certificates, roots, proofs and disclosures, offline",
+		Long: `Verify what 'close', 'save', 'prove' and 'disclose' wrote, and print what each file shows.
 It needs only the network file: no key, no token and no connection. It exits with 1
 if a proof does not hold, is about an empty root, or discloses a desk a second time.
+So it does if a report shows wrong books, or another total than --expect gives.
 
 Anyone can found an account, and a balance can move between two roots. So disclosures
 of different desks must be against one root. Without --account or --root, a disclosure
 must be of an account that the network file trusts, if it names any.
 
---total adds up what the desks hold and what the tellers owe to wallets. It needs --account,
+--total adds up disclosed balances, where 'close' would show none. It needs --account,
 --root, and a disclosure of each. While payments between them are on their way,
 the total is not final. With --expect, it exits with 1 unless the total is final and is
 that figure, and 0 for every other asset.`,
@@ -33,7 +35,7 @@ that figure, and 0 for every other asset.`,
 	accountFile := cmd.Flags().String("account", "", "accept only proofs of the account in this `file`")
 	cmd.Flags().String("root", "", "accept only proofs against the root in this `file`")
 	total := cmd.Flags().Bool("total", false, "total the treasury, and fail unless every desk is disclosed")
-	figures := cmd.Flags().StringArray("expect", nil, "the total that the books should show, as `ASSET=AMOUNT`; repeat it for each asset")
+	figures := addTotalsFlag(cmd)
 	loadNetwork := addNetworkFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) (err error) {
 		var v evidence.Verifier
@@ -54,13 +56,16 @@ that figure, and 0 for every other asset.`,
 		if *total && (v.Account == nil || v.Root == nil) {
 			return flagError("total", errors.New("give --account and --root too, which say what desks there are"))
 		}
-		expected, err := parseExpected(*figures, *total)
+		expected, err := parseExpected(*figures)
+		if len(*figures) > 0 && !*total && !slices.ContainsFunc(paths, mayBeReport) {
+			err = errors.New("give --total too, or the report of a close")
+		}
 		if err != nil {
 			return flagError("expect", err)
 		}
 		set := evidence.Set{Verifier: v}
 		for _, path := range paths {
-			err = errors.Join(err, verifyFile(cmd, &set, path))
+			err = errors.Join(err, verifyFile(cmd, &set, path, expected))
 		}
 		if *total && err == nil {
 			return emitTotal(cmd, &set, expected)
@@ -80,7 +85,14 @@ type findingReport struct {
 	*evidence.Finding
 }
 
-func verifyFile(cmd *cobra.Command, set *evidence.Set, path string) error {
+// mayBeReport holds for a file that cannot be read too, whose own error says more.
+func mayBeReport(path string) bool {
+	proof, err := evidence.Load(path)
+	_, is := proof.(*client.Report)
+	return is || err != nil
+}
+
+func verifyFile(cmd *cobra.Command, set *evidence.Set, path string, expected map[string]string) error {
 	proof, err := evidence.Load(path)
 	err = badInput(err)
 	if err == nil {
@@ -89,6 +101,10 @@ func verifyFile(cmd *cobra.Command, set *evidence.Set, path string) error {
 		if err == nil {
 			if finding.Account != (client.Hash{}) && !set.Vouches(finding.Account) {
 				progress(cmd, "Anyone can found an account, and nothing says that the one in %q is yours: give --account.", path)
+			}
+			if finding.Close != nil {
+				finding.Close.Expect(expected)
+				return emitVerdict(cmd, path, printable(path)+": a close, signed by the auditor "+finding.Close.Auditor.String(), finding.Close)
 			}
 			return emitFinding(cmd, path, "verified", finding)
 		}

@@ -17,7 +17,12 @@ import (
 	"golang.org/x/text/transform"
 )
 
-const maxFileBytes = 4 << 20
+const (
+	maxFileBytes = 4 << 20
+	// The report of a close has a proof for each member and asset.
+	maxReportBytes = 1 << 30
+	reportStart    = "-----BEGIN NOTERELAY REPORT"
+)
 
 var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
@@ -27,12 +32,17 @@ func ReadText(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(f, unicode.BOMOverride(transform.Nop)), maxFileBytes+1))
+	reader, limit := transform.NewReader(f, unicode.BOMOverride(transform.Nop)), maxFileBytes
+	text, err := io.ReadAll(io.LimitReader(reader, maxFileBytes+1))
+	if err == nil && len(text) > limit && bytes.Contains(text, []byte(reportStart)) {
+		limit = maxReportBytes
+		text, err = io.ReadAll(io.LimitReader(io.MultiReader(bytes.NewReader(text), reader), maxReportBytes+1))
+	}
 	if err := errors.Join(err, f.Close()); err != nil {
 		return nil, err
 	}
-	if len(text) > maxFileBytes {
-		return nil, fmt.Errorf("%s is over the limit of %d bytes: is it the right file?", path, maxFileBytes)
+	if len(text) > limit {
+		return nil, fmt.Errorf("%s is over the limit of %d bytes: is it the right file?", path, limit)
 	}
 	if bytes.IndexByte(text, 0) >= 0 {
 		return nil, fmt.Errorf("%s is not plain text, or is in an unknown encoding: save it as UTF-8 text", path)

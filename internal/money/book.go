@@ -47,7 +47,11 @@ func (d *Draft) Book(note *Note) Verdict {
 	if d.facts.isTeller() {
 		limit = orderRoom
 	}
-	return d.step(limit, func() Verdict { return d.book(note) })
+	return d.step(limit, func() Verdict {
+		verdict := d.book(note)
+		d.flowsIn(note) // second, since booking opens a bounce
+		return verdict
+	})
 }
 
 // clip cuts a text to what a slip.Why holds.
@@ -151,6 +155,8 @@ func (d *Draft) accept(note *Note, asset string, sum uint64) slip.Why {
 		return slip.Why{Reason: slip.Untrusted}
 	case !d.credit(asset, uint128.From64(sum), assets):
 		return slip.Why{Reason: slip.ManyAssets}
+	case !d.facts.isColleague(note.Stamp):
+		d.flow(Deposited, note.From, 0, asset, uint128.From64(sum))
 	}
 	return slip.Why{}
 }

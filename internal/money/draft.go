@@ -62,6 +62,9 @@ type Draft struct {
 	register Register
 	err      error
 
+	before ledger.Balances
+	flows  []Flow // the first flowCount stand
+
 	// What the step under way has changed, and the first fact that it lacks.
 	undo []func()
 	need Need
@@ -73,6 +76,8 @@ type Used struct {
 	Sealed    int  // bytes of outputs
 	Strangers int  // of Facts.Strangers
 	Unlists   bool // it has dropped balances of 0, so its change must be a checkpoint
+	flowCount int
+	pageRoom  int // of Change, set aside for those flows
 }
 
 // room is what a draft may hold after a step, unless that is its first.
@@ -93,7 +98,7 @@ var (
 
 // NewDraft begins the transition after the one that left these balances.
 func NewDraft(facts *Facts, register Register, balances ledger.Balances) *Draft {
-	return &Draft{Balances: slices.Clone(balances), Edits: map[string][]byte{}, facts: facts, register: register}
+	return &Draft{Balances: slices.Clone(balances), Edits: map[string][]byte{}, facts: facts, register: register, before: balances}
 }
 
 // Err returns the error of a read of the register, which spoils the whole draft.
@@ -187,7 +192,13 @@ func (d *Draft) set(key string, value []byte) {
 	d.Change += len(value) - len(old)
 }
 
+// send makes an output. Any of the treasury's money in it goes to a member.
 func (d *Draft) send(to format.Address, s slip.Slip) {
+	d.flowsOf(s, ToMember, to, 0)
+	d.output(to, s)
+}
+
+func (d *Draft) output(to format.Address, s slip.Slip) {
 	d.Outputs = append(d.Outputs, Output{to, s})
 	d.Sealed += seal.SlipOverhead
 	switch s := s.(type) {

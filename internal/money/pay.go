@@ -70,6 +70,9 @@ func (d *Draft) forward(t *slip.Transfer, anothers bool) slip.Reason {
 		return slip.PayeeFull
 	case payout:
 		d.add(d.payoutKey(d.facts.Self, &t.Payment), amountOf(&t.Payment))
+		d.flow(PaidOut, to, 0, t.Asset, amountOf(&t.Payment))
+		d.output(to, t)
+		return slip.None
 	}
 	d.send(to, t)
 	return slip.None

@@ -93,6 +93,9 @@ func (d *Draft) takeBack(key string, from format.Address, r *slip.Return) bool {
 		return false
 	}
 	speaks := from == r.Payee || slices.Contains(d.ask(Need{Question: Heirs, Desk: r.Payee}).Heirs, from)
+	if speaks && strings.HasPrefix(key, ledger.PaidOutPrefix) {
+		d.flow(PaidBack, r.Payee, 0, r.Asset, amountOf(&r.Payment))
+	}
 	return speaks && d.take(key, amountOf(&r.Payment))
 }
 

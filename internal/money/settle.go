@@ -27,6 +27,7 @@ func (d *Draft) Settle(key string, s Settlement) Verdict {
 		}
 		if s.WrittenOff > 0 {
 			d.add(WrittenOffKey(held.Owner, held.Asset), amount{Lo: s.WrittenOff})
+			d.flow(PaidOut, d.facts.bankOf(held.Owner), 0, held.Asset, amount{Lo: s.WrittenOff})
 		}
 		p := slip.Payment{Payer: d.facts.Self, Payee: s.To, Ref: s.Ref, Asset: held.Asset, Amount: s.Amount}
 		switch keeps := s.To == d.facts.Self && !d.facts.isTeller(); {

@@ -39,13 +39,11 @@ func (d *Draft) Sweep(keys []string) Verdict {
 // isOwed reports whether a debt is a wallet's. Only a person can tell whether one to a bank was settled outside, so that goes to suspense.
 // One to an elder is void, since that desk credits the payments themselves. A desk that joined later does not.
 func (d *Draft) isOwed(debt slip.Holding) bool {
-	isOwner := func(a format.Address) bool { return slip.WalletOf(a) == debt.Owner }
-	if slices.ContainsFunc(d.facts.Account.AllBanks(), isOwner) {
+	if d.facts.bankOf(debt.Owner) != (format.Address{}) {
 		d.add(SuspenseKey(debt.Owner, debt.Asset), amount(debt.Amount))
 		return false
 	}
-	i := slices.IndexFunc(d.facts.Account.Partitions, isOwner)
-	return i < 0 || !d.isElder(d.facts.Account.Partitions[i])
+	return !d.isVoid(debt)
 }
 
 func (d *Draft) isElder(desk format.Address) bool {

@@ -29,22 +29,11 @@ func (s *show) check(ctx context.Context) (Summary, error) {
 	total.Height = root.Height()
 	s.say("  ok  the auditor verified root %.16s… and all %d transitions under it, with no desk's key", root.Tree(s.watcher.Network()).Root(), total.Height)
 
-	held, desksErr := s.disclosedSum(ctx, root, s.keys)
-	inWallets, tellersErr := s.disclosedSum(ctx, root, s.tellers)
-	if err := errors.Join(desksErr, tellersErr); err != nil {
-		return total.Summary, err
-	}
-	deposited := uint64(deposit * len(s.desks))
-	if !held.Add(inWallets).Equals64(deposited) {
-		return total.Summary, fmt.Errorf("the desks hold %v cents and the tellers %v, but the bank paid in %d", held, inWallets, deposited)
-	}
-	s.say("  ok  what %d desks and %d tellers disclose against that root adds up to the %d cents that the bank paid in", len(s.desks), len(s.tellers), deposited)
-
 	if left := s.forger.State().Balances.Of(asset); !left.Equals64(deposit) {
 		return total.Summary, fmt.Errorf("the forger has %v of its %d made-up cents", left, deposit)
 	}
 	s.say("  ok  desks took %d purchases that tellers had paid, and sent all %d of a forger's back", total.purchases, total.sentBack)
-	return total.Summary, nil
+	return total.Summary, s.closeBooks(ctx)
 }
 
 func (s *show) settle(ctx context.Context) (total totals, _ error) {
@@ -75,18 +64,20 @@ func (s *show) audit(ctx context.Context) (*client.Root, error) {
 	return s.watcher.Audit(ctx, s.auditor, s.account, nil, nil)
 }
 
-func (s *show) disclosedSum(ctx context.Context, root *client.Root, keys []client.Key) (sum client.Amount, err error) {
-	for _, key := range keys {
-		disclosure, err := s.traders.Disclose(ctx, key, root)
-		if err == nil {
-			err = disclosure.Verify(s.watcher.Network(), s.account, root)
-		}
-		if err != nil {
-			return sum, fmt.Errorf("disclose the balance of %v: %w", key.Address(), err)
-		}
-		sum = sum.Add(disclosure.Balances.Of(asset))
+func (s *show) closeBooks(ctx context.Context) error {
+	began, deposited := time.Now(), fmt.Sprint(deposit*len(s.desks))
+	verdict, _, err := s.watcher.CloseBooks(ctx, s.auditor, s.account, client.CloseOptions{Wait: patience, Expect: map[string]string{asset: deposited}})
+	switch {
+	case err != nil:
+		return fmt.Errorf("close the books: %w", err)
+	case len(verdict.Faults) > 0:
+		return errors.New(verdict.Faults[0].Text)
+	case len(verdict.Waits) > 0:
+		return fmt.Errorf("the close still waits for %v: %s", verdict.Waits[0].Member, verdict.Waits[0].Why)
 	}
-	return sum, nil
+	s.say("  ok  the auditor closed the books of %d desks and %d tellers in %.1f s, and saw no desk's balance:", verdict.Desks, verdict.Tellers, time.Since(began).Seconds())
+	s.say("      of the %s cents that the bank paid in, desks hold %v and wallets are owed %v", deposited, verdict.Totals[0].Held, verdict.Totals[0].Owed)
+	return nil
 }
 
 func await(ctx context.Context, what string, holds func() (bool, error)) error {

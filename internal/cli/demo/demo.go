@@ -11,7 +11,6 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/devnet"
-	"noterelay.example/noterelay/internal/files"
 )
 
 const (
@@ -62,13 +61,6 @@ func Run(ctx context.Context, out io.Writer, keep bool) (summary Summary, err er
 	if err != nil {
 		return summary, err
 	}
-	tellers, err := files.ReadTellerKeys(s.local.TellerHost().Dir)
-	if err != nil {
-		return summary, err
-	}
-	for _, teller := range tellers {
-		s.tellers = append(s.tellers, teller.Key)
-	}
 	link, err := s.link(ctx)
 	if err != nil {
 		return summary, err
@@ -90,7 +82,6 @@ type show struct {
 	out     io.Writer
 	local   *devnet.Net
 	auditor client.Key
-	tellers []client.Key
 	began   time.Time
 }
 

@@ -28,7 +28,7 @@ func (s *show) link(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	pass := web.NewPass(network, s.auditor, s.account.Partitions[0], &token, time.Now().Add(passLife))
+	pass := web.NewPass(network, s.auditor, s.account.Partitions[0], &token, time.Now().Add(passLife)).ShowCloses(network, s.auditor, s.account)
 	return web.Link(network.Operators[host], ticket, pass), nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"noterelay.example/noterelay/internal/books"
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -24,13 +25,14 @@ type Finding struct {
 	Balances  *ledger.Balances `json:"balances,omitempty"`
 	Owed      *ledger.Balances `json:"owed,omitempty"` // to wallets
 	*Unsettled
+	Close *books.Verdict `json:"-"`
 
 	latest *format.Account // see Debts
 }
 
 // Load reads a proof of any kind that Verify knows.
 func Load(path string) (codec.Value, error) {
-	return files.ReadAnyProof(path, new(NoteReceipt), new(format.Stretch), new(format.Root), new(Inclusion), new(Balance), new(ledger.Disclosure))
+	return files.ReadAnyProof(path, new(NoteReceipt), new(format.Stretch), new(format.Root), new(Inclusion), new(Balance), new(ledger.Disclosure), new(books.Report))
 }
 
 // A Verifier checks proofs. With an Account or a Root, it accepts only proofs that are about them.
@@ -70,6 +72,12 @@ func (v Verifier) examine(proof codec.Value) (*Finding, error) {
 			return nil, errors.New("the root has no leaves")
 		}
 		return &Finding{Kind: "root", Account: p.Account, Height: new(p.Height()), Root: p.Tree(v.Network).Root()}, p.Proof.VerifyRoot(v.Network, p.Statement(v.Network))
+	case *books.Report:
+		verdict, err := p.Verify(v.Network)
+		if err != nil {
+			return nil, err
+		}
+		return &Finding{Kind: "close", Account: verdict.Account, Height: &verdict.Height, Root: verdict.Root, Close: verdict}, nil
 	case *Inclusion:
 		return p.verify(v.Network)
 	case *Balance:

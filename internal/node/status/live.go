@@ -9,7 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"noterelay.example/noterelay/internal/books"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/meter"
 	"noterelay.example/noterelay/internal/node/serve"
@@ -76,7 +78,26 @@ func (n *Node) addRoot(r *http.Request, token *format.Token, view *web.View) err
 		})
 	}
 	n.addDesks(view, root)
+	view.Closes = n.notices(r)
 	return nil
+}
+
+// notices returns the last value on each of the viewer's chains for closes, or nil if one cannot be read.
+func (n *Node) notices(r *http.Request) (notices [][]byte) {
+	ctx, cancel := context.WithTimeout(r.Context(), operatorPatience)
+	defer cancel()
+	for _, chain := range web.NoticeChains(r) {
+		var notice books.Notice
+		last, err := serve.Call[*wire.History](ctx, n.Server, new(chain.Address()), new(format.Custody), &wire.ReadChain{Partition: chain.Address(), Changes: true})
+		if err == nil && len(last.Changes) > 0 {
+			err = keyed.Open(n.Network, chain, &last.Stretch.Headers[0], last.Changes[0], &notice)
+		}
+		if err != nil {
+			return nil
+		}
+		notices = append(notices, notice)
+	}
+	return notices
 }
 
 // roster returns that of an account's last amendment. A desk's own chain may know only an older one.

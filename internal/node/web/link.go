@@ -50,6 +50,9 @@ func Link(operator format.Operator, ticket *Ticket, pass *Pass) string {
 	if pass != nil {
 		page.Fragment += "&pass=" + base64.RawURLEncoding.EncodeToString(codec.Encode(pass))
 	}
+	if pass != nil && len(pass.closes) > 0 {
+		page.Fragment += "&closes=" + strings.Join(pass.closes, ",")
+	}
 	return page.String()
 }
 

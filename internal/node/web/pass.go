@@ -22,6 +22,8 @@ type Pass struct {
 	Expires   uint64         // Unix seconds
 	Signature format.Signature
 	Custody   format.Custody // of a reader whose key came from a recovery
+
+	closes []string // for the link alone: see ShowCloses
 }
 
 // NewPass signs a pass with the key of a member or an auditor.

@@ -27,6 +27,8 @@ type View struct {
 	Mailboxes []Mailbox `json:"deepest_mailboxes"` // and all of the viewer's desks that have notes waiting
 	Root      *Root     `json:"root,omitempty"`
 	RootError string    `json:"root_error,omitempty"`
+	// Closes has the encrypted notice on each chain that the viewer named, or null. It is left out unless all could be read.
+	Closes [][]byte `json:"closes,omitempty"`
 
 	Unvouched *Unvouched `json:"resumed_from_unproven_disks,omitempty"`
 	Without   *Without   `json:"without,omitempty"` // only on the admin port

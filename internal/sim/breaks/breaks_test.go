@@ -35,7 +35,8 @@ func broken(name, catcher, symptom string, edits ...edit) breakage {
 const inClient = "client."
 
 // catcherPackages has the path from the simulator's of each package that a catcher's name may begin with.
-var catcherPackages = map[string]string{inClient: "../../client", "economy.": "economy", "mailbox.": "../protocol/mailbox", "money.": "../money", "standby.": "../clientcore/standby"}
+var catcherPackages = map[string]string{inClient: "../../client", "economy.": "economy", "mailbox.": "../protocol/mailbox", "money.": "../money",
+	"books.": "../books", "pedersen.": "../books/pedersen", "standby.": "../clientcore/standby"}
 
 // test returns the catcher's package, as a path from the simulator's, and its name.
 func (b breakage) test() (pkg, name string) {
@@ -119,7 +120,7 @@ func TestEveryBreakIsCaught(t *testing.T) {
 		_, name := b.test()
 		catchers = append(catchers, name)
 	}
-	control := exec.CommandContext(t.Context(), "go", "test", "-run=^("+strings.Join(catchers, "|")+")$", "../traps", "../economy", "../../money", "../../protocol/mailbox", "../../clientcore/standby", "../../../client")
+	control := exec.CommandContext(t.Context(), "go", "test", "-run=^("+strings.Join(catchers, "|")+")$", "../traps", "../economy", "../../money", "../../books/...", "../../protocol/mailbox", "../../clientcore/standby", "../../../client")
 	if out, err := control.CombinedOutput(); err != nil {
 		t.Fatalf("a scenario fails with no break at all:\n%s", out)
 	}

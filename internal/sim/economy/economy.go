@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"noterelay.example/noterelay/internal/books"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/slip"
@@ -58,6 +59,7 @@ type party struct {
 	balances ledger.Balances
 	register register
 	archive  map[string][]byte
+	pages    []page
 	answers  map[money.Need]money.Answer // that it keeps between drafts
 
 	clock     time.Duration // ahead of the true time
@@ -95,6 +97,7 @@ type economy struct {
 	net    *format.Network
 	relay  relay
 	oracle *oracle
+	closes closes
 	now    time.Duration
 	calm   bool // the faults have ended
 	counts map[string]int
@@ -131,12 +134,16 @@ func Run(config Config) (counts map[string]int, err error) {
 	if config.OnProtocol {
 		e.startProtocol()
 	}
+	e.closes = closes{rand: rand.New(rand.NewPCG(config.Seed, 3)), last: map[*party]*books.Cut{}, openings: map[*party]sums{}}
 	e.found()
 	e.leaveEarlierMoney()
 	for range config.Steps {
 		e.act()
+		e.tendClose()
 	}
 	e.settle()
+	e.tendClose() // which ends any close that waits
+	e.tendClose()
 	return e.counts, nil
 }
 

@@ -77,6 +77,7 @@ func (e *economy) goOnLeaving(desk *party) {
 		e.handOver(desk)
 	default:
 		e.counts["desk left"]++
+		e.leaveLastAnswer(desk)
 		e.close(desk)
 	}
 }

@@ -185,6 +185,7 @@ func (e *economy) commit(p *party, rivals ...*transition) {
 		e.counts["twins race"]++
 	}
 	for _, t := range rivals {
+		p.recordFlows(t)
 		for i, l := range t.outputs {
 			l.stamp = &format.Stamp{Account: p.treasuryID(), Partition: p.address, Number: p.number + 1, Index: uint16(i)}
 		}
@@ -196,6 +197,7 @@ func (e *economy) commit(p *party, rivals ...*transition) {
 		return
 	}
 	p.balances = t.Balances
+	p.keepPage(t)
 	for key, value := range t.Edits {
 		if _, archived := p.archive[key]; money.Lasting(key) && (archived || value == nil || p.register[key] != nil) {
 			fail("lasting record rewritten", "%v: %q", p, key)

@@ -19,7 +19,7 @@ export function say(element, text) {
 }
 
 // list keeps one copy of a template for each item.
-function list(parent, template, items, fill) {
+export function list(parent, template, items, fill) {
   while (parent.children.length > items.length) parent.lastElementChild.remove();
   while (parent.children.length < items.length) parent.append($(template).content.firstElementChild.cloneNode(true));
   items.forEach((item, i) => fill(parent.children[i], item, i));

@@ -1,11 +1,12 @@
 // Asks the node for a view once a second, while the page is visible.
+import { drawClose, noticeChains, readClose } from "./close.js";
 import { $, draw, drawAge, forget, mayBeCutOff, say, verdict } from "./draw.js";
 import { SPAN } from "./plot.js";
 
 const EVERY = 1000, PATIENCE = 5000;
 const OLD = 2500; // a view of this age is no longer shown as current
 // Only these are ever sent. Anything else could be a secret key that was pasted by mistake.
-const TOKEN = /^nr(token|view)1\.[\w-]+$/, PASS = /^[\w-]+$/;
+const TOKEN = /^nr(token|view)1\.[\w-]+$/, PASS = /^[\w-]+$/, CLOSES = /^([\w-]{43}\.[\w-]{43},?)+$/;
 
 let samples = []; // the last minute's views, each with its time
 let viewer = null; // the access that they were read with
@@ -19,6 +20,7 @@ function takeLink() {
   if (!link.has("token")) return;
   sessionStorage.token = link.get("token").match(TOKEN)?.[0] ?? "";
   sessionStorage.pass = link.get("pass")?.match(PASS)?.[0] ?? "";
+  sessionStorage.closes = link.get("closes")?.match(CLOSES)?.[0] ?? "";
   history.replaceState(null, "", location.pathname);
 }
 
@@ -28,7 +30,7 @@ function takeToken(event) {
   const mistake = text.includes("nrsecret") ? "That is a secret key. It was not sent anywhere." : "That is not an access token.";
   say($("#mistake"), TOKEN.test(text) ? "" : `${mistake} A token starts with "nrtoken1."`);
   sessionStorage.token = TOKEN.test(text) ? text : "";
-  sessionStorage.pass = ""; // it came with the link, and ends with it
+  sessionStorage.pass = sessionStorage.closes = ""; // they came with the link, and end with it
   $("#token").value = "";
 }
 
@@ -46,7 +48,7 @@ function offerOthers(place) {
   for (const { name, web, answers } of others.sort((a, b) => rank(a) - rank(b))) {
     const page = web.map((url) => new URL("./", url.replace(/^ws/, "http"))).find(({ host }) => host !== location.host);
     if (!page) continue;
-    page.hash = new URLSearchParams({ token: sessionStorage.token ?? "", pass: sessionStorage.pass ?? "" });
+    page.hash = new URLSearchParams({ token: sessionStorage.token ?? "", pass: sessionStorage.pass ?? "", closes: sessionStorage.closes ?? "" });
     const textContent = answers === false && failure ? `${name} (was down)` : name;
     links.push(Object.assign(document.createElement("a"), { href: page, textContent }));
   }
@@ -73,7 +75,7 @@ async function fetchNames() {
 }
 
 async function refresh() {
-  const headers = { Authorization: `Bearer ${sessionStorage.token ?? ""}`, "Noterelay-Pass": sessionStorage.pass ?? "" };
+  const headers = { Authorization: `Bearer ${sessionStorage.token ?? ""}`, "Noterelay-Pass": sessionStorage.pass ?? "", "Noterelay-Closes": noticeChains() };
   const response = await fetch("live.json", { headers, signal: AbortSignal.timeout(PATIENCE) });
   if (!response.ok && !response.headers.has("Noterelay-Node")) throw new Error(`a proxy answered ${response.status}`);
   const locked = response.status === 401;
@@ -90,6 +92,7 @@ async function refresh() {
   }
   // Unlike performance.now, this clock goes on while the device sleeps.
   const view = { ...(await response.json()), at: Date.now() };
+  const close = await readClose(view);
   view.notes_per_s = view.saved_per_s + view.paid_per_s;
   // An operator that has just fallen silent took its last second's count with it.
   view.incomplete = view.operators.some(({ answers }, i) => !answers && samples.at(-1)?.operators[i].answers);
@@ -97,6 +100,7 @@ async function refresh() {
   failure = null;
   trouble("");
   draw(view, samples, names);
+  drawClose(close, names);
   $("#others").hidden = !mayBeCutOff(view);
   if (mayBeCutOff(view)) offerOthers($("#others span"));
 }

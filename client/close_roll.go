@@ -1,0 +1,150 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/internal/books"
+)
+
+// A roll is an auditor's list of whom it has asked for one call, and who has answered.
+type roll struct {
+	*books.Gathering
+	closing *closing
+	members []*called
+}
+
+// A called is one member. Only an outage in its exchange is an error, since anything else may be its own doing.
+type called struct {
+	*books.Link
+	address  Address
+	asked    uint64 // the number of the call on its chain, or 0 if it must be asked
+	read     uint64 // and of its last reply that was read
+	answered bool
+	trouble  string // why it has not, if that is known
+
+	again    time.Time // from when it may be asked once more
+	patience time.Duration
+}
+
+// callRoll takes the last answers of the desks that have left, and asks each member that has not been asked.
+func (k *closing) callRoll(ctx context.Context) (*roll, error) {
+	call := k.record.waiting
+	openings, err := k.openings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r, digest := &roll{Gathering: books.Gather(k.net, call, openings), closing: k}, call.Digest(k.net)
+	for _, member := range call.Members() {
+		link, err := k.linkTo(member)
+		if err != nil {
+			return nil, err
+		}
+		r.members = append(r.members, &called{Link: link, address: member, patience: callsEvery})
+	}
+	if err := forEach(ctx, call.Account.Roster().Left, r.takeLastAnswer); err != nil {
+		return nil, err
+	}
+	return r, r.each(ctx, func(ctx context.Context, m *called) (err error) {
+		var last books.Call
+		m.asked, err = k.readPost(ctx, m.Calls, &last)
+		if passing(err) || err == nil && m.asked > 0 && last.Digest(k.net) == digest {
+			return err
+		}
+		return r.ask(ctx, m)
+	})
+}
+
+func (r *roll) each(ctx context.Context, do func(context.Context, *called) error) error {
+	return forEach(ctx, r.members, func(ctx context.Context, _ int, m *called) error {
+		err := do(ctx, m)
+		if err != nil {
+			m.trouble = err.Error()
+		}
+		return onlyIfPassing(ctx, err)
+	})
+}
+
+func (r *roll) takeLastAnswer(ctx context.Context, _ int, desk Address) error {
+	var answer books.Answer
+	link, err := r.closing.linkTo(desk)
+	if err == nil {
+		_, err = r.closing.readPost(ctx, link.LastAnswers, &answer)
+	}
+	if err == nil {
+		err = r.take(ctx, desk, &answer)
+	}
+	return onlyIfPassing(ctx, err)
+}
+
+var errReplacedAnswer = errors.New("a key that has been replaced gave its answer")
+
+// take adds a member's own answer, unless its thief has signed that.
+func (r *roll) take(ctx context.Context, member Address, answer *books.Answer) error {
+	if answer.Member != member {
+		return errors.New("its answer is another's")
+	}
+	replaced, err := r.closing.KeyReplaced(ctx, member, answer.Custody.Signer)
+	if err != nil || replaced {
+		return cmp.Or(err, errReplacedAnswer)
+	}
+	return r.Add(answer)
+}
+
+// ask posts the call. Each repeat has the member read its chain since the root, so they grow rarer.
+func (r *roll) ask(ctx context.Context, m *called) (err error) {
+	if time.Now().Before(m.again) {
+		return nil
+	}
+	m.answered, m.again, m.patience = false, time.Now().Add(m.patience), 2*m.patience
+	m.asked, err = r.closing.writePost(ctx, m.Calls, r.closing.record.waiting)
+	return err
+}
+
+// hear takes the answers that have come, asks again for those that came too early, and returns the verdict so far.
+func (r *roll) hear(ctx context.Context) (*Verdict, error) {
+	if err := r.each(ctx, r.hearFrom); err != nil {
+		return nil, err
+	}
+	verdict := r.Verdict()
+	return verdict, r.each(ctx, func(ctx context.Context, m *called) error {
+		i := slices.IndexFunc(verdict.Waits, func(w books.Wait) bool { return w.Member == m.address })
+		if i < 0 {
+			return nil
+		}
+		wait := &verdict.Waits[i]
+		wait.Why = cmp.Or(m.trouble, wait.Why)
+		if wait.Again && m.answered || m.asked == 0 {
+			return r.ask(ctx, m)
+		}
+		return nil
+	})
+}
+
+func (r *roll) hearFrom(ctx context.Context, m *called) error {
+	if m.answered {
+		return nil
+	}
+	head, err := r.closing.Head(ctx, m.Answers, m.Answers.Address())
+	if err != nil || head.Number == m.read {
+		return err
+	}
+	m.read = head.Number
+	var reply closeReply
+	if _, err := r.closing.readPost(ctx, m.Answers, &reply); err != nil || reply.asked != m.asked {
+		return err
+	}
+	m.trouble = reply.excuse
+	if reply.answer == nil {
+		return nil
+	}
+	err = r.take(ctx, m.address, reply.answer)
+	m.answered = err == nil
+	if err != nil {
+		m.asked = 0
+	}
+	return err
+}

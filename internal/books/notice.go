@@ -1,0 +1,63 @@
+package books
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/json"
+	"errors"
+	"slices"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/keyed"
+)
+
+// A Link has the side chains over which an auditor and one member close an account's books. Only those two can work them out.
+type Link struct {
+	Calls, Answers, LastAnswers, Notices format.Key
+	// NoticeSecret opens a Notice. So a node can be given the chain to read for its live page, and learn nothing.
+	NoticeSecret format.Hash
+}
+
+// NewLink is given the key of either of the two.
+func NewLink(net *format.Network, key format.Key, account format.Hash, auditor, member format.Address) (*Link, error) {
+	other := auditor
+	if key.Address() == auditor {
+		other = member
+	}
+	pair, err := PairSecret(net, key, other)
+	shared := format.KeyFromSeed(net.Digest("close link", func(c *codec.Coder) {
+		pair.Code(c)
+		account.Code(c)
+		auditor.Code(c)
+	}))
+	chain := func(name string) format.Key { return keyed.SideKey(net, shared, name) }
+	return &Link{chain("calls"), chain("answers"), chain("last answers"), chain("notices"), chain("notice secret").Seed()}, err
+}
+
+// A Notice is the start of a verdict as JSON, behind its nonce, under AES-256-GCM.
+type Notice []byte
+
+// Code implements codec.Value.
+func (n *Notice) Code(c *codec.Coder) { c.Bytes((*[]byte)(n), 128<<10) }
+
+// Notice returns what the live page shows of a close.
+func (l *Link) Notice(v Verdict) (Notice, error) {
+	const shown = 16
+	whole := max(len(v.Totals), len(v.Faults)) <= shown
+	v.Totals, v.Faults = slices.Clone(v.Totals[:min(len(v.Totals), shown)]), v.Faults[:min(len(v.Faults), shown)]
+	v.Abandoned, v.Accepted = nil, nil
+	for i := range v.Totals {
+		v.Totals[i].Sources = nil
+	}
+	text, textErr := json.Marshal(struct {
+		Verdict
+		Whole bool `json:"whole"`
+	}{v, whole})
+	block, _ := aes.NewCipher(l.NoticeSecret[:]) // fails only for another length
+	box, err := cipher.NewGCMWithRandomNonce(block)
+	if err := errors.Join(textErr, err); err != nil {
+		return nil, err
+	}
+	return box.Seal(nil, nil, text, nil), nil
+}
