@@ -47,7 +47,8 @@ func (r *run) prepare(ctx context.Context) error {
 	if r.Visits != nil {
 		r.hangUp()
 	}
-	heap.Warm(int64(r.headroom)) // page faults on the clock cost more than the notes do
+	r.options.Log("Taking %d MiB of memory for the run", r.headroom>>20) // in a virtual machine that can take a minute
+	heap.Warm(int64(r.headroom))                                         // page faults on the clock cost more than the notes do
 	sealing := r.timeToSeal()
 	ready, err := meet(ctx, r, "ready", time.Now().Add(sealing).UnixNano())
 	if err != nil {

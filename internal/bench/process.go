@@ -95,7 +95,7 @@ func roomForVisits(connections, desks int) (int, error) {
 const (
 	garbagePerNote        = 24 << 10
 	garbagePerWalletWrite = 96 << 10
-	garbagePerReconnect   = 256 << 10
+	garbagePerReconnect   = 64 << 10
 )
 
 // headroom is how much garbage the load process may make between collections. One
