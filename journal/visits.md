@@ -109,7 +109,7 @@ The last two also had clients look up less often, which was then dropped. The st
 The cores were full in the last row, so those rates are the capacity. The dials include those that the killed operator refused.
 Four later runs at 3,500/s, while the machine was far more crowded, also saved every note. They made 1,081 and 1,214 a second in the first setting, and 588 and 930 in the second.
 Their longest stalls were 4 to 13 s.
-The port for browsers has only the first change, since Go's HTTP server runs its handshakes.
+The port for browsers at first had only the first change, since Go's HTTP server ran its handshakes. Both ports now share one `Entrance`, with one budget, and the HTTP server is handed finished handshakes.
 
 ## On a quiet machine
 

@@ -205,7 +205,7 @@ func (r *rig) standIn(operator uint8, acks *atomic.Bool) {
 	listener, err := net.Listen("tcp", r.first(int(operator)).Listen)
 	r.ok(err)
 	serving.Go(func() {
-		_ = transport.Serve(ctx, listener, tlsKey(r.Keys[operator]), transport.Room{Clients: 1, Peers: 4096, Handshakes: 4096}, func(conn *transport.Conn) {
+		_ = transport.NodeEntrance().Serve(ctx, listener, tlsKey(r.Keys[operator]), transport.Room{Clients: 1, Peers: 4096, Handshakes: 4096}, func(conn *transport.Conn) {
 			conn.SetReadLimit(wire.MaxPeerFrame)
 			for frame, err := conn.Read(); err == nil; frame, err = conn.Read() {
 				var e wire.Envelope

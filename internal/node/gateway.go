@@ -111,16 +111,17 @@ func RunGateway(ctx context.Context, cfg GatewayConfig) error {
 		g.Drain(draining)
 	})()
 	group.Go(func() error { return g.Run(running) })
+	entrance := transport.GatewayEntrance()
 	group.Go(func() error {
 		listener, err := transport.Listen(cfg.Listen)
 		if err != nil {
 			return err
 		}
 		cfg.Log.Info("serving", "operator", cfg.Appointment.Operator, "gateway", cfg.Appointment.Gateway, "listen", cfg.Listen, "max_connections", room.Clients)
-		return g.Deputy.Serve(running, g.Door(listener), room, g.Accept)
+		return entrance.ServeAs(running, g.Door(listener), g.Deputy, room, g.Accept)
 	})
 	group.Go(func() error {
-		return cfg.ports().serveWeb(running, room, g.Pages(), g.Accept, func(expires time.Time) { expiry.Set(float64(expires.Unix())) })
+		return cfg.ports().serveWeb(running, entrance, room, g.Pages(), g.Accept, func(expires time.Time) { expiry.Set(float64(expires.Unix())) })
 	})
 	group.Go(func() error { return serveGatewayAdmin(running, cfg.Admin, registry, g) })
 	return group.Wait()

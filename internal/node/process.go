@@ -126,9 +126,10 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 	}
 	group.Go(func() error { return l.Run(ctx, post) })
 	group.Go(func() error { return l.WatchDisk(ctx, view.Progress) })
-	group.Go(func() error { return transport.Serve(ctx, listener, tlsKey, cfg.room(), server.Accept) })
+	entrance := transport.NodeEntrance()
+	group.Go(func() error { return entrance.Serve(ctx, listener, tlsKey, cfg.room(), server.Accept) })
 	group.Go(func() error {
-		return cfg.serveWeb(ctx, cfg.room(), server.Pages, server.Accept, reports.NoteWebCertificate)
+		return cfg.serveWeb(ctx, entrance, cfg.room(), server.Pages, server.Accept, reports.NoteWebCertificate)
 	})
 	for _, task := range []func(context.Context) error{server.Run, view.Run, d.Store.Watch, d.Scrub, server.Guard, reports.LogWaits, cfg.holdSeat} {
 		group.Go(func() error { return task(ctx) })

@@ -11,7 +11,7 @@ import (
 )
 
 // serveWeb serves browsers. They are clients like any other, and can never be peers. It tells noteExpiry of each certificate.
-func (cfg Config) serveWeb(ctx context.Context, room transport.Room, pages http.Handler, accept func(*transport.Conn), noteExpiry func(time.Time)) error {
+func (cfg Config) serveWeb(ctx context.Context, entrance *transport.Entrance, room transport.Room, pages http.Handler, accept func(*transport.Conn), noteExpiry func(time.Time)) error {
 	if cfg.Web == "" {
 		return nil
 	}
@@ -23,7 +23,7 @@ func (cfg Config) serveWeb(ctx context.Context, room transport.Room, pages http.
 	if err != nil {
 		return fmt.Errorf("serve browsers: %w", err)
 	}
-	return transport.ServeWeb(ctx, listener, secure, room, pages, accept)
+	return entrance.ServeWeb(ctx, listener, secure, room, pages, accept)
 }
 
 // secureWeb returns nil for plain HTTP.

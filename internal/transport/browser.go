@@ -5,28 +5,16 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
-	"net"
 	"net/http"
 
 	"github.com/gobwas/ws"
 	"golang.org/x/sync/semaphore"
 )
 
-// sockets puts a socket under each connection of an HTTP server, so that a Worker can take it over later.
-type sockets struct{ net.Listener }
-
-func (l sockets) Accept() (net.Conn, error) {
-	raw, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return newSocket(raw), nil
-}
-
 // browsers serves the same frames to browsers, as anonymous clients of an HTTP/1.1
-// server that listens on sockets. It accepts any origin, since no cookie grants anything.
+// server whose connections lie on sockets. It accepts any origin, since no cookie grants anything.
 //
-// The HTTP server supplies TLS. A connection is closed when handle returns
+// A connection is closed when handle returns
 // or the server's BaseContext ends, unless a Worker has adopted it.
 func browsers(most int, handle func(*Conn)) http.Handler {
 	places := semaphore.NewWeighted(int64(most))

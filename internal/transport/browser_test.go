@@ -2,12 +2,12 @@ package transport
 
 import (
 	"bytes"
+	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"slices"
-	"strings"
+	"sync"
 	"testing"
 
 	"github.com/gobwas/ws"
@@ -15,16 +15,22 @@ import (
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
+func serveWeb(t *testing.T, secure *tls.Config, handle func(*Conn)) (address string) {
+	l, serving := listen(t), new(sync.WaitGroup)
+	serving.Go(func() {
+		_ = NodeEntrance().ServeWeb(t.Context(), l, secure, roomFor(100), http.NotFoundHandler(), handle)
+	})
+	t.Cleanup(serving.Wait)
+	return l.Addr().String()
+}
+
 // openAsBrowser connects from a foreign origin, and sends the
 // frames under random masks as a browser does.
 func openAsBrowser(t *testing.T, handle func(*Conn), frames ...ws.Frame) net.Conn {
-	server := httptest.NewUnstartedServer(browsers(100, handle))
-	server.Listener = sockets{server.Listener}
-	server.StartTLS()
-	t.Cleanup(server.Close)
-	config := server.Client().Transport.(*http.Transport).TLSClientConfig
-	dialer := ws.Dialer{TLSConfig: config, Header: ws.HandshakeHeaderString("Origin: https://wallet.example\r\n")}
-	c, _, _, err := dialer.Dial(t.Context(), strings.Replace(server.URL, "https", "wss", 1))
+	_, private := newKey(t)
+	address := serveWeb(t, try.Value(tlsConfig(private)), handle)
+	dialer := ws.Dialer{TLSConfig: &tls.Config{InsecureSkipVerify: true}, Header: ws.HandshakeHeaderString("Origin: https://wallet.example\r\n")}
+	c, _, _, err := dialer.Dial(t.Context(), "wss://"+address+RelayPath)
 	try.OK(t, err)
 	t.Cleanup(func() { _ = c.Close() })
 	for _, f := range frames {
@@ -75,11 +81,7 @@ func TestBadFramesAreRefused(t *testing.T) {
 }
 
 func TestPlainRequestIsRefused(t *testing.T) {
-	server := httptest.NewUnstartedServer(browsers(100, func(*Conn) { t.Error("handler ran") }))
-	server.Listener = sockets{server.Listener}
-	server.Start()
-	defer server.Close()
-	response, err := server.Client().Get(server.URL)
+	response, err := http.Get("http://" + serveWeb(t, nil, func(*Conn) { t.Error("handler ran") }) + RelayPath)
 	try.OK(t, err)
 	try.OK(t, response.Body.Close())
 	if response.StatusCode != http.StatusBadRequest {

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,7 +30,7 @@ type budget struct {
 	cores, share float64
 	spent        atomic.Int64 // since it last looked
 
-	// Only admit touches these.
+	mu     sync.Mutex
 	cpu    func() time.Duration // that the process has used
 	used   time.Duration
 	looked time.Time
@@ -46,8 +47,10 @@ func (b *budget) limit(busy float64) rate.Limit {
 	return rate.Limit(max(b.share*b.cores, fullShare*b.cores-busy) * float64(time.Second))
 }
 
-// admit waits until earlier connections are paid for, or ctx ends. Only one goroutine may call it.
+// admit waits until earlier connections are paid for, or ctx ends.
 func (b *budget) admit(ctx context.Context) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	if passed := time.Since(b.looked); passed >= refitEvery {
 		used := b.cpu()
 		other := max(used-b.used-time.Duration(b.spent.Swap(0)), 0)

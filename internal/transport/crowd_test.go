@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,7 +18,7 @@ var smallLobby = Room{Clients: crowd, Handshakes: 4}
 func TestSlowDialersDoNotPushEachOtherOut(t *testing.T) {
 	l, serving := try.Value(Listen("127.0.0.1:0")), new(sync.WaitGroup)
 	public, private := newKey(t)
-	serving.Go(func() { _ = Serve(t.Context(), l, private, smallLobby, echo) })
+	serving.Go(func() { _ = NodeEntrance().Serve(t.Context(), l, private, smallLobby, echo) })
 	t.Cleanup(serving.Wait)
 	var sockets []net.Conn
 	for range crowd {
@@ -41,21 +42,26 @@ func (l *countedListener) Accept() (net.Conn, error) {
 }
 
 func TestAServerThatIsBehindWithItsHandshakesBeginsNoMore(t *testing.T) {
-	l, serving := &countedListener{Listener: listen(t)}, new(sync.WaitGroup)
+	native, web := &countedListener{Listener: listen(t)}, &countedListener{Listener: listen(t)}
 	_, private := newKey(t)
-	s := newServer(try.Value(tlsConfig(private)), smallLobby, nodeShare, echo)
-	for range cap(s.computing) {
-		s.computing.take()
+	e, serving := NodeEntrance(), new(sync.WaitGroup)
+	for range cap(e.computing) {
+		e.computing.take()
 	}
-	serving.Go(func() { _ = s.serve(t.Context(), l) })
+	serving.Go(func() { _ = e.Serve(t.Context(), native, private, smallLobby, echo) })
+	serving.Go(func() {
+		_ = e.ServeWeb(t.Context(), web, try.Value(tlsConfig(private)), smallLobby, http.NotFoundHandler(), echo)
+	})
 	t.Cleanup(serving.Wait)
-	for range crowd {
-		dialTCP(t, l.Addr().String())
+	for port, l := range map[string]*countedListener{"native": native, "web": web} {
+		for range crowd {
+			dialTCP(t, l.Addr().String())
+		}
+		if got := l.accepted.Load(); got > 1 {
+			t.Errorf("the %s port accepted %d sockets, for a lobby of %d", port, got, smallLobby.Handshakes)
+		}
 	}
-	if got := l.accepted.Load(); got > 1 {
-		t.Errorf("it accepted %d sockets, for a lobby of %d", got, smallLobby.Handshakes)
-	}
-	for range cap(s.computing) {
-		<-s.computing
+	for range cap(e.computing) {
+		<-e.computing
 	}
 }

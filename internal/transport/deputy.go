@@ -48,12 +48,12 @@ func (d *Deputy) Certified() bool {
 	return c != nil && time.Now().Before(c.Leaf.NotAfter)
 }
 
-// Serve is like the function Serve.
-func (d *Deputy) Serve(ctx context.Context, l net.Listener, room Room, handle func(*Conn)) error {
+// ServeAs is Serve for a deputy.
+func (e *Entrance) ServeAs(ctx context.Context, l net.Listener, d *Deputy, room Room, handle func(*Conn)) error {
 	config, err := tlsConfig(nil)
 	if err != nil {
 		return errors.Join(err, l.Close())
 	}
 	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return d.current.Load(), nil }
-	return newServer(config, room, fullShare, handle).serve(ctx, l) // it has little else to do
+	return e.serveFrames(ctx, l, config, room, handle)
 }

@@ -58,7 +58,7 @@ func serve(t testing.TB, l net.Listener, maxConns int, handle func(*Conn)) testS
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		if err := Serve(ctx, l, private, roomFor(maxConns), handle); err != nil {
+		if err := NodeEntrance().Serve(ctx, l, private, roomFor(maxConns), handle); err != nil {
 			t.Errorf("Serve: %v", err)
 		}
 	}()
@@ -239,9 +239,9 @@ func TestServeEndsAfterItsHandlers(t *testing.T) {
 func TestServeRefusesBadSettings(t *testing.T) {
 	_, key := newKey(t)
 	for name, err := range map[string]error{
-		"no key":    Serve(t.Context(), listen(t), nil, roomFor(1), echo),
-		"short key": Serve(t.Context(), listen(t), key[:32], roomFor(1), echo),
-		"no room":   Serve(t.Context(), listen(t), key, roomFor(0), echo),
+		"no key":    NodeEntrance().Serve(t.Context(), listen(t), nil, roomFor(1), echo),
+		"short key": NodeEntrance().Serve(t.Context(), listen(t), key[:32], roomFor(1), echo),
+		"no room":   NodeEntrance().Serve(t.Context(), listen(t), key, roomFor(0), echo),
 	} {
 		if err == nil {
 			t.Errorf("%s: accepted", name)

@@ -17,24 +17,59 @@ const RelayPath = "/relay"
 // ServeWeb is Serve for browsers: it serves frames at RelayPath, and pages at
 // every other path. With secure, that is HTTPS. A request for a page has
 // the time and the room of a handshake. ServeWeb closes l.
-func ServeWeb(ctx context.Context, l net.Listener, secure *tls.Config, room Room, pages http.Handler, handle func(*Conn)) error {
-	l = sockets{l}
-	if secure != nil {
-		l = tls.NewListener(l, secure)
-	}
+func (e *Entrance) ServeWeb(ctx context.Context, l net.Listener, secure *tls.Config, room Room, pages http.Handler, handle func(*Conn)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	lobby, admitted := &Lobby{Size: room.Handshakes}, handedOn{l, make(chan net.Conn), ctx.Done()}
 	mux := http.NewServeMux()
 	mux.Handle("/", pages)
 	mux.Handle(RelayPath, browsers(room.Clients, handle))
 	server := &http.Server{
-		Handler: mux, MaxHeaderBytes: maxUpgradeBytes, ConnState: seat(&Lobby{Size: room.Handshakes}),
+		Handler: mux, MaxHeaderBytes: maxUpgradeBytes, ConnState: seat(lobby),
 		BaseContext: func(net.Listener) context.Context { return ctx },
-		ErrorLog:    log.New(io.Discard, "", 0), // strangers' failed handshakes
+		ErrorLog:    log.New(io.Discard, "", 0), // strangers' bad requests
 	}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(l); !errors.Is(err, http.ErrServerClosed) {
-		return err
+	defer func() {
+		cancel()
+		_ = server.Close()
+	}()
+	go func() { _ = server.Serve(admitted) }() // it ends only with ctx
+	return e.serve(ctx, l, lobby, func(s *socket) func() {
+		if secure == nil {
+			return func() { admitted.hand(s) }
+		}
+		stream := tls.Server(s, secure)
+		if err := stream.Handshake(); err != nil {
+			if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
+				_, _ = io.WriteString(s, "HTTP/1.0 400 Bad Request\r\n\r\nThis port serves only https.\n")
+			}
+			return nil
+		}
+		return func() { admitted.hand(stream) }
+	})
+}
+
+// handedOn is the listener from which an HTTP server gets the connections that an Entrance has admitted.
+type handedOn struct {
+	net.Listener
+	conns chan net.Conn
+	ended <-chan struct{}
+}
+
+func (l handedOn) hand(c net.Conn) {
+	select {
+	case l.conns <- c:
+	case <-l.ended:
+		_ = c.Close()
 	}
-	return nil
+}
+
+func (l handedOn) Accept() (net.Conn, error) {
+	select {
+	case c := <-l.conns:
+		return c, nil
+	case <-l.ended:
+		return nil, net.ErrClosed
+	}
 }
 
 // seat keeps an HTTP connection in the lobby until it carries frames. Each finished request renews its time.

@@ -1,0 +1,93 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"noterelay.example/noterelay/internal/node/cputime"
+)
+
+// acceptPause is the wait after a failed accept, such as for lack of files.
+const acceptPause = 50 * time.Millisecond
+
+// An Entrance admits the new connections of all a process's ports, by what they cost.
+type Entrance struct {
+	computing turns
+	budget    *budget
+}
+
+// NodeEntrance leaves half of the cores to other work.
+func NodeEntrance() *Entrance { return newEntrance(nodeShare) }
+
+// GatewayEntrance is for a process that has little else to do.
+func GatewayEntrance() *Entrance { return newEntrance(fullShare) }
+
+func newEntrance(share float64) *Entrance {
+	return &Entrance{newTurns(share), newBudget(runtime.GOMAXPROCS(0), share, cputime.Used)}
+}
+
+// A greeter takes a socket through its handshakes. It returns what to do with it afterwards, or nil to close it.
+type greeter func(*socket) (then func())
+
+// serve closes l, and returns once all that it has started is done: nil after ctx ends, or an error if someone else closed l.
+func (e *Entrance) serve(ctx context.Context, l net.Listener, opening *Lobby, greet greeter) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	running.Go(func() {
+		<-ctx.Done()
+		_ = l.Close()
+	})
+	open := func(s *socket) {
+		stop := context.AfterFunc(ctx, func() { _ = s.Close() })
+		leave, done := opening.Enter(s), s.takeTurns(e.computing, e.budget.charge)
+		then := greet(s)
+		done()
+		leave()
+		if then == nil {
+			stop()
+			_ = s.Close()
+			return
+		}
+		// A new goroutine gives back the deep stack that the handshake grew.
+		running.Go(func() {
+			defer stop()
+			then()
+		})
+	}
+	for {
+		raw, err := l.Accept()
+		switch {
+		case err == nil && hungUp(raw): // it gave up while it waited, and must not delay those behind it
+			_ = raw.Close()
+		case err == nil:
+			e.budget.admit(ctx) // once ctx ends, so does the handshake
+			// The queue stays in the kernel, where it costs nothing. In the lobby, all could be pushed out half done.
+			e.computing.take()
+			running.Go(func() { open(newSocket(raw)) })
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			time.Sleep(acceptPause)
+		}
+	}
+}
+
+// hungUp reports whether the other end has closed a connection.
+func hungUp(conn net.Conn) (closed bool) {
+	_ = withDescriptor(conn, func(fd int) error {
+		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+		closed = ready > 0
+		return err
+	})
+	return closed
+}
