@@ -51,6 +51,7 @@ func collectNow() {
 	collecting.Store(true)
 	defer collecting.Store(false)
 	defer time.AfterFunc(markTime, func() { collecting.Store(false) }).Stop()
+	defer keepTimers()()
 	runtime.GC()
 }
 
