@@ -5,6 +5,7 @@ import (
 
 	"errors"
 	"slices"
+	"sync"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -115,20 +116,26 @@ func (e *Envelope) Code(c *codec.Coder) {
 	c.Bool(&e.Lagging)
 	c.Bool(&e.Stopping)
 	e.Unready.Code(c)
-	for i := 0; i < len(e.Messages) || c.More(); i++ {
-		if c.Decoding() {
-			e.Add(Message{})
-		}
+	for i := range e.Messages {
 		e.Messages[i].Code(c)
+	}
+	if c.More() {
+		e.Messages = decodeMessages(c)
 	}
 }
 
-// Add appends a message. An envelope that has several mostly gets dozens, so it grows in few steps.
-func (e *Envelope) Add(m Message) {
-	if count := len(e.Messages); count == cap(e.Messages) {
-		e.Messages = slices.Grow(e.Messages, max(4, min(3*count, 256)))
+var messageLists = sync.Pool{New: func() any { return new([]Message) }}
+
+// decodeMessages reads to the end. No count comes first, so the list grows in memory that is used again.
+func decodeMessages(c *codec.Coder) []Message {
+	list := messageLists.Get().(*[]Message)
+	defer messageLists.Put(list)
+	for *list = (*list)[:0]; c.More(); {
+		*list = append(*list, Message{})
+		(*list)[len(*list)-1].Code(c)
 	}
-	e.Messages = append(e.Messages, m)
+	defer clear(*list)
+	return slices.Clone(*list)
 }
 
 // Frame appends e to buf, cut short once it has about size bytes. It returns the messages left over.

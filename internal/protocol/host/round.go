@@ -32,12 +32,16 @@ type Round struct {
 type outbox struct {
 	Mail
 	index map[wire.NodeID]*wire.Envelope
+	spare [][]wire.Message // for envelopes to grow in, which would otherwise make three times their size in garbage
 }
 
 func (o *outbox) envelope(to wire.NodeID) *wire.Envelope {
 	e := o.index[to]
 	if e == nil {
 		e = new(wire.Envelope)
+		if last := len(o.spare) - 1; last >= 0 {
+			e.Messages, o.spare = o.spare[last], o.spare[:last]
+		}
 		if o.index == nil {
 			o.index = map[wire.NodeID]*wire.Envelope{}
 		}
@@ -49,6 +53,12 @@ func (o *outbox) envelope(to wire.NodeID) *wire.Envelope {
 
 func (o *outbox) take() Mail {
 	mail := o.Mail
+	for _, letter := range mail.Peers {
+		grown := letter.Envelope.Messages
+		letter.Envelope.Messages = append([]wire.Message(nil), grown...)
+		clear(grown)
+		o.spare = append(o.spare, grown[:0])
+	}
 	o.Mail = Mail{}
 	clear(o.index)
 	return mail
@@ -73,7 +83,7 @@ func (h *Host) post(o *outbox, to wire.NodeID, m wire.Message) {
 		return
 	}
 	e := o.envelope(to)
-	e.Add(m)
+	e.Messages = append(e.Messages, m)
 }
 
 // retract drops what this round has told other operators so far. It would leave under the disk's next id, and count.

@@ -32,6 +32,7 @@ type Lanes struct {
 	intake     intake
 	batches    map[uint64]*batch
 	receiving  map[host.Caller]receiver // saves allocations
+	confirming confirmation             // likewise
 	load       int                      // bytes admitted and not yet answered
 	unsigned   []*confirmation
 	repaired   bool // in this round, so some of those may be held now

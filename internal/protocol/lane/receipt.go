@@ -96,7 +96,8 @@ func (l *Lanes) OnAppend(from wire.NodeID, m *wire.Append) {
 		l.onRepeats(from, m)
 		return
 	}
-	c := &confirmation{from: from, id: m.ID, root: m.Root, shards: make([]*host.Replica, len(m.Runs)), ends: make([]wire.Repeat, len(m.Runs))}
+	c := &l.confirming
+	*c = confirmation{from: from, id: m.ID, root: m.Root, shards: c.shards[:0], ends: c.ends[:0]}
 	for i := range m.Runs {
 		r := &m.Runs[i]
 		s, epoch := l.h.ShardOf(r.Mailbox()), m.EpochOf(r)
@@ -104,7 +105,7 @@ func (l *Lanes) OnAppend(from wire.NodeID, m *wire.Append) {
 			continue
 		}
 		s.LearnEpoch(from.Operator, epoch)
-		c.shards[i], c.ends[i] = s, wire.Repeat{Position: r.Position, Mailbox: r.Mailbox()}
+		c.shards, c.ends = append(c.shards, s), append(c.ends, wire.Repeat{Position: r.Position, Mailbox: r.Mailbox()})
 		ln := l.of(s).lane(r.Lane)
 		ln.epoch = epoch
 		switch {
@@ -125,15 +126,17 @@ func (l *Lanes) OnAppend(from wire.NodeID, m *wire.Append) {
 			l.pullPages(ln, 1)
 		}
 	}
-	if !slices.Contains(c.shards, nil) {
+	if len(c.shards) == len(m.Runs) {
 		l.confirmSoon(c)
 	}
 }
 
-// confirmSoon signs for a batch now, or once its gaps are repaired.
+// confirmSoon signs for a batch now, or once its gaps are repaired. It does not keep c.
 func (l *Lanes) confirmSoon(c *confirmation) {
 	if !l.confirm(c) {
-		l.unsigned = append(l.unsigned[max(0, len(l.unsigned)-maxUnsigned):], c)
+		kept := *c
+		kept.shards, kept.ends = slices.Clone(c.shards), slices.Clone(c.ends)
+		l.unsigned = append(l.unsigned[max(0, len(l.unsigned)-maxUnsigned):], &kept)
 	}
 }
 
