@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"encoding/binary"
 	"errors"
 
 	"noterelay.example/noterelay/internal/format"
@@ -46,11 +47,14 @@ func (b *Block) Code(c *codec.Coder) {
 	var start format.Header
 	if !c.Decoding() {
 		start = b.Transitions[0].Header
+		start.PaidHash = b.repeatedPaidHash()
 	}
 	b.Certificate.Code(c)
 	start.Previous.Code(c)
 	start.Account.Code(c)
+	start.PaidHash.Code(c)
 	var marks []uint64
+	var ids idCoder
 	codec.Each(c, &b.Transitions, format.MaxHeaders, func(c *codec.Coder, p **format.Transition) {
 		if c.Decoding() {
 			*p = &format.Transition{Header: format.Header{Previous: start.Previous, Account: start.Account}}
@@ -60,12 +64,49 @@ func (b *Block) Code(c *codec.Coder) {
 		codeMarks(c, &t.Marks, marks)
 		marks = t.Marks
 		codec.Uint(c, &t.Checkpoint)
-		t.PaidHash.Code(c)
+		codeUnless(c, &t.PaidHash, start.PaidHash)
 		t.Signature.Code(c)
 		c.Bytes(&t.Change, format.MaxChange)
 		codec.Option(c, &t.Binding)
-		codec.List(c, &t.Consumed, format.MaxConsumed)
+		codec.Each(c, &t.Consumed, format.MaxConsumed, ids.code)
 	})
+}
+
+// repeatedPaidHash returns that of the transitions that pay nobody, if there are two. No other comes twice.
+func (b *Block) repeatedPaidHash() format.Hash {
+	seen := map[format.Hash]bool{}
+	for _, t := range b.Transitions {
+		if seen[t.PaidHash] {
+			return t.PaidHash
+		}
+		seen[t.PaidHash] = true
+	}
+	return b.Transitions[0].PaidHash
+}
+
+func codeUnless(c *codec.Coder, h *format.Hash, usual format.Hash) {
+	differs := *h != usual
+	c.Bool(&differs)
+	if differs {
+		h.Code(c)
+	} else if c.Decoding() {
+		*h = usual
+	}
+}
+
+// An idCoder codes each id's time as its distance from the last one's, which mostly takes one byte in place of six.
+type idCoder struct{ last int64 }
+
+func (ids *idCoder) code(c *codec.Coder, id *format.NoteID) {
+	const timeBytes = 6
+	step := id.Time().UnixMilli() - ids.last
+	zigzag := uint64(step<<1 ^ step>>63)
+	codec.Uint(c, &zigzag)
+	ids.last += int64(zigzag>>1) ^ -int64(zigzag&1)
+	if c.Decoding() {
+		binary.BigEndian.PutUint64(id[:], uint64(ids.last)<<(64-8*timeBytes))
+	}
+	c.Fixed(id[timeBytes:])
 }
 
 // codeMarks codes only the marks that differ from the last transition's, as pairs of a place and a rise.

@@ -59,6 +59,7 @@ func (h *history) grow(transitions, notes int) {
 			t.Consumed = append(t.Consumed, h.newID())
 		}
 		t.Change, t.Checkpoint, t.Signature[0] = make([]byte, 64*notes), t.Number/2, byte(t.Number)
+		t.PaidHash = format.PaidHash(h.net, []format.Note{{ID: h.newID()}}[:t.Number%2])
 		t.ChangeHash, t.SpentHash = format.ChangeHash(h.net, t.Change), format.SpentHash(h.net, t.Consumed)
 		h.log = append(h.log, t)
 	}
