@@ -15,6 +15,7 @@ const (
 
 // reclaiming is the account of whether copying pays. It does not while a snapshot keeps the deleted files.
 type reclaiming struct {
+	low   bool
 	room  uint64 // free or in segments, at the last look
 	batch uint64 // the size of the segments cleaned since, which is the most that they can have cost
 	lost  uint64 // of that room, since the disk became low
@@ -26,6 +27,7 @@ func (b *Boxes) Reclaim(low bool) {
 	if !low {
 		*r = reclaiming{}
 	}
+	r.low = low
 	if !low || len(b.segments.wasteful) > 0 {
 		return
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // A segment goes with the last of its runs. One that is a third garbage is cleaned,
-// which copies what is left of its blocks to the newest segment.
+// which copies what is left of its blocks to the newest segment. While its runs are still going, that waits until it is half garbage.
 const (
 	tickEvery  = 100 * time.Millisecond // while there is work; each tick's writes share one sync
 	cleanAfter = 2 * time.Second        // in which a desk that drains its backlog empties the segment itself
@@ -29,6 +29,7 @@ type segment struct {
 	writes  int // that are not finished
 	dirty   bool
 	cleanAt time.Duration // or 0, if it is not wasteful
+	listed  uint64        // what was live when it was found so
 	cleaned uint64        // the block at which cleaning goes on
 }
 
@@ -193,7 +194,7 @@ func (b *Boxes) cleanIfWasteful(s *segment) {
 }
 
 func (b *Boxes) cleanIn(wait time.Duration, s *segment) {
-	s.cleanAt = b.h.Now + wait
+	s.cleanAt, s.listed = b.h.Now+wait, s.live
 	b.segments.wasteful = append(b.segments.wasteful, s)
 	if b.segments.newest == s {
 		b.endNewest()
@@ -203,6 +204,7 @@ func (b *Boxes) cleanIn(wait time.Duration, s *segment) {
 // clean begins to copy the next few blocks of a wasteful segment, once the last few are done.
 func (b *Boxes) clean() {
 	g := &b.segments
+	b.putOffCleaning()
 	if len(g.wasteful) == 0 || b.h.Now < g.wasteful[0].cleanAt || slices.ContainsFunc(g.writes, func(w write) bool { return w.copy }) {
 		return
 	}
@@ -220,6 +222,21 @@ func (b *Boxes) clean() {
 			}
 			return left > 0
 		})
+	}
+}
+
+// putOffCleaning spares a disk with room half of its copying: a third of garbage takes two bytes copied for each freed, and a half one.
+func (b *Boxes) putOffCleaning() {
+	var later []*segment
+	b.segments.wasteful = slices.DeleteFunc(b.segments.wasteful, func(s *segment) bool {
+		if b.reclaiming.low || b.h.Now < s.cleanAt || s.cleaned > 0 || s.live == s.listed || 2*s.garbage() >= s.written {
+			return false
+		}
+		later = append(later, s)
+		return true
+	})
+	for _, s := range later {
+		b.cleanIn(cleanAfter, s)
 	}
 }
 

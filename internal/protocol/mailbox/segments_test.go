@@ -60,3 +60,23 @@ func TestCleaningSpeedsUpWithItsBacklog(t *testing.T) {
 		t.Errorf("with %d bytes due, a tick copied up to %d", due, most)
 	}
 }
+
+func TestCleaningWaitsForHalfOnlyWhileRunsGoAndTheDiskHasRoom(t *testing.T) {
+	for _, low := range []bool{false, true} {
+		m := newModel(t, 1, 1<<20)
+		for range 400 {
+			m.add()
+		}
+		m.settle()
+		m.boxes.Reclaim(low)
+		s := m.boxes.segments.newest
+		for s.cleaned == 0 {
+			m.remove()
+			m.endRound()
+			m.tick()
+		}
+		if half := 2*s.garbage() >= s.written; half == low || 5*s.garbage() > 3*s.written {
+			t.Errorf("low disk %v: cleaning began at %d bytes of garbage in %d", low, s.garbage(), s.written)
+		}
+	}
+}
