@@ -98,6 +98,11 @@ func (n *Node) config() protocol.Config {
 	}
 }
 
+// diskIsBound has every other operator write its notes straight to segments, every other second. Hardware would not charge for those.
+func (n *Node) diskIsBound() bool {
+	return n.hardware == nil && n.ID.Operator%2 == 1 && n.w.Now/time.Second%2 == 0
+}
+
 func (n *Node) found() {
 	var shards []format.Shard
 	for shard, order := range n.orders {
@@ -125,6 +130,7 @@ func (n *Node) start(trusted bool) {
 		return
 	}
 	n.w.Guard(func() {
+		n.disk.BindWhile(n.diskIsBound)
 		cfg := n.config()
 		cfg.DiskIsCurrent = trusted
 		core, err := protocol.Start(cfg)

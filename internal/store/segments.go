@@ -31,6 +31,7 @@ type segments struct {
 	// The owner's.
 	files   *simplelru.LRU[uint64, vfs.File]
 	offsets offsets
+	inRound stretch
 	cached  cachedFile // saves allocations
 
 	mu      sync.Mutex

@@ -13,6 +13,7 @@
 //	checkpoint.go, absorb.go       moving a layer into them
 //	segments.go, segwriter.go      the segments beside the map, where notes wait
 //	block.go, offsets.go           what is in one, and where
+//	bound.go                       writing blocks in a round, on a slow disk
 //	foresee.go, weigh.go           reading the tables ahead of the owner, and sizing their parts
 //	rest.go, reclaim.go            pacing table writes, and getting space back
 //	direct_linux.go                system calls that steer the page cache and the disk
@@ -44,6 +45,7 @@ type Store struct {
 	log      *roundLog
 	tables   *tables
 	segments *segments
+	gauge    gauge
 
 	durable  atomic.Uint64 // the last round that was synced
 	crowded  atomic.Bool   // the next checkpoint is nearly due, and the last is not done
@@ -122,6 +124,7 @@ type Round struct {
 	number      uint64
 	startsLayer bool
 	writes      *draft
+	blocks      stretch
 }
 
 // Seal closes the writes made since the last Seal into a round. It blocks only
@@ -146,7 +149,7 @@ func (s *Store) seal() (r Round, behind <-chan struct{}) {
 	}
 	s.applyQueue()
 	s.sealed++
-	r = Round{store: s, number: s.sealed, startsLayer: s.logged == 0, writes: s.open}
+	r = Round{store: s, number: s.sealed, startsLayer: s.logged == 0, writes: s.open, blocks: s.segments.sealRound()}
 	s.open = nil
 	now := time.Now()
 	if r.startsLayer {
@@ -172,9 +175,14 @@ func (r Round) Sync() error {
 	if next := s.durable.Load() + 1; r.number != next {
 		return s.guard.Fail(fmt.Errorf("round %d was synced when round %d was due", r.number, next))
 	}
+	if err := s.segments.syncStretch(r.blocks); err != nil {
+		return s.guard.Fail(err)
+	}
+	began, size := time.Now(), r.writes.size
 	if err := s.log.append(r.number, r.startsLayer, r.writes); err != nil {
 		return s.guard.Fail(err)
 	}
+	s.gauge.add(began, time.Now(), size)
 	s.durable.Store(r.number)
 	poke(s.synced)
 	return nil

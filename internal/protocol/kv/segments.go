@@ -7,7 +7,7 @@ import (
 
 // Segments are numbered files of blocks, for bulk that waits. A block is a set of records, and is never changed.
 //
-// They take no part in a Map's rounds. So the owner points to a block only once it is
+// But for WriteInRound, they take no part in a Map's rounds. So the owner points to a block only once it is
 // durable, and removes a segment only once the round that let go of it is.
 type Segments interface {
 	// FullAt is the size at which the owner should go on to another segment.
@@ -17,6 +17,11 @@ type Segments interface {
 	// Write adds a block to a segment that was begun since Keep and has not ended, or begins one with a higher number than any.
 	// Any goroutine may call record until the block is written, and that keeps about this much memory alive.
 	Write(segment uint64, slots Slots, memory uint64, record Recorder) Writing
+	// WriteInRound adds a block that becomes durable no later than the open round, and may be read from then on.
+	// Its segment takes blocks in no other way, and needs no End. A round writes to one segment, and no later one returns to an earlier.
+	WriteInRound(segment uint64, slots Slots, record Recorder) Place
+	// Bound reports whether bytes are what the disk has no time for just now, so that it pays to write fewer with more syncs.
+	Bound() bool
 	// Copy is Write for some of the records of another block.
 	Copy(segment uint64, slots Slots, from Place) Writing
 	// Read returns a record's parts up to the last, which the caller may keep. It panics as a Map does.

@@ -27,7 +27,7 @@ type block struct {
 type blockRecord struct {
 	live  kv.Slots // the runs that are still held; the record goes with the last
 	bytes uint64   // their size
-	place kv.Place // in no segment while the block is fresh
+	place kv.Place // mostly in no segment while the block is fresh
 }
 
 func (k *blockRecord) Code(c *codec.Coder) {
@@ -129,7 +129,7 @@ func (b *Boxes) free(arrival, bytes uint64) (filed bool) {
 	k := b.change(number)
 	k.live.Remove(slot)
 	k.bytes -= bytes
-	if k.fresh == nil {
+	if k.placed() {
 		b.segment(k.place.Segment).live -= bytes
 		b.shelve(k)
 	}
@@ -166,7 +166,8 @@ func (b *Boxes) deleteBlock(k *block) {
 	if k.fresh != nil {
 		b.endFresh(k)
 		b.shelve(k)
-	} else {
+	}
+	if k.placed() {
 		b.h.Disk.Delete(memberKey(k.place.Segment, k.number))
 	}
 	b.h.Disk.Delete(blockKey(k.number))

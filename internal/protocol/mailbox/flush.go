@@ -37,7 +37,7 @@ func (b *Boxes) loadListed() {
 	b.h.Disk.Scan(blockKey(first), host.TableBlock.Key(0).End(), func(key, value []byte) bool {
 		k := &block{number: host.LastUint(key)}
 		host.MustDecode(value, k)
-		if k.place.Segment != 0 {
+		if k.placed() && b.h.Disk.Get(freshKey(k.arrival(0))) == nil {
 			blocks = append(blocks, k)
 		}
 		return true

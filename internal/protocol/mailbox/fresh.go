@@ -21,13 +21,14 @@ const (
 
 // fresh is a block's runs in memory.
 type fresh struct {
-	runs    arrivals // by slot; they never change, not even when they are removed
-	size    uint64   // of them all
-	awaited kv.Slots // those whose mailbox was attended
-	records []uint64 // the first arrival in each
-	saved   int      // how many runs those have
-	born    time.Duration
-	filing  bool
+	runs     arrivals // by slot; they never change, not even when they are removed
+	size     uint64   // of them all
+	awaited  kv.Slots // those whose mailbox was attended
+	records  []uint64 // the first arrival in each
+	saved    int      // how many runs those have
+	born     time.Duration
+	filing   bool
+	unsynced bool // its round has given it a place, and is not durable yet
 }
 
 // arrivals is the record of the runs that one round added to a block.
@@ -90,6 +91,9 @@ func (b *Boxes) saveArrivals(k *block) {
 	f := k.fresh
 	if record := f.runs[f.saved:]; len(record) > 0 {
 		first := k.arrival(f.saved)
+		if b.placeInRound(k) {
+			record = nil
+		}
 		b.h.Disk.InsertLent(freshKey(first), record.size(), &record)
 		f.records, f.saved = append(f.records, first), len(f.runs)
 	}
@@ -108,6 +112,9 @@ func (k *block) loadFresh(disk *host.Disk) {
 		f.size += uint64(record.size())
 		return true
 	})
+	if k.placed() {
+		f.runs, f.size = k.loadPlaced(disk), k.bytes
+	}
 	if k.live.Below(min(len(f.runs), kv.BlockSlots)) != k.live.Len() {
 		host.Damaged("a fresh block lacks its last record")
 	}
@@ -180,6 +187,10 @@ func (b *Boxes) fileDue() {
 		}
 		f.filing = true
 		b.freshBytes -= f.size
+		if k.placed() {
+			b.filePlaced(k)
+			continue
+		}
 		b.write(k, func(segment uint64) kv.Writing {
 			return b.h.Disk.Segments().Write(segment, k.live, f.size, recorder(f.runs))
 		})

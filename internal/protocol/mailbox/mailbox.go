@@ -11,10 +11,11 @@
 //	record.go   and how they are encoded there
 //	fresh.go    a block's first moments, in memory and in the log
 //	segments.go the rest of its life, and getting its space back
+//	once.go     skipping the log, on a slow disk
 //	warm.go     having the disk read it, while the loop goes on
 //	keyed.go, unfiled.go  what earlier formats left
 //	kept.go     consumed runs that a chain wants kept
-//	quota.go, deepest.go, evict.go, foresee.go
+//	quota.go, weight.go, deepest.go, evict.go, foresee.go
 package mailbox
 
 import (
@@ -142,6 +143,7 @@ func (b *Boxes) Flush() {
 		b.h.Disk.Save(host.TableArrivals.Key(0), &b.arrivals)
 	}
 	b.saveBlocks()
+	b.endRounds()
 	b.saveSegments()
 	b.saveSheets()
 	if b.pressed() {

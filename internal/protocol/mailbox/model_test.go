@@ -22,6 +22,7 @@ type model struct {
 	image  disk.Disk
 	boxes  *Boxes
 	filed  []format.Position
+	bound  bool
 	away   bool // nobody attends a mailbox
 	state
 	durable state
@@ -44,7 +45,10 @@ func newModel(t *testing.T, seed uint64, indexRuns int) *model {
 	return m
 }
 
-func (m *model) open() { m.openOn(&m.image) }
+func (m *model) open() {
+	m.image.BindWhile(func() bool { return m.bound })
+	m.openOn(&m.image)
+}
 
 func (m *model) openOn(image kv.Map) {
 	m.boxes = New(host.New(&format.Network{Shards: 1}, format.Key{}, wire.NodeID{}, image, m.Rand), m.limits, [16]byte{byte(m.Uint32())})
@@ -192,6 +196,7 @@ func (m *model) findsAnyhow(mailbox format.Address, r Stored) bool {
 }
 
 func (m *model) wantNothingLeft() {
+	m.bound = false
 	m.settle()
 	m.image.Scan([]byte{'B'}, []byte{0xff}, func(key, _ []byte) bool {
 		if table := host.Table(key[0]); table != host.TableArrivals && table != host.TableSpilled && !slices.Equal(key, new(catalogKey()).Bytes()) {
@@ -205,11 +210,11 @@ func (m *model) wantNothingLeft() {
 }
 
 func TestRunsReadAsOneListWhereverTheyAre(t *testing.T) {
-	for seed := range uint64(24) {
+	for seed := range uint64(48) {
 		m := newModel(t, seed, []int{1 << 20, 12, 1}[seed%3])
 		steps := []func(){m.add, m.add, m.add, m.add, m.remove, m.remove, m.endRound, m.tick}
 		for range 300 {
-			m.away = m.IntN(2) == 0
+			m.away, m.bound = m.IntN(2) == 0, seed >= 24 && m.IntN(3) > 0
 			steps[m.IntN(len(steps))]()
 			if m.IntN(40) == 0 {
 				m.crash()

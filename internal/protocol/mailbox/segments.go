@@ -51,6 +51,8 @@ type segments struct {
 	changed  []*segment
 	wasteful []*segment // in the order of their cleaning
 	newest   *segment   // takes the next block, or is nil
+	ofRounds *segment   // takes those that rounds write, or is nil
+	garbage  uint64     // in the wasteful ones, at the last tick
 	last     uint64     // the highest number so far
 	writes   []write
 	ticking  bool
@@ -101,12 +103,17 @@ func (b *Boxes) write(k *block, begin func(segment uint64) kv.Writing) {
 	g := &b.segments
 	if g.newest == nil || g.newest.written >= b.h.Disk.Segments().FullAt() {
 		b.endNewest()
-		g.newest = &segment{number: g.nextNumber()}
-		g.all[g.newest.number] = g.newest
+		g.newest = g.begin()
 	}
 	g.newest.written += k.bytes
 	g.newest.writes++
-	g.writes = append(g.writes, write{k.number, k.fresh == nil, begin(g.newest.number)})
+	g.writes = append(g.writes, write{k.number, k.placed(), begin(g.newest.number)})
+}
+
+func (g *segments) begin() *segment {
+	s := &segment{number: g.nextNumber()}
+	g.all[s.number] = s
+	return s
 }
 
 func (g *segments) nextNumber() uint64 {
@@ -128,28 +135,33 @@ func (b *Boxes) finishWrites() {
 		if !done {
 			return
 		}
-		s := b.segment(place.Segment)
-		s.writes--
-		s.length = place.Offset + place.Size
-		if !b.look(g.writes[0].block).empty() {
-			k := b.change(g.writes[0].block)
-			s.live += k.bytes
+		if place.Segment != 0 {
+			s := b.segment(place.Segment)
+			s.writes--
+			s.length = place.Offset + place.Size
+		}
+		if b.look(g.writes[0].block).empty() {
+			continue
+		}
+		k := b.change(g.writes[0].block)
+		if place.Segment != 0 {
 			b.move(k, place)
+		}
+		b.shelve(k)
+		if !g.writes[0].copy {
+			b.filed(k)
 		}
 	}
 }
 
 func (b *Boxes) move(k *block, to kv.Place) {
-	from := k.place
-	k.place = to
-	b.shelve(k)
+	b.segment(to.Segment).live += k.bytes
 	b.h.Disk.Insert(memberKey(to.Segment, k.number), new(host.Count))
-	if k.fresh != nil {
-		b.filed(k)
-		return
+	if k.placed() {
+		b.h.Disk.Delete(memberKey(k.place.Segment, k.number))
+		b.segment(k.place.Segment).live -= k.bytes
 	}
-	b.h.Disk.Delete(memberKey(from.Segment, k.number))
-	b.segment(from.Segment).live -= k.bytes
+	k.place = to
 }
 
 func (b *Boxes) saveSegments() {
@@ -174,6 +186,9 @@ func (b *Boxes) deleteSegment(s *segment) {
 	if g.newest == s {
 		g.newest = nil
 	}
+	if g.ofRounds == s {
+		g.ofRounds = nil
+	}
 	delete(g.all, s.number)
 	g.wasteful = slices.DeleteFunc(g.wasteful, func(other *segment) bool { return other == s })
 	b.h.Disk.Delete(segmentKey(s.number))
@@ -184,7 +199,7 @@ func (s *segment) garbage() uint64 { return s.written - s.live }
 
 // wastes reports whether a segment could be cleaned, and one part in so many of it is garbage.
 func (b *Boxes) wastes(s *segment, parts uint64) bool {
-	return s.cleanAt == 0 && s.writes == 0 && parts*s.garbage() >= s.written && s.garbage() >= b.h.Disk.Segments().FullAt()/128
+	return s.cleanAt == 0 && s.writes == 0 && s != b.segments.ofRounds && parts*s.garbage() >= s.written && s.garbage() >= b.h.Disk.Segments().FullAt()/128
 }
 
 func (b *Boxes) cleanIfWasteful(s *segment) {
@@ -205,7 +220,11 @@ func (b *Boxes) cleanIn(wait time.Duration, s *segment) {
 func (b *Boxes) clean() {
 	g := &b.segments
 	b.putOffCleaning()
-	if len(g.wasteful) == 0 || b.h.Now < g.wasteful[0].cleanAt || slices.ContainsFunc(g.writes, func(w write) bool { return w.copy }) {
+	g.garbage = 0
+	for _, s := range g.wasteful {
+		g.garbage += s.garbage()
+	}
+	if len(g.wasteful) == 0 || b.writesOnce() || b.h.Now < g.wasteful[0].cleanAt || slices.ContainsFunc(g.writes, func(w write) bool { return w.copy }) {
 		return
 	}
 	left := b.cleanStep()
@@ -261,6 +280,7 @@ func (b *Boxes) wake() {
 	b.h.Repeat(tickEvery, func() bool {
 		b.finishWrites()
 		b.fileDue()
+		b.endRounds()
 		b.clean()
 		b.plan()
 		b.shrinkSome()
@@ -270,5 +290,5 @@ func (b *Boxes) wake() {
 }
 
 func (b *Boxes) busy() bool {
-	return len(b.fresh)+len(b.segments.writes)+len(b.segments.wasteful) > 0 || b.catalog.stepping
+	return len(b.fresh)+len(b.segments.writes)+len(b.segments.wasteful) > 0 || b.segments.ofRounds != nil || b.catalog.stepping
 }

@@ -117,6 +117,9 @@ func (d *Disk) Scan(from, to []byte, visit func(key, value []byte) bool) {
 // Segments implements kv.Map. They are no part of a round, so a crash leaves them as they are.
 func (d *Disk) Segments() kv.Segments { return &d.Durable.segments }
 
+// BindWhile says when the segments report the disk as bound, until the next Reset.
+func (d *Disk) BindWhile(bound func() bool) { d.Durable.segments.bound = bound }
+
 // Put implements kv.Map.
 func (d *Disk) Put(key, value []byte) {
 	if len(value) == 0 {

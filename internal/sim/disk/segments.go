@@ -22,6 +22,9 @@ type segments struct {
 	pending []*write // a crash loses these
 	asked   int
 	cold    map[kv.Place]bool
+
+	bound    func() bool // or nil
+	ofRounds uint64      // the segment that they last wrote to
 }
 
 type write struct {
@@ -59,10 +62,7 @@ func (g *segments) Write(segment uint64, slots kv.Slots, _ uint64, record kv.Rec
 		panic(fmt.Sprintf("a write to segment %d, which is closed", segment))
 	}
 	g.asked++
-	w := &write{segment: segment, block: block{}, polls: g.asked % 3 / 2}
-	for slot := range slots.All() {
-		w.block[slot] = kv.Record{record([]byte{}, slot, kv.Head), record(nil, slot, kv.Body)}
-	}
+	w := &write{segment: segment, block: blockOf(slots, record), polls: g.asked % 3 / 2}
 	g.newest, g.growing[segment], g.pending = max(g.newest, segment), true, append(g.pending, w)
 	return func() (kv.Place, bool) {
 		if w.polls > 0 {
@@ -76,14 +76,36 @@ func (g *segments) Write(segment uint64, slots kv.Slots, _ uint64, record kv.Rec
 	}
 }
 
+func (g *segments) Bound() bool { return g.bound != nil && g.bound() }
+
+func (g *segments) WriteInRound(segment uint64, slots kv.Slots, record kv.Recorder) kv.Place {
+	if segment != g.ofRounds && (segment <= g.newest || g.files[segment] != nil) {
+		panic(fmt.Sprintf("a round writes to segment %d, which is closed", segment))
+	}
+	g.newest, g.ofRounds = max(g.newest, segment), segment
+	return g.add(segment, blockOf(slots, record))
+}
+
+func blockOf(slots kv.Slots, record kv.Recorder) block {
+	b := block{}
+	for slot := range slots.All() {
+		b[slot] = kv.Record{record([]byte{}, slot, kv.Head), record(nil, slot, kv.Body)}
+	}
+	return b
+}
+
 func (g *segments) finishNext() {
 	w := g.pending[0]
 	g.pending = g.pending[1:]
+	w.place = g.add(w.segment, w.block)
+}
+
+func (g *segments) add(segment uint64, b block) kv.Place {
 	if g.files == nil {
 		g.files = map[uint64][]block{}
 	}
-	w.place = kv.Place{Segment: w.segment, Offset: uint64(len(g.files[w.segment])), Size: 1}
-	g.files[w.segment] = append(g.files[w.segment], w.block)
+	g.files[segment] = append(g.files[segment], b)
+	return kv.Place{Segment: segment, Offset: uint64(len(g.files[segment]) - 1), Size: 1}
 }
 
 func (g *segments) Copy(segment uint64, slots kv.Slots, from kv.Place) kv.Writing {
