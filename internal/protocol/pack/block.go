@@ -53,7 +53,7 @@ func (b *Block) Code(c *codec.Coder) {
 	start.Previous.Code(c)
 	start.Account.Code(c)
 	start.PaidHash.Code(c)
-	var marks []uint64
+	last := new(format.Transition)
 	var ids idCoder
 	codec.Each(c, &b.Transitions, format.MaxHeaders, func(c *codec.Coder, p **format.Transition) {
 		if c.Decoding() {
@@ -61,14 +61,18 @@ func (b *Block) Code(c *codec.Coder) {
 		}
 		t := *p
 		t.SubRoot.Code(c)
-		codeMarks(c, &t.Marks, marks)
-		marks = t.Marks
-		codec.Uint(c, &t.Checkpoint)
+		codeMarks(c, &t.Marks, last.Marks)
+		rise := t.Checkpoint - last.Checkpoint
+		codec.Uint(c, &rise)
+		if c.Decoding() {
+			t.Checkpoint = last.Checkpoint + rise
+		}
 		codeUnless(c, &t.PaidHash, start.PaidHash)
 		t.Signature.Code(c)
-		c.Bytes(&t.Change, format.MaxChange)
+		codeChange(c, &t.Change, last.Change)
 		codec.Option(c, &t.Binding)
 		codec.Each(c, &t.Consumed, format.MaxConsumed, ids.code)
+		last = t
 	})
 }
 
