@@ -10,7 +10,7 @@ var stored = []breakage{
 		edit{"protocol/mailbox/blocks.go", "k := b.change(number)", "k := b.look(number)"}),
 	broken("a segment goes before the round that lets go of it", filing, "is missing or short",
 		edit{"protocol/mailbox/segments.go", "b.h.AfterSync(func() { b.h.Disk.Segments().Remove(s.number) })", "b.h.Disk.Segments().Remove(s.number)"}),
-	broken("a start takes a block that its round placed for filed", "mailbox.TestABoundDiskWritesEachRunOnceAndCleansLater", "which is there",
+	broken("a start takes a block that its round placed for filed", "mailbox.TestABoundDiskWritesEachRunOnceAndCleansLater", "kv.Failure",
 		edit{"protocol/mailbox/flush.go", " && b.h.Disk.Get(freshKey(k.arrival(0))) == nil", ""}),
 	broken("a start indexes the runs that are in sheets", "mailbox.TestTheIndexKeepsToItsLimitWhateverTheAddresses", "has the usage",
 		edit{"protocol/mailbox/catalog.go", "codec.Uint(coder, &c.covered)", ""}),
