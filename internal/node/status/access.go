@@ -48,7 +48,7 @@ func (n *Node) admit(
 func (n *Node) serveView(w http.ResponseWriter, r *http.Request, token *format.Token) {
 	view, _ := n.view(wish{})
 	if err := n.addRoot(r, token, view); err != nil {
-		view.RootError = err.Error()
+		view.RootError = plainly(err)
 	}
 	view.Redact()
 	web.WriteJSON(w, view)

@@ -71,7 +71,13 @@ func (n *Node) addRoot(r *http.Request, token *format.Token, view *web.View) err
 		return err
 	}
 	view.Root = &web.Root{Account: chain.Account.Name, Height: root.Height(), Hash: root.Tree(n.Network).Root()}
-	for _, leaf := range root.Leaves {
+	leaves := slices.Clone(root.Leaves)
+	for i, added := range roster.Joined { // a root leaves out the last of them until they join
+		if len(chain.Account.Founded().Partitions)+i >= len(root.Leaves) {
+			leaves = append(leaves, format.Leaf{Partition: added})
+		}
+	}
+	for _, leaf := range leaves {
 		view.Root.Numbers = append(view.Root.Numbers, leaf.Number)
 		view.Root.Desks = append(view.Root.Desks, web.Desk{
 			Address: leaf.Partition, Left: slices.Contains(roster.Left, leaf.Partition), Teller: slices.Contains(roster.Tellers.Addresses, leaf.Partition),
@@ -98,6 +104,14 @@ func (n *Node) notices(r *http.Request) (notices [][]byte) {
 		notices = append(notices, notice)
 	}
 	return notices
+}
+
+// plainly says why a root could not be read.
+func plainly(err error) string {
+	if errors.Is(err, context.DeadlineExceeded) {
+		return "the operators did not answer in time"
+	}
+	return err.Error()
 }
 
 // roster returns that of an account's last amendment. A desk's own chain may know only an older one.

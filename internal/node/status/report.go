@@ -130,7 +130,7 @@ type Node struct {
 
 	webExpiry atomic.Int64 // of the web certificate, in Unix seconds; 0 if there is none
 
-	hotBytes, hoursLeft atomic.Uint64
+	hotBytes, spareBytes, hoursLeft atomic.Uint64
 
 	census            mailbox.Census // only the loop may touch it
 	counted           memo[[]mailbox.Depth]
@@ -146,6 +146,7 @@ type Node struct {
 func New(life context.Context, parts Parts) *Node {
 	n := &Node{Parts: parts, life: life}
 	n.rates.Store(new(meter.Traffic))
+	n.spareBytes.Store(noEnd)
 	n.hoursLeft.Store(noEnd)
 	go n.sampleRates()
 	go n.watchStorage()
@@ -227,7 +228,7 @@ func addressesOf(depths []mailbox.Depth) (mailboxes []format.Address) {
 // nodeReport takes as few turns of the loop as it can. On a crowded machine
 // a node rests between turns, and its report must still come within siblingPatience.
 func (n *Node) nodeReport(ctx context.Context) *report {
-	r := cmp.Or(loop.Get(ctx, n.Loop, n.look), &report{Health: wire.Health{Stance: new(wire.Stance)}, storage: storage{hoursLeft: noEnd}})
+	r := cmp.Or(loop.Get(ctx, n.Loop, n.look), &report{Health: wire.Health{Stance: new(wire.Stance)}, storage: storage{spare: noEnd, hoursLeft: noEnd}})
 	if r.behind.Len() > 0 {
 		if wait := n.wait(ctx); wait != nil {
 			r.waitsFor = wait.Text

@@ -28,6 +28,7 @@ type storage struct {
 	hot, archived uint64 // bytes
 	owed          uint64 // chains, and packs whose chains are not counted yet
 	failing       bool
+	spare         uint64 // bytes, until the fullest disk declines notes; noEnd before the first weighing
 	hoursLeft     uint64 // until the first disk is low, or noEnd
 }
 
@@ -36,16 +37,20 @@ func (s *storage) Code(c *codec.Coder) {
 	codec.Uint(c, &s.archived)
 	codec.Uint(c, &s.owed)
 	c.Bool(&s.failing)
+	codec.Uint(c, &s.spare)
 	codec.Uint(c, &s.hoursLeft)
 }
 
 func (s *storage) add(more *storage) {
 	s.hot, s.archived, s.owed = s.hot+more.hot, s.archived+more.archived, s.owed+more.owed
-	s.failing, s.hoursLeft = s.failing || more.failing, min(s.hoursLeft, more.hoursLeft)
+	s.failing, s.spare, s.hoursLeft = s.failing || more.failing, min(s.spare, more.spare), min(s.hoursLeft, more.hoursLeft)
 }
 
 func (s *storage) forView() web.Storage {
 	view := web.Storage{HotBytes: s.hot, ArchiveBytes: s.archived, Owed: s.owed, ArchiveFailing: s.failing}
+	if s.spare != noEnd {
+		view.SpareBytes = &s.spare
+	}
 	if s.hoursLeft != noEnd {
 		view.DaysLeft = new(s.hoursLeft / 24)
 	}
@@ -55,7 +60,7 @@ func (s *storage) forView() web.Storage {
 // storage joins the Core's figures to the last weighing.
 func (n *Node) storage(core *protocol.Core) storage {
 	f := core.Archive()
-	return storage{n.hotBytes.Load(), f.Bytes, uint64(f.Owed + f.Gone), f.Trouble != nil, n.hoursLeft.Load()}
+	return storage{n.hotBytes.Load(), f.Bytes, uint64(f.Owed + f.Gone), f.Trouble != nil, n.spareBytes.Load(), n.hoursLeft.Load()}
 }
 
 // A trend is the disk's spare bytes at each trendStep, the oldest first.
@@ -86,6 +91,7 @@ func (n *Node) watchStorage() {
 	for going := true; going; going = pause.For(n.life, weighEvery) {
 		if used, spare, err := n.Disk.Usage(); err == nil {
 			n.hotBytes.Store(uint64(used))
+			n.spareBytes.Store(uint64(max(spare, 0)))
 			n.hoursLeft.Store(room.hoursLeft(spareAt{time.Now(), spare}))
 		}
 		f := loop.Get(n.life, n.Loop, (*protocol.Core).Archive)

@@ -3,6 +3,8 @@ import { plot } from "./plot.js";
 
 export const $ = (selector, within = document) => within.querySelector(selector);
 
+const LITTLE_ROOM = 2 ** 30, FEW_DAYS = 7;
+
 const count = (n) => Math.round(n).toLocaleString("en");
 const time = (ms) => (ms === null ? "–" : ms >= 1000 ? `${(ms / 1000).toFixed(1)} s` : `${ms > 0 && ms < 10 ? ms.toFixed(1) : count(ms)} ms`);
 
@@ -40,6 +42,7 @@ function standing(operator, shards) {
   if (operator.unsteady) return ["warn", "voting, but catching up or stopping"];
   if (operator.disk_full) return ["warn", "voting, disk full"];
   if (operator.shards_without_room > 0) return ["warn", "voting, but too few others have room"];
+  if ((operator.disk_spare_bytes ?? Infinity) < LITTLE_ROOM || (operator.disk_days_left ?? Infinity) < FEW_DAYS) return ["warn", "voting, but its disk is nearly full"];
   if (operator.owed_chains > 0) return ["warn", `voting, but its archive lacks history of ${count(operator.owed_chains)} of its chains`];
   return operator.archive_failing ? ["warn", "voting, but its archive fails"] : ["good", "voting"];
 }
@@ -63,7 +66,7 @@ function drawVerdict(view) {
   else if (stalled > 0) verdict("bad", `No majority${where(stalled)}: ${tally}, and writes need ${view.needed}`);
   else if (cramped > 0) verdict("bad", `New notes are refused${where(cramped)}: ${full} of ${all} operators' disks are full`);
   else if (voting < view.needed) verdict("warn", `Majority in every shard, so writes go on: ${tally} in all of them`);
-  else verdict(voting - full < all || view.resumed_from_unproven_disks ? "warn" : "good", `Majority: ${tally}${full ? `, ${full} with a full disk` : ""}`);
+  else verdict(view.operators.some((operator) => standing(operator, view.shards)[0] !== "good") || view.resumed_from_unproven_disks ? "warn" : "good", `Majority: ${tally}${full ? `, ${full} with a full disk` : ""}`);
 }
 
 function drawNotices(view) {
@@ -86,6 +89,7 @@ function drawOperators(view) {
     const figures = { lag: count(operator.lag), age: time(operator.root_age_ms), rate: count(operator.saved_per_s + operator.paid_per_s), nodes: count(operator.nodes) };
     const days = operator.disk_days_left ?? null;
     Object.assign(figures, { store: size(operator.store_bytes ?? 0), archive: size(operator.archive_bytes ?? 0), days: days === null ? "–" : count(days) });
+    figures.room = (operator.disk_spare_bytes ?? null) === null ? "–" : size(operator.disk_spare_bytes);
     // An operator cannot tell what it lacks in shards that it has not caught up in.
     if (!operator.voting) figures.lag = figures.age = "unknown";
     for (const [name, text] of Object.entries(figures)) say($(`.${name}`, card), operator.answers ? text : "–");

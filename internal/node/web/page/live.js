@@ -15,23 +15,25 @@ let names = null; // of the desks, by address
 let failure = null; // why the last request brought no view
 
 // A link's ticket and pass move to this tab's storage, out of the address bar and any screenshot.
-function takeLink() {
-  const link = new URLSearchParams(location.hash.slice(1));
-  if (!link.has("token")) return;
+function takeLink(address) {
+  const link = new URLSearchParams(address.split("#")[1]);
+  if (!link.has("token")) return false;
   sessionStorage.token = link.get("token").match(TOKEN)?.[0] ?? "";
   sessionStorage.pass = link.get("pass")?.match(PASS)?.[0] ?? "";
   sessionStorage.closes = link.get("closes")?.match(CLOSES)?.[0] ?? "";
   history.replaceState(null, "", location.pathname);
+  return Boolean(sessionStorage.token);
 }
 
 function takeToken(event) {
   event.preventDefault();
   const text = $("#token").value.trim();
+  $("#token").value = "";
+  if (takeLink(text)) return say($("#mistake"), "");
   const mistake = text.includes("nrsecret") ? "That is a secret key. It was not sent anywhere." : "That is not an access token.";
   say($("#mistake"), TOKEN.test(text) ? "" : `${mistake} A token starts with "nrtoken1."`);
   sessionStorage.token = TOKEN.test(text) ? text : "";
   sessionStorage.pass = sessionStorage.closes = ""; // they came with the link, and end with it
-  $("#token").value = "";
 }
 
 function trouble(text) {
@@ -113,10 +115,10 @@ function lost() {
 }
 
 $("#entry").addEventListener("submit", takeToken);
-addEventListener("hashchange", takeLink);
+addEventListener("hashchange", () => takeLink(location.href));
 document.addEventListener("visibilitychange", showAge);
 setInterval(showAge, 250);
-takeLink();
+takeLink(location.href);
 
 for (;;) {
   const pause = new Promise((resolve) => setTimeout(resolve, EVERY));
