@@ -22,7 +22,7 @@ import (
 
 // A desk that starts from its key alone takes the live records from the last archive, and skips the transitions
 // that it covers. Its store then has a gap: it lacks their lasting records. The writer fills the gap
-// in the background. Until that is done, it looks up each such record before it relies on it: see lookup.go.
+// in the background, though with only crumbs of the ids: see crumbs.go. Until that is done, it looks up each such record before it relies on it: see lookup.go.
 // A teller's gap stays: see forget.go.
 
 const (

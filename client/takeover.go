@@ -57,7 +57,11 @@ func (w *Writer) Prepare(ctx context.Context) (uint64, error) {
 		return head, err
 	}
 	filled, end := w.book.gap.bounds()
-	return head, w.fillDesksGap(ctx, auditReaders, w.countProgress(0, end-filled))
+	err = w.fillDesksGap(ctx, auditReaders, w.countProgress(0, end-filled))
+	if err == nil && filled < end && w.book.gap.closed() {
+		err = w.book.store.Merge()
+	}
+	return head, err
 }
 
 // ReadPolicy is Policy for a writer that has not claimed its chain. It fences nobody, and reads no more than a takeover would.

@@ -126,11 +126,17 @@ func (c *Client) traceCredit(ctx context.Context, key Key, tellers []Address, le
 
 // paidUnder returns what one transition paid under an id. An earlier release recorded nothing.
 func (c *Client) paidUnder(ctx context.Context, key Key, id string, number uint64) (paid []Movement, _ error) {
-	for posting, err := range c.Postings(ctx, key, number-1, number) {
-		if err != nil {
-			return nil, err
-		}
-		paid = slices.DeleteFunc(posting.Movements, func(m Movement) bool { return m.ID != id })
+	past, err := c.changeAt(ctx, key, number)
+	if err != nil {
+		return nil, err
 	}
-	return paid, nil
+	r := postingReader{net: c.net, key: key}
+	if err := r.meetDesks(ctx, c, past.header); err != nil {
+		return nil, err
+	}
+	posting, err := r.read(past.header, past.sealed)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(posting.Movements, func(m Movement) bool { return m.ID != id }), nil
 }

@@ -35,6 +35,12 @@ func (f *folder) Stage(sorted []Edit) (apply func() error, err error) {
 	return func() error { return f.tallyTable(term, ingest) }, err
 }
 
+func (f *folder) Merge() error {
+	return f.use(func(db *pebble.DB) error {
+		return f.guarded(func() error { return db.Compact(context.Background(), []byte{}, []byte{0xff}, false) })
+	})
+}
+
 func (f *folder) writeTable(path string, format sstable.TableFormat, fill func(*sstable.Writer) error) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err

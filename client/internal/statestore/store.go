@@ -28,6 +28,8 @@ type Store interface {
 	// Stage is Apply for very many edits of single keys, which must ascend. It does most
 	// of the work at once, beside any other calls, but makes the edits only when apply is called.
 	Stage(sorted []Edit) (apply func() error, err error)
+	// Merge rewrites the whole store now. After many staged edits, the next opening would otherwise wait for that.
+	Merge() error
 	// OnFailure calls then once the store has failed for good, which its work in the background can make it do.
 	OnFailure(then func(error))
 	// Close releases the store. Calls that race with it, or follow it, may fail but do no harm.
@@ -115,6 +117,9 @@ func (m *Memory) Apply(edits []Edit) error {
 func (m *Memory) Stage(sorted []Edit) (func() error, error) {
 	return func() error { return m.Apply(sorted) }, nil
 }
+
+// Merge implements Store.
+func (m *Memory) Merge() error { return nil }
 
 // OnFailure implements Store.
 func (m *Memory) OnFailure(func(error)) {}
