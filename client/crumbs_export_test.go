@@ -7,7 +7,8 @@ import (
 // Tables returns the bytes of the keys and values in the writer's store, by their keys' first letters.
 func (w *Writer) Tables() (map[string]int, error) {
 	tables, err := map[string]int{}, w.book.write()
-	for key, value := "\x01", []byte{}; err == nil; key += "\x00" {
+	for key := "\x01"; err == nil; key += "\x00" {
+		var value []byte
 		key, value, err = w.book.store.Next(key, "\xff")
 		if value == nil {
 			break

@@ -163,6 +163,21 @@ func TestAForgottenPaymentBounces(t *testing.T) {
 	}
 }
 
+func TestAReturnIsTracedThroughTheArchivesIndex(t *testing.T) {
+	tr, ctx := newTreasury(newWorld(t), 2), t.Context()
+	payer, payee := tr.desks[0], tr.desks[1]
+	writer := tr.open(tr.client, payer, client.WriterOptions{})
+	try.Value(writer.Pay(ctx, "old", usd(payee, 100)))
+	tr.receiveWith(payee, client.WriterOptions{Accept: func(*client.Incoming) bool { return false }}, 1)
+	tr.inbox(payer, 1)
+	try.OK(t, errors.Join(writer.Receive(ctx), tr.client.Archive(ctx, payer)))
+	legs := []client.Leg{try.Value(tr.client.Find(ctx, payer, "old")).Leg()}
+	try.OK(t, tr.client.Trace(ctx, payer, 0, legs))
+	if legs[0].Fate != client.Returned || legs[0].BackIn != writer.State().Number {
+		t.Errorf("the payment is %+v", legs[0])
+	}
+}
+
 type meteredConn struct {
 	net.Conn
 	read *atomic.Int64

@@ -268,5 +268,5 @@ func (w *Writer) complete(sealed *Note, note *Incoming) error {
 	default:
 		w.openBounce(note)
 	}
-	return w.placeReturn(note)
+	return nil
 }

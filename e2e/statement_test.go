@@ -103,6 +103,9 @@ func TestAStatementOfAnEarlierReleaseNeedsItsFolder(t *testing.T) {
 			equal(t, "its start, with the folder", kinds(rows[:3]), "received, paid wages-1, paid wages-2, ")
 			equal(t, "a gap, with the folder", strings.Contains(kinds(rows), "gap"), false)
 			equal(t, "an old row has its sender's time", rows[0].Time, rows[0].Sent)
+			addedUp, ofChain := c.statement(payroll, "--from", "2000-01-01"), c.statement(payroll, "--balances")
+			equal(t, "a period that goes by those times", sumsOf(addedUp), sumsOf(ofChain))
+			c.client("statement", "--key", payroll, "--from", "2000-01-01", "--state", "new").exits(0, "balances are left out")
 
 			c.down()
 			offline := c.client("statement", "--key", payroll, "--timeout", "200ms").exits(0, "could not be read")

@@ -63,15 +63,7 @@ func (s *session) historyTo(after uint64, ends func(client.Leaf)) iter.Seq2[*des
 	return func(yield func(*deskd.Event, error) bool) {
 		desk, err := s.findDesk()
 		if desk != nil && err == nil && s.mayRead(desk) {
-			info, err := desk.Info(s.cmd.Context())
-			if err == nil {
-				err = s.tellLast(desk, max(info.Number, info.Trimmed+1)-1, ends)
-			}
-			if err != nil {
-				yield(nil, err)
-			} else if yieldDeleted(after, info.Trimmed, yield) {
-				desk.Events(s.cmd.Context(), max(after, info.Trimmed), false)(yield)
-			}
+			s.deskHistory(desk, after, ends)(yield)
 			return
 		}
 		err = s.withRecords(func(records *client.Records) error {
@@ -95,18 +87,67 @@ func (s *session) historyTo(after uint64, ends func(client.Leaf)) iter.Seq2[*des
 	}
 }
 
-// tellLast tells ends of a running desk's first event after a number, since only that has the hash.
-func (s *session) tellLast(desk *deskd.Remote, after uint64, ends func(client.Leaf)) error {
-	var last client.Leaf
-	for event, err := range desk.Events(s.cmd.Context(), after, false) {
-		if err != nil {
-			return err
-		}
-		last = client.Leaf{Number: event.Number, Hash: event.Hash}
-		break
+func (s *session) deskHistory(desk *deskd.Remote, after uint64, ends func(client.Leaf)) iter.Seq2[*deskd.Event, error] {
+	ctx := s.cmd.Context()
+	log := liveLog{
+		events: func(after uint64) iter.Seq2[*deskd.Event, error] { return desk.Events(ctx, after, false) },
+		trimmed: func() uint64 {
+			info, _ := desk.Info(ctx) // the events' own error then stands
+			return info.Trimmed
+		},
 	}
-	ends(last)
-	return nil
+	return func(yield func(*deskd.Event, error) bool) {
+		var last client.Leaf
+		info, err := desk.Info(ctx)
+		if err == nil {
+			last, err = log.firstAfter(max(info.Number, 1) - 1) // only an event has the hash
+		}
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		ends(last)
+		log.after(after)(yield)
+	}
+}
+
+// A liveLog is the events of a running desk, which may delete the oldest at any moment.
+type liveLog struct {
+	events  func(after uint64) iter.Seq2[*deskd.Event, error]
+	trimmed func() uint64
+}
+
+// after yields a stand-in for those that it finds deleted, and goes on.
+func (l liveLog) after(number uint64) iter.Seq2[*deskd.Event, error] {
+	return func(yield func(*deskd.Event, error) bool) {
+		for again := true; again; {
+			again = false
+			for event, err := range l.events(number) {
+				if err != nil {
+					event, again = &deskd.Event{State: deskd.State{Number: l.trimmed()}, Deleted: true}, true
+				}
+				if err != nil && event.Number <= number {
+					yield(nil, err)
+					return
+				}
+				number = event.Number
+				if !yield(event, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (l liveLog) firstAfter(number uint64) (client.Leaf, error) {
+	for event, err := range l.after(number) {
+		if err != nil {
+			return client.Leaf{}, err
+		} else if !event.Deleted {
+			return client.Leaf{Number: event.Number, Hash: event.Hash}, nil
+		}
+	}
+	return client.Leaf{}, nil
 }
 
 // yieldDeleted yields a stand-in if some of the events that were asked for are gone, and reports whether to go on.

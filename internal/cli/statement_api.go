@@ -23,31 +23,20 @@ func (s *session) serveStatement(ctx context.Context, writer *client.Writer, giv
 	return l.print(&q, inJSON, out)
 }
 
-// historyOf goes on past events that are deleted while it reads.
 func historyOf(writer *client.Writer) eventLog {
-	return func(after uint64, ends func(client.Leaf)) iter.Seq2[*deskd.Event, error] {
+	events := func(after uint64) iter.Seq2[*deskd.Event, error] {
 		return func(yield func(*deskd.Event, error) bool) {
-			ends(writer.Last())
-			for again := true; again; {
-				trimmed := writer.Trimmed()
-				if !yieldDeleted(after, trimmed, yield) {
+			for event, err := range writer.Events(after) {
+				if err != nil {
+					yield(nil, err)
+				} else if !yield(deskd.EventOf(event), nil) {
 					return
-				}
-				after, again = max(after, trimmed), false
-				for event, err := range writer.Events(after) {
-					if err != nil {
-						again = writer.Trimmed() > after
-						if !again {
-							yield(nil, err)
-						}
-						break
-					}
-					after = event.Number
-					if !yield(deskd.EventOf(event), nil) {
-						return
-					}
 				}
 			}
 		}
+	}
+	return func(after uint64, ends func(client.Leaf)) iter.Seq2[*deskd.Event, error] {
+		ends(writer.Last())
+		return liveLog{events, writer.Trimmed}.after(after)
 	}
 }
