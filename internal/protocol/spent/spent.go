@@ -107,12 +107,6 @@ func (s *Set) page(id format.NoteID) page {
 	return p
 }
 
-func sorted(ids []format.NoteID) []format.NoteID {
-	ids = slices.Clone(ids)
-	slices.SortFunc(ids, format.NoteID.Compare)
-	return ids
-}
-
 // Spend adds the ids that a transition consumes. If any is spent already, or
 // repeated, it adds none and returns those.
 func (s *Set) Spend(ids []format.NoteID, number uint64) (clashes []format.NoteID) {
