@@ -42,7 +42,9 @@ func (f *cachedFile) ReadAt(buf []byte, offset int64) (int, error) {
 	return f.File.ReadAt(buf, offset) // it cannot tell
 }
 
-// dropCached asks the kernel to free a range of a file's page cache. It only saves time, so a file system may decline.
-func dropCached(f vfs.File, offset, size int64) {
-	_ = unix.Fadvise(int(f.Fd()), offset, size, unix.FADV_DONTNEED)
+// shorten cuts bytes off a file that has no name left, and reports whether it did. A backup may have linked to it.
+func shorten(f vfs.File, bytes int64) bool {
+	var info unix.Stat_t
+	fd := int(f.Fd())
+	return unix.Fstat(fd, &info) == nil && info.Nlink == 0 && info.Size > bytes && unix.Ftruncate(fd, info.Size-bytes) == nil
 }

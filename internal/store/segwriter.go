@@ -165,24 +165,21 @@ func (w *segmentWriter) remove(segment uint64) error {
 		return err
 	}
 	w.mu.Lock()
-	length := w.lengths[segment]
 	delete(w.lengths, segment)
 	w.mu.Unlock()
-	return errors.Join(w.dropPages(segment, int64(length)), w.fs.Remove(w.path(segment)))
-}
-
-// dropPages empties a segment's page cache in steps. Removing the file would do it in one, of 10 to 30 ms.
-func (w *segmentWriter) dropPages(segment uint64, length int64) error {
-	const step = 2 << 20
-	f, err := w.fs.Open(w.path(segment))
-	if err != nil {
+	if _, err := w.fs.Stat(w.path(segment)); err != nil {
 		return w.describe(segment, err)
 	}
-	for offset := int64(0); offset < length; offset += step {
-		dropCached(f, offset, step)
+	f, err := w.fs.OpenReadWrite(w.path(segment), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// To free all its pages and blocks in one step would hold a core, and a disk that is told of free blocks, for 10 to 30 ms.
+	err = w.fs.Remove(w.path(segment))
+	for shorten(f, syncEvery) {
 		w.rest(w.hurry)
 	}
-	return f.Close()
+	return errors.Join(err, f.Close())
 }
 
 // hurry reports whether the writes are falling behind.
