@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/books"
@@ -109,13 +108,15 @@ func (r *roll) hear(ctx context.Context) (*Verdict, error) {
 	if err := r.each(ctx, r.hearFrom); err != nil {
 		return nil, err
 	}
-	verdict := r.Verdict()
+	verdict, waits := r.Verdict(), map[Address]*books.Wait{}
+	for i, wait := range verdict.Waits {
+		waits[wait.Member] = &verdict.Waits[i]
+	}
 	return verdict, r.each(ctx, func(ctx context.Context, m *called) error {
-		i := slices.IndexFunc(verdict.Waits, func(w books.Wait) bool { return w.Member == m.address })
-		if i < 0 {
+		wait := waits[m.address]
+		if wait == nil {
 			return nil
 		}
-		wait := &verdict.Waits[i]
 		wait.Why = cmp.Or(m.trouble, wait.Why)
 		if wait.Again && m.answered || m.asked == 0 {
 			return r.ask(ctx, m)

@@ -89,6 +89,7 @@ All are from four cores of a busy shared machine, so trust the counts more than 
 | 150 | 2.4 | 4.1 | 0.6 | 0.5 |
 
 A teller that passes 15,000 a second has 150 in each, and 67 µs for one.
+Noting the flow comes on top: in three alternate runs, `BenchmarkOrders` took 5.2, 4.9 and 4.5 µs before, and 4.9, 5.3 and 5.3 after.
 
 `go test ./client -bench 'Close$' -benchtime 3x` closes 60 desks and 8 tellers in three assets, with nodes, members and auditor in one process.
 A close took 1.8 s after 30,000 payments and 2.2 s after 300,000. Up to 1 s of that is the members' polling. The report had 2.7 MB both times. The demo's close, in one asset, took 1.3 s.
