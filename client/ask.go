@@ -36,6 +36,7 @@ type request struct {
 	slip   func() slip.Slip     // for each try
 	isDone func(*Incoming) bool // reports the answer, among the teller's notes with this ref
 	seals  *noteOpener          // the key's writer's, if it has one
+	spare  *Key                 // that gets the answer in its place
 }
 
 func (c *Client) sealsOf(r *request) *noteOpener {
@@ -73,10 +74,11 @@ type reply struct {
 // A petition is a request under way.
 type petition struct {
 	*request
-	client *Client
-	opener *noteOpener
-	end    context.CancelFunc
-	trying sync.WaitGroup
+	client  *Client
+	mailbox Key // that gets the answer
+	opener  *noteOpener
+	end     context.CancelFunc
+	trying  sync.WaitGroup
 
 	mu sync.Mutex
 	reply
@@ -89,6 +91,10 @@ func (c *Client) ask(ctx context.Context, r *request) reply {
 	waiting, end := context.WithTimeout(ctx, c.pool.Timeout)
 	defer end()
 	p := &petition{request: r, client: c, opener: c.sealsOf(r), end: end}
+	p.mailbox = *cmp.Or(r.spare, &r.key)
+	if r.spare != nil {
+		p.opener = lazyOpener(c.net, *r.spare)
+	}
 	p.try()
 	err := p.await(waiting)
 	if p.result().answer == nil { // so it matters whether any try has left
@@ -101,7 +107,9 @@ func (c *Client) ask(ctx context.Context, r *request) reply {
 	}
 	result := p.result()
 	if result.answer != nil {
-		c.answers.add(r.key.Address(), result.answer.ID)
+		if r.kind != KindOrder || result.answer.Advice != nil { // or it is in no mailbox of the key's
+			c.answers.add(r.key.Address(), result.answer.ID)
+		}
 		result.err = nil
 	} else {
 		result.err = cmp.Or(result.err, context.Cause(ctx), err, fmt.Errorf("%w: %w (%v)", link.ErrTimeout, ErrTellerSilent, r.teller))
@@ -132,7 +140,7 @@ func (p *petition) try() {
 
 // await returns once there is an answer, the time is up, or no operator will wait for it. No try begins after that.
 func (p *petition) await(ctx context.Context) error {
-	call := link.Call{Body: &wire.Await{Mailbox: p.key.Address(), Ticket: seal.Ticket(p.client.net, p.key.Address(), p.ref)}}
+	call := link.Call{Body: &wire.Await{Mailbox: p.mailbox.Address(), Ticket: seal.Ticket(p.client.net, p.mailbox.Address(), p.ref)}}
 	var chasing sync.WaitGroup
 	defer chasing.Wait()
 	defer p.end()
@@ -167,7 +175,15 @@ func (p *petition) chase(ctx context.Context) {
 		if consumed, _ := p.client.Consumed(ctx, p.teller, saved); !consumed { // an outage is for the wait to report
 			continue
 		}
-		if _, err := p.client.skim(ctx, p.key, skimBytes, func(page *wire.Page) { p.take(page) }); err == nil && ctx.Err() == nil {
+		read := 0
+		_, err := p.client.skim(ctx, p.mailbox, skimBytes, func(page *wire.Page) {
+			read += sizeOf(page)
+			p.take(page)
+		})
+		if read >= crowdedBytes && len(p.aborts) > 1 && ctx.Err() == nil {
+			p.askAtSpare(ctx)
+		}
+		if err == nil && ctx.Err() == nil {
 			p.try()
 		}
 	}
@@ -175,18 +191,22 @@ func (p *petition) chase(ctx context.Context) {
 
 // take ends the request if its answer is on a page, and reports whether it is.
 func (p *petition) take(page *wire.Page) bool {
-	ticket := seal.Ticket(p.client.net, p.key.Address(), p.ref)
+	ticket := seal.Ticket(p.client.net, p.mailbox.Address(), p.ref)
 	notes := notesOf(page, func(n *Note) bool { return n.Bears(ticket) && n.Stamp.Partition == p.teller })
 	for _, note := range openAll(p.opener, notes) {
 		if note.Ref == p.ref && p.isDone(&note) {
-			p.mu.Lock()
-			p.answer, p.acked, p.left = &note, cmp.Or(p.acked, time.Now()), true
-			p.mu.Unlock()
-			p.end()
+			p.conclude(&note)
 			return true
 		}
 	}
 	return false
+}
+
+func (p *petition) conclude(answer *Incoming) {
+	p.mu.Lock()
+	p.answer, p.acked, p.left = answer, cmp.Or(p.acked, time.Now()), true
+	p.mu.Unlock()
+	p.end()
 }
 
 func notesOf(page *wire.Page, wanted func(*Note) bool) (notes []*Note) {

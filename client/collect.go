@@ -180,7 +180,7 @@ func (w *wallet) inquire(ctx context.Context, treasury Hash, dues []Due) {
 func (w *wallet) ask(ctx context.Context, r *request) reply {
 	r.seals = w.seals
 	result := w.client.ask(ctx, r)
-	if result.answer != nil {
+	if result.answer != nil && result.answer.Advice != nil {
 		w.with(func(p *purse) {
 			p.hear(w.client, w.key, *result.answer)
 			p.see(result.answer)

@@ -146,7 +146,7 @@ func (d *draft) consume(note *Incoming) money.Verdict {
 	}
 	d.forgetHanded(note.opened.Bounce)
 	if d.account != nil && note.Kind == KindAdvice { // a member has no account at a teller
-		note.Advice, note.Discarded = nil, reasonAdvice
+		note.Advice, note.unvetted, note.Discarded = nil, nil, reasonAdvice
 	}
 	note.conclude(verdict, passedOn)
 	d.recordFate(note, verdict)
@@ -181,7 +181,7 @@ func (d *draft) list(note *Incoming) {
 		d.Change += len(note.Discarded) + 8
 	}
 	note.booked()
-	d.Change += noteRecordBytes(note)
+	d.Change += noteRecordBytes(note.claimed())
 	d.event.Received = append(d.event.Received, *note)
 }
 

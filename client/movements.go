@@ -116,13 +116,15 @@ func (p *pending) recordMovements(net *Network, account *Account) []byte {
 	// A teller's record has only what came from members and what left. Its wallets keep their own histories.
 	teller := account.IsTeller(p.signed.Partition)
 	for i := range p.Received {
-		note := &p.Received[i]
+		note := p.Received[i].claimed()
 		if !note.movesMoney() || teller && note.Direct() {
 			continue
 		}
 		m := note.movementAt(p.signed.Account, net.Trusted)
 		if teller {
 			m.Party, m.Via = note.From, Address{}
+		} else if p.Received[i].unvetted != nil {
+			m.Via = note.From
 		}
 		record.Movements = append(record.Movements, m)
 	}
@@ -211,8 +213,9 @@ type postingReader struct {
 	desks    []Address
 	balances map[string]Amount
 	entered  map[accountEntry]bool
-	views    map[string]Balances // of a wallet's accounts, by their records' keys
-	whole    bool                // it reads from the chain's start
+	views    map[string]Balances   // of a wallet's accounts, by their records' keys
+	unviewed map[string][]Movement // what devices that do not trust a treasury have recorded since its view was whole
+	whole    bool                  // it reads from the chain's start
 }
 
 // An accountEntry names one change to a wallet's account. A repeated order is advised of it again.
@@ -231,7 +234,7 @@ func (r *postingReader) isRepeat(m Movement) bool {
 // meetDesks is all that it takes to read movements.
 func (r *postingReader) meetDesks(ctx context.Context, c *Client, first *Header) error {
 	r.balances, r.entered = map[string]Amount{}, map[accountEntry]bool{}
-	r.views, r.whole = map[string]Balances{}, first.Number == 1
+	r.views, r.unviewed, r.whole = map[string]Balances{}, map[string][]Movement{}, first.Number == 1
 	if first.Account != (Hash{}) { // read after the chain's head, so it has every desk that a record names
 		account, err := c.joinedAccount(ctx, r.key)
 		if err != nil {
@@ -273,7 +276,7 @@ func (r *postingReader) read(h *Header, sealed []byte) (*Posting, error) {
 		posting.Incomplete = len(r.follow(h, &change, nil)) > 0 || !idle
 		return posting, nil //nolint:nilerr // a transition with no record must not hide the others
 	}
-	record.Movements = slices.DeleteFunc(record.Movements, r.isRepeat)
+	record.Movements = slices.DeleteFunc(withoutForged(r.net, r.key.Address(), record.Movements), r.isRepeat)
 	posting.Time, posting.Movements = record.Time, record.Movements
 	payouts := change.Payouts // in the same order
 	for i := range posting.Movements {
@@ -307,7 +310,9 @@ func (r *postingReader) follow(h *Header, change *ledger.Change, movements []Mov
 	}
 	for i := range movements {
 		m := &movements[i]
-		if _, known := r.views[money.ViewKey(m.Treasury)]; known || r.whole || m.Treasury == (Hash{}) {
+		if view := money.ViewKey(m.Treasury); isUnvetted(m) {
+			m.Via, r.unviewed[view] = Address{}, append(r.unviewed[view], *m)
+		} else if _, known := r.views[view]; known || r.whole || m.Treasury == (Hash{}) {
 			add(m.Asset, -m.Kind.Sign(), new(big.Int).SetUint64(m.Amount))
 		}
 	}
@@ -323,7 +328,14 @@ func (r *postingReader) followViews(edits []ledger.Edit, add func(asset string, 
 		if !strings.HasPrefix(edit.Key, money.ViewTable) || codec.Decode(edit.Value, &view) != nil {
 			continue
 		}
+		var caughtUp []Movement
+		if !view.Stale {
+			caughtUp, r.unviewed[edit.Key] = r.unviewed[edit.Key], nil
+		}
 		if before, known := r.views[edit.Key]; known || r.whole {
+			for _, m := range caughtUp {
+				add(m.Asset, -m.Kind.Sign(), new(big.Int).SetUint64(m.Amount))
+			}
 			for sign, balances := range map[int]Balances{-1: before, 1: view.Balances} {
 				for _, b := range balances {
 					add(b.Asset, sign, b.Amount.Big())

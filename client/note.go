@@ -110,6 +110,8 @@ type Incoming struct {
 	opened  *money.Note
 	answers answers
 	held    int // about the bytes that those and the memo take
+	// unvetted is the note as a device that trusts its treasury would see it, if it is an advice and this one does not.
+	unvetted *Incoming
 	// listed says that an Accept from AcceptFrom names its sender.
 	listed bool
 	// postponed says that it cannot be judged yet, for want of an answer or of a key. It waits in the mailbox.

@@ -138,7 +138,7 @@ func (w *Writer) order(ctx context.Context, source keyed.Source, p *Payment) (re
 	case reply.answer == nil:
 		result = inDoubt(id, reply.err)
 	default:
-		result = verdictOf(order.Ref, reply.answer.Advice.Reason)
+		result = verdictOf(order.Ref, reply.answer.Reason)
 		result.Advice = reply.answer.Advice
 	}
 	result.Ref, result.Acked = order.Ref, reply.acked
@@ -149,7 +149,7 @@ func (w *Writer) order(ctx context.Context, source keyed.Source, p *Payment) (re
 func verdictOf(ref Ref, reason Reason) Result {
 	result := Result{Outcome: Saved, NoteID: noteIDOf(ref)}
 	switch reason {
-	case slip.None:
+	case slip.None, slip.OrderPaid:
 	case slip.LowBalance, slip.FromBank: // a bank orders only what its own balance lacks
 		result = refused(NoteID{}, tellersRefusal{reason, ErrOverdraft})
 	case slip.OtherTerms:

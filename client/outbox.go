@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,8 @@ type Outbox struct {
 	folder string
 	state  statestore.Store
 	busy   sync.Map // idempotency key to a channel that closes when its call ends
+
+	spellings spellings
 }
 
 // A letter is a stored note, and what is known of it.
@@ -72,7 +75,11 @@ func (c *Client) OpenOutbox(ctx context.Context, key Key, state string) (*Outbox
 	if err != nil {
 		return nil, err
 	}
-	return &Outbox{client: c, key: key, folder: state, state: s}, nil
+	spelt, err := loadSpellings(s, letterPrefix, isSentLetter)
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return &Outbox{client: c, key: key, folder: state, state: s, spellings: spelt}, nil
 }
 
 // Send sends a direct note. The same id, the idempotency key, means the same note in any state folder.
@@ -84,7 +91,7 @@ func (o *Outbox) Send(ctx context.Context, id string, p Payment) (Result, error)
 		sent, err := o.SendNew(ctx, p)
 		return sent.Result, err
 	}
-	return o.send(ctx, id, p, false)
+	return o.send(ctx, cmp.Or(o.spellings[id], id), p, false)
 }
 
 // SendNew is Send under an id that it draws. Nobody else has that yet, so the note can be Refused in an outage.

@@ -62,7 +62,7 @@ type Result struct {
 	Ref     Ref     // of a payment; its payee sees that too, and so does its return
 
 	Acked  time.Time // when a wallet's order was saved for its teller
-	Advice *Advice   // the teller's verdict on that
+	Advice *Advice   // the teller's verdict on that, unless the wallet's mailbox had no room for it
 
 	payer payer
 }

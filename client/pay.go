@@ -56,6 +56,14 @@ func (w *Writer) checkPayment(p Payment) error {
 
 // submit gives the state machine a batch, which is most often of one payment.
 func (w *Writer) submit(batch []Outgoing, done func(Result)) {
+	if earlier, found := w.spellings[batch[0].ID]; found {
+		go w.submitAsSpelt(earlier, batch, done)
+	} else {
+		w.route(batch, done)
+	}
+}
+
+func (w *Writer) route(batch []Outgoing, done func(Result)) {
 	switch id := batch[0].ID; {
 	case len(batch) > 1 && keyed.NamesSource(id):
 		done(keyReused(id))
@@ -81,7 +89,7 @@ func (w *Writer) enqueue(batch []Outgoing, done func(Result)) {
 	if next.ID != "" {
 		next.Terms = termsOf(w.client.net, batch)
 	}
-	if len(w.client.net.Trusted) > 0 && !w.options.Opaque && w.account.Load() == nil && keyed.IsPayID(next.ID) { // another device may bind it to an account
+	if !w.options.Opaque && w.account.Load() == nil && keyed.IsPayID(next.ID) { // another device may bind it to an account
 		next.Reserved = false
 	}
 	for i := range batch {

@@ -56,7 +56,7 @@ func TestAPaymentThatFullDisksRefuseHoldsUpNoConsumption(t *testing.T) {
 		}
 	}})
 	paid := make(chan client.Result)
-	go func() { paid <- result(writer.Pay(t.Context(), client.NewPayID(), usd(client.GenerateKey(), 1))) }()
+	go func() { paid <- result(writer.Pay(t.Context(), "", usd(client.GenerateKey(), 1))) }()
 	<-signed
 	try.OK(t, writer.Receive(t.Context()))
 	disks.Empty()

@@ -2,6 +2,7 @@ package client
 
 import (
 	"math"
+	"slices"
 
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/slip"
@@ -145,12 +146,14 @@ func (n *Incoming) vetAdvice(net *Network, wallet Address) {
 	if !is {
 		return
 	}
-	if facts := (money.Facts{Self: wallet, Trusted: trustedTellers(net)}); !facts.Counts(n.Stamp) {
-		n.Route, n.Memo, n.MemoUnproved, n.Discarded = Route{}, nil, false, slip.Untrusted.String()
-		return
-	}
 	n.Advice = new(*advice)
 	n.Advice.Enclosure = nil
+	if facts := (money.Facts{Self: wallet, Trusted: trustedTellers(net)}); !facts.Counts(n.Stamp) {
+		if n.byDesk() && !slices.Contains(net.Trusted, n.Stamp.Account) {
+			n.unvetted = new(*n)
+		}
+		n.Advice, n.Route, n.Memo, n.MemoUnproved, n.Discarded = nil, Route{}, nil, false, slip.Untrusted.String()
+	}
 }
 
 // openMemos opens the enclosures that are for the key, or from it. One that does not open loses only the memo.
@@ -159,7 +162,7 @@ func (o *noteOpener) openMemos(notes []Incoming) {
 	var holders []*Incoming
 	self := o.key.Address()
 	for i := range notes {
-		note := &notes[i]
+		note := notes[i].claimed()
 		switch s := note.opened.Slip.(type) {
 		case *slip.Transfer:
 			if s.Payee == self {

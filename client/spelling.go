@@ -11,7 +11,7 @@ import (
 // that a paid id is bad would mend it, and pay twice. So such an id is rejected only once it is known to be unused.
 
 const mendingAdvice = "Nothing was sent under it. Mend only the ids that are rejected: " +
-	"an earlier release may have paid others like it, and those would pay again once mended"
+	"an earlier release may have paid others like it, and those would pay again once mended, except from the state folder that paid them"
 
 func isMisspelt(id string) bool { return keyed.CheckSpelling(id) != nil }
 

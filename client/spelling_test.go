@@ -94,3 +94,32 @@ func TestTypeScriptTakesAMisspeltIDOnlyAsARepeat(t *testing.T) {
 	}
 	w.expectWaiting(payee, 1)
 }
+
+func TestACleanedIDRepeatsTheOneThatAnEarlierReleaseUsed(t *testing.T) {
+	w, payee, folder := newWorld(t), soleBank, t.TempDir()
+	spellings := map[string]string{"march-1": "march-1\r", "m\u00e4rz 2": "\ufeffma\u0308rz\u00a02 "}
+	for _, key := range []client.Key{w.funded(100), w.fundedDesk(100)} {
+		for clean, used := range spellings {
+			earlier := w.writer(w.client, key, client.WriterOptions{State: folder})
+			before := expect(t, earlier.PayUnchecked(used, usd(payee, 1)), client.Saved)
+			try.OK(t, earlier.Close())
+			for range 2 { // the second start has no event of it
+				writer := w.writer(w.client, key, client.WriterOptions{State: folder})
+				if again := expect(t, result(writer.Pay(t.Context(), clean, usd(payee, 1))), client.Saved); again.NoteID != before.NoteID {
+					t.Errorf("%q paid again", clean)
+				}
+				expect(t, result(writer.Pay(t.Context(), clean, usd(payee, 2))), client.Refused, client.ErrKeyReused)
+				try.OK(t, writer.Trim(writer.State().Number), writer.Close())
+			}
+		}
+	}
+	sender := client.GenerateKey()
+	earlier := try.Value(w.client.OpenOutbox(t.Context(), sender, folder))
+	before := expect(t, earlier.SendUnchecked(t.Context(), "march-1\r", usd(payee, 1)), client.Saved)
+	try.OK(t, earlier.Close())
+	outbox := try.Value(w.client.OpenOutbox(t.Context(), sender, folder))
+	if again := expect(t, result(outbox.Send(t.Context(), "march-1", usd(payee, 1))), client.Saved); again.NoteID != before.NoteID {
+		t.Error("it was sent again")
+	}
+	try.OK(t, outbox.Close())
+}

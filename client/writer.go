@@ -109,14 +109,15 @@ type WriterOptions struct {
 // One goroutine, the loop, owns the chain and never waits for the network or,
 // while all is well, the disk. Everything else reaches it through post.
 type Writer struct {
-	client  *Client
-	key     Key
-	options WriterOptions
-	book    *book
-	intake  intake
-	turns   *mailboxTurns
-	keeper  keeper
-	recheck recheck
+	client    *Client
+	key       Key
+	options   WriterOptions
+	spellings spellings
+	book      *book
+	intake    intake
+	turns     *mailboxTurns
+	keeper    keeper
+	recheck   recheck
 
 	wallet   wallet
 	ordering ordering
@@ -222,6 +223,12 @@ func (w *Writer) load(s statestore.Store) error {
 	}
 	if _, err := get(s, purseKey, w.wallet.purse.code); err != nil {
 		return err
+	}
+	if w.options.State != "" {
+		w.spellings, err = loadSpellings(s, idPrefix, isPaidEntry)
+		if err != nil {
+			return err
+		}
 	}
 	if err := w.planRecheck(); err != nil {
 		return err

@@ -50,9 +50,6 @@ That rate is too low to judge the 350 µs, since each round's signatures then do
 
 ## Limits that remain
 
-- A wallet whose mailbox is full gets no verdict, so its payments are in doubt until it has received.
 - A key whose register is too large for snapshots, as a busy bank's is, reads its chain from the last snapshot for each `Balance`.
-- A Go device that trusts no treasury at all pays an `nrpay1.` id from its own balance with no record, although another device may have paid it from an account.
 - `fate` and `recall` of an order read the wallet's whole chain.
 - A library's verdict can come a moment before a majority has its advice, so another device may briefly show the balance from before it.
-- A device that does not trust a treasury at all consumes its advices as junk, and their memos are then lost.

@@ -14,7 +14,7 @@ A desk that joined under an old release credits old payments itself, so a debt t
 | A tag that every transition repeats | Operators would have to enforce it, or a thief could flip it. |
 | A tag in its first change, which `AskStanding` reports when asked | Chosen. It needs no key, and costs a read of one page for each desk that a writer asks about. |
 
-Old programs are refused, so no untagged join can follow the upgrade. The exception is one that was in doubt then, which the manual says to finish first.
+Old programs are refused, so no untagged join can follow the upgrade. The exception is one that was in doubt then, which [a later rule](losses.md) covers.
 
 ## A debt to a bank
 
@@ -56,5 +56,4 @@ The register looked through all its unstored edits for each key that it listed, 
 
 ## Limits
 
-- A debt to another treasury's desk is swept like any, since half an address cannot be asked about. That desk has no command that orders.
 - A teller says that an heir has swept even while debts that it inherited later are on their way. A wallet then shows too little for that moment.

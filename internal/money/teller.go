@@ -129,6 +129,14 @@ func (d *Draft) order(from format.Address, o *slip.Order) Verdict {
 	if a == nil {
 		return because(Read, unanswered)
 	}
+	verdict := d.decide(a, from, o)
+	if to := o.AnswerTo; to != nil && !d.facts.Full(*to) {
+		d.send(*to, &slip.Denial{Recall: slip.Recall{Payer: from, Payee: o.Payee, Ref: o.Ref}, Reason: cmp.Or(verdict.Reason, slip.OrderPaid)})
+	}
+	return verdict
+}
+
+func (d *Draft) decide(a *account, from format.Address, o *slip.Order) Verdict {
 	key, terms := verdictKey(a.wallet, o.Ref), o.Terms()
 	this := fingerprintOf(from, o)
 	advice := slip.Advice{Event: slip.Paid, Ref: o.Ref, Party: o.Payee, Asset: o.Asset, Amount: ledger.Sum{Lo: o.Amount}, Terms: terms}

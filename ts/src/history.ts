@@ -7,7 +7,7 @@ import { guessEntries } from "./earlier/entries.js";
 import { returnsIn } from "./earlier/tags.js";
 import { check } from "./errors.js";
 import { isOfAccount, zeroHash } from "./format.js";
-import { advisedEntry } from "./incoming.js";
+import { advisedEntry, vetted } from "./incoming.js";
 import type { Key } from "./keys.js";
 import { advance, isPaid, openChange, type Balances, type Head, type Step } from "./ledger.js";
 import { decodeMovements, type Entry } from "./movements.js";
@@ -83,7 +83,7 @@ export class History {
     const told = new Set<string>();
     const isNews = ({ treasury, entry }: Entry) => !treasury || told.size < told.add(`${treasury} ${entry}`).size;
     const named = (entry: Entry) => (entry.kind === "paid" && entry.ref ? { noteID: noteIDOf(entry.ref), ...entry } : entry);
-    return { number: head.number, entries: [...recorded, ...advised].filter(isNews).map(named) };
+    return { number: head.number, entries: [...recorded, ...vetted(this.net, this.key.address, advised)].filter(isNews).map(named) };
   }
 
   /** What is remembered counts only if it leads to the head. Operators that resume from old disks can give a number to another transition. */
@@ -105,14 +105,15 @@ export class History {
     const { header } = step;
     const [before, change] = [new Map(balances), openChange(this.net, this.key, step)];
     advance(balances, header, change);
+    // A desk's record names its colleagues by number, and only its own program knows those.
+    const record = change.movements && !isOfAccount(header) ? decodeMovements(change.movements) : undefined;
     return {
       number: header.number,
       changes: difference(before, balances),
       payments: change.payouts
         .filter(isPaid)
         .map(({ key, note }) => ({ noteID: bytesToHex(note), time: timeOf(note), ref: bytesToHex(refOf(this.net, this.key, key)) })),
-      // A desk's record names its colleagues by number, and only its own program knows those.
-      ...(change.movements && !isOfAccount(header) ? decodeMovements(change.movements) : {}),
+      ...(record && { time: record.time, entries: vetted(this.net, this.key.address, record.entries) }),
       ...returnsIn(header.number, change.edits ?? []),
     };
   }

@@ -40,6 +40,10 @@ class Scan {
     return this.#seen.size === 0 && this.#passes.begun > 0 && !this.#pass;
   }
 
+  get isCrowded(): boolean {
+    return this.#bytes > hastyBytes;
+  }
+
   get isFarBehind(): boolean {
     return this.#bytes - this.#bytesBeforePass > hastyBytes;
   }
@@ -107,6 +111,11 @@ export class Inbox {
     let whole = false;
     for (const pages = scan.pages(); !whole && !(hasty && scan.isFarBehind);) whole = (await pages.next()).done === true;
     return scan.spoilt && mayLookAgain ? this.ofBalance(hasty, false) : { notes: [...scan.ofBalance], number: scan.number ?? 0n, whole };
+  }
+
+  /** The last look found so much that the mailbox may be full. */
+  get isCrowded(): boolean {
+    return this.#scan?.isCrowded ?? false;
   }
 
   async #current(): Promise<Scan> {

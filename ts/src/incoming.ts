@@ -1,6 +1,6 @@
 // What an opened note says to the wallet's owner, and what the chain records of it.
 import { equalBytes } from "@noble/curves/utils.js";
-import { bytesToHex } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { maxU64 } from "./codec.js";
 import { isOfAccount } from "./format.js";
 import { formatAddress } from "./keys.js";
@@ -56,7 +56,8 @@ const declined = (note: Uint8Array) => ({
 
 /** Returns what a note says, with a verdict only if no booking could give another. */
 export function describe(net: Network, waiting: Waiting): Incoming {
-  const { id, stamp, from, memo, memoUnproved, unreadable } = waiting;
+  const { id, stamp, from, memoUnproved, unreadable } = waiting;
+  const memo = waiting.slip?.type === "advice" && !net.isFromHome(waiting.note) ? new Uint8Array() : waiting.memo;
   const known = { noteID: bytesToHex(id), time: timeOf(id), direct: !stamp, asset: "", amount: 0n, memo };
   if (unreadable) return { ...known, from: "", discarded: unreadable };
   const { payer, ...said } = contentOf(net, waiting);
@@ -96,14 +97,25 @@ export function isBookkeeping(net: Network, { note, slip }: Waiting): boolean {
 
 const advisedKinds = [undefined, "paid", "refused", "received", "refunded", "taken_back", undefined, "swept"] as const;
 
-/** Returns the change to the wallet's account that a note tells of, if it is such an advice. */
-export function advisedEntry(net: Network, { note, slip, memo, memoUnproved }: Waiting): Entry | undefined {
-  if (slip?.type !== "advice" || !slip.moved || slip.entry === 0n || !net.isFromHome(note)) return undefined;
+/** Returns the change to the wallet's account that a note tells of, if it is such an advice. One that only another device can vet names its signer. */
+export function advisedEntry(net: Network, { note, from, slip, paid, memo, memoUnproved }: Waiting): Entry | undefined {
+  if (slip?.type !== "advice" || paid || !slip.moved || slip.entry === 0n || !net.mayBeFromHome(note)) return undefined;
+  const via = net.tellers.has(bytesToHex(note.stamp.account)) ? "" : formatAddress(from);
   const [kind = "uncredited", { party, asset, amount, why }] = [advisedKinds[slip.event], slip.moved];
   const said = kind === "paid" || kind === "received" ? { memo, memoUnproved } : { memo: why.words, memoUnproved: true };
   const place = { ref: bytesToHex(slip.ref), treasury: bytesToHex(note.stamp.account), entry: slip.entry, time: timeOf(note.id) };
   const moved = { party: formatAddress(party), asset, amount: amount < maxU64 ? amount : maxU64 };
-  return { kind, ...moved, ...place, ...present({ reason: why.reason, ...(said.memo.length > 0 ? said : {}) }) };
+  return { kind, ...moved, ...place, ...present({ via, reason: why.reason, ...(said.memo.length > 0 ? said : {}) }) };
+}
+
+/** Keeps such an entry only if its signer is the wallet's home, in a treasury that this device trusts. */
+export function vetted(net: Network, wallet: Uint8Array, entries: Entry[]): Entry[] {
+  return entries.flatMap((entry) => {
+    const { via, ...told } = entry;
+    if (!via || !entry.treasury) return entry;
+    const home = net.homeOf(wallet, hexToBytes(entry.treasury));
+    return home && formatAddress(home) === via ? told : [];
+  });
 }
 
 /** Returns what the chain records of any other booked note with an amount. */

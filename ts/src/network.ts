@@ -3,7 +3,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { decode, encode, fromText, list, struct, text, toText, u32 } from "./codec.js";
 import { check, rejectAs } from "./errors.js";
-import { Address, zeroHash, type Note, type Stamp } from "./format.js";
+import { Address, isOfAccount, zeroHash, type Note, type Stamp } from "./format.js";
 import { parseAddress } from "./keys.js";
 import { Handovers, Seats, type Handover } from "./seats.js";
 import { parseToken, type Token } from "./token.js";
@@ -131,6 +131,12 @@ export class Network {
   /** Reports whether that is its recipient's own teller. No other's advice means anything. */
   isFromHome(note: Note): note is Note & { stamp: Stamp } {
     return isHome(this.tellers, note.to, note.stamp);
+  }
+
+  /** The same, for all that a device can tell which does not trust that treasury. */
+  mayBeFromHome(note: Note): note is Note & { stamp: Stamp } {
+    const { stamp } = note;
+    return (stamp !== undefined && isOfAccount(stamp) && !this.tellers.has(bytesToHex(stamp.account))) || this.isFromHome(note);
   }
 
   digest(purpose: string, ...fields: Uint8Array[]): Uint8Array {

@@ -74,7 +74,7 @@ export class Opener {
       return { from: plain.from, plain, memo: plain.memo, memoUnproved: plain.route.for !== undefined && !plain.route.returns };
     }
     const { from, slip } = await slips.slip(note);
-    return { from, slip, ...(slip.type === "advice" && !this.net.isFromHome(note) ? {} : await this.#memoOf(from, slip)) };
+    return { from, slip, ...(slip.type === "advice" && !this.net.mayBeFromHome(note) ? {} : await this.#memoOf(from, slip)) };
   }
 
   /** An enclosure that does not open loses only the memo. */

@@ -124,7 +124,7 @@ export class Orders {
     if (!teller) return { outcome: "in_doubt", reason: otherTreasury, obstacle: "other_treasury" };
     const terms = { payee: order.to, ref, asset: order.asset, amount: order.amount };
     const enclosure = await enclose(network, key, { ...terms, payer: key.address }, order.memo);
-    const slip = { type: "order", ...terms, deadline: spent ? 0n : BigInt(Date.now() + lifeMs), enclosure } as const;
+    const slip = { type: "order", ...terms, deadline: spent ? 0n : BigInt(Date.now() + lifeMs), enclosure, answerTo: undefined } as const;
 
     const noteID = noteIDOf(bytesToHex(ref));
     const parts = [{ via: formatAddress(teller), amount: order.amount, noteID }];
@@ -136,6 +136,7 @@ export class Orders {
     } catch (error) {
       return failed(error, !own);
     }
+    if (advice?.type === "denial") return advice.reason === reasons.orderPaid ? saved : refusalFor(advice.reason);
     check(advice?.type === "advice", "bad_reply", "a verdict is an advice");
     await this.#clearIfDue(advice.number, treasury, head);
     return advice.event === events.paid ? saved : refusalFor(advice.moved?.why.reason ?? reasons.none);

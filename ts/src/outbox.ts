@@ -20,7 +20,7 @@ import { Turns } from "./turns.js";
 
 const mendingAdvice =
   "Nothing was sent under it. Mend only the ids that are rejected: " +
-  "an earlier release may have paid others like it, and those would pay again once mended";
+  "an earlier release may have paid others like it, and those would pay again once mended, except from the store that paid them";
 
 /** A payment, and what is known of it. */
 export interface Sent extends Required<Payment>, Verdict {

@@ -3,12 +3,13 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { isConsumed, post } from "./direct.js";
 import type { Note } from "./format.js";
 import type { Inbox } from "./inbox.js";
+import { Key } from "./keys.js";
 import { checkPage, type Sealed } from "./mailbox.js";
-import type { Opener, Waiting } from "./opening.js";
+import { Opener, type Waiting } from "./opening.js";
 import type { Pool } from "./pool.js";
 import { ask, TellerSilent, Unanswered } from "./request.js";
 import { sealSlip } from "./slips/sealing.js";
-import type { Slip } from "./slips/slip.js";
+import type { Slip, SlipOf } from "./slips/slip.js";
 
 export interface Errand {
   teller: Uint8Array;
@@ -60,6 +61,8 @@ export class Tellers {
         const missed = await among((await this.inbox.ofBalance(true)).notes);
         if (missed) return missed;
         if (waits % 2 === 0 && (await isConsumed(this.pool, teller, note.id))) {
+          const verdict = this.inbox.isCrowded && slip.type === "order" && (await this.#askAtSpare(teller, slip, withheld));
+          if (verdict) return verdict;
           note = await sealSlip(network, key, teller, slip);
           await post(this.pool, note, withheld);
         }
@@ -70,6 +73,17 @@ export class Tellers {
       throw error instanceof Unanswered ? new Unanswered(error.message, true, error.problem) : error;
     }
     throw new TellerSilent();
+  }
+
+  /** A full mailbox gets no advice. So this repeats an order, and has the verdict sent to a key that it draws for that. */
+  async #askAtSpare(teller: Uint8Array, order: SlipOf<"order">, withheld: Errand["withheld"]): Promise<Waiting | undefined> {
+    const [{ network, key }, spare] = [this.pool.login, Key.generate()];
+    const ticket = network.digest("ticket", spare.address, order.ref).slice(0, 4);
+    const note = await sealSlip(network, key, teller, { ...order, answerTo: spare.address });
+    const waiting = ask(this.pool, { type: "await", mailbox: spare.address, ticket }, "page", (page) => page);
+    const [{ runs }] = await Promise.all([waiting, post(this.pool, note, withheld)]);
+    const notes = await new Opener(network, spare).open(runs.flatMap(({ position, notes }) => notes.map((note) => ({ position, note }))));
+    return notes.find(({ from, slip }) => slip?.type === "denial" && equalBytes(from, teller) && equalBytes(slip.payer, key.address));
   }
 
   /** Opens the waiting notes that bear on the balance, and adds the answers that no fetch has shown yet. */

@@ -413,3 +413,14 @@ test("a refused hello is final only from a majority of operators", { timeout: 30
     assert.equal((await wallet.send(undefined, payment)).outcome, old === 2 ? "saved" : "refused");
   }
 });
+
+test("an id without the spaces that an earlier release took repeats that one", async (t) => {
+  const { wallet, store } = open(t, briefly);
+  await wallet.send(id, payment);
+  const [letter] = (await store.list("")).filter((value) => typeof value === "object" && value !== null && "sent" in value);
+  await store.put(`${Buffer.from(home.id).toString("hex")}/${wallet.address}/sent/march-1 `, {
+    sent: { ...(letter as { sent: Sent }).sent, id: "march-1 " },
+  });
+  await assert.rejects(wallet.send("march-1", { ...payment, amount: 6n }), { failure: "id_reused" });
+  assert.equal((await wallet.send("march-1", payment)).id, "march-1 ");
+});

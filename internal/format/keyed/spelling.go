@@ -42,3 +42,16 @@ func CheckSpelling(id string) error {
 	}
 	return nil
 }
+
+// Cleaned returns an idempotency key as whoever reads it would type it.
+func Cleaned(id string) string {
+	return norm.NFC.String(strings.TrimSpace(strings.Map(func(r rune) rune {
+		switch {
+		case r == '\t', unicode.Is(unicode.Zs, r):
+			return ' '
+		case unicode.In(r, unseen...):
+			return -1
+		}
+		return r
+	}, id)))
+}

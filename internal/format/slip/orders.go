@@ -15,6 +15,8 @@ type Order struct {
 	Asset     string
 	Amount    uint64
 	Enclosure []byte // empty if there is no memo
+	// AnswerTo, if set, gets the verdict too. That is a Denial, since its owner could take an Advice for its own.
+	AnswerTo *format.Address
 }
 
 // Code implements codec.Value.
@@ -22,6 +24,7 @@ func (o *Order) Code(c *codec.Coder) {
 	o.Ref.Code(c)
 	codec.Uint(c, &o.Deadline)
 	o.codeTerms(c)
+	codec.Option(c, &o.AnswerTo)
 	require(c, o.Amount > 0, "an order has no amount")
 }
 

@@ -59,6 +59,9 @@ const (
 
 	// The answer to a Question about a credit that a recall would undo.
 	Unclaimed
+
+	// What the AnswerTo of an Order is told in place of None.
+	OrderPaid
 )
 
 var reasonTexts = map[Reason]string{
@@ -91,6 +94,7 @@ var reasonTexts = map[Reason]string{
 	NoHeir:        "it belongs to a desk that has left with no heir",
 	PayerUnproved: "it returns a payout that a desk passed on, and only its sender says that it was this wallet's",
 	Unclaimed:     "the payee has not claimed the money",
+	OrderPaid:     "the order was paid",
 	Paced:         "too many keys that were never paid have sent orders",
 	Unproved:      "it may bring back a payment of an earlier release, and is in suspense until someone settles it",
 }

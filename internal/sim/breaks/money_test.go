@@ -35,14 +35,14 @@ var moneyRules = []breakage{
 	inEconomy("a step that waits leaves its edits", "half a step", "draft.go", "if !verdict.Done() {", "if verdict.Outcome == NoRoom {"),
 
 	// One id
-	inEconomy("a paid order leaves no verdict", "an id paid twice", "teller.go", "d.put(key, &pastVerdict{this, reason, entry})\n\tif reason != slip.None {", "if reason != slip.None {\nd.put(key, &pastVerdict{this, reason, entry})"),
+	inEconomy("a paid order leaves no verdict", "not told", "teller.go", "d.put(key, &pastVerdict{this, reason, entry})\n\tif reason != slip.None {", "if reason != slip.None {\nd.put(key, &pastVerdict{this, reason, entry})"),
 	inEconomy("a repeat in time is paid again", "an id paid twice", "teller.go", "\t\t\treturn d.repeat(a, first, this, advice)\n",
 		"if first.reason != slip.None || first.order != this || d.facts.Now > o.Deadline || a.Balances.Of(o.Asset).Cmp64(o.Amount) < 0 {\nreturn d.repeat(a, first, this, advice)\n}\nkey += string(rune(a.Number))\n"),
-	inEconomy("a refusal leaves no verdict", "wrong account", "teller.go", "d.put(key, &pastVerdict{this, reason, entry})", "if reason == slip.None {\nd.put(key, &pastVerdict{this, reason, entry})\n}"),
+	inEconomy("a refusal leaves no verdict", "not told", "teller.go", "d.put(key, &pastVerdict{this, reason, entry})", "if reason == slip.None {\nd.put(key, &pastVerdict{this, reason, entry})\n}"),
 	inEconomy("a repeat's terms are not compared", "false advice", "teller.go", "if first.order != this {", "if false {"),
-	inEconomy("the latest id counts as new", "rewritten", "teller.go", "o.Ref.Time() <= a.Latest", "o.Ref.Time() < a.Latest"),
+	inEconomy("the latest id counts as new", "not told", "teller.go", "o.Ref.Time() <= a.Latest", "o.Ref.Time() < a.Latest"),
 	inEconomy("a slow clock lowers the latest id", "rewritten", "teller.go", "max(a.Latest, o.Ref.Time())", "o.Ref.Time()"),
-	inEconomy("the archive is not searched", "rewritten", "draft.go", "value == nil && d.facts.Unread", "false && d.facts.Unread"),
+	inEconomy("the archive is not searched", "false verdict", "draft.go", "value == nil && d.facts.Unread", "false && d.facts.Unread"),
 	inEconomy("the archive is searched for every id", "a new id is searched for", "teller.go", "if o.Ref.Time() <= a.Latest {", "if true {"),
 
 	// Expire
@@ -55,6 +55,7 @@ var moneyRules = []breakage{
 	inEconomy("strangers are not paced", "strangers are not paced", "teller.go", "if d.Strangers >= d.facts.Strangers {", "if false {"),
 	inEconomy("a wallet believes any advice", "wrong view", "wallet.go", "if !d.facts.Counts(note.Stamp) {", "if false {"),
 	inEconomy("a late advice replaces a newer one", "wrong view", "wallet.go", "case a.Number < v.Number, a.Number", "case a.Number"),
+	inEconomy("a spare key is always told paid", "false verdict", "teller.go", "cmp.Or(verdict.Reason, slip.OrderPaid)", "slip.OrderPaid"),
 	broken("an await takes any note", awaitsItsTicket, "a wrong await", edit{"protocol/read/await.go", "r.Notes[i].Bears(a.Ticket)", "true"}),
 	broken("an await misses the output that has just come", awaitsItsTicket, "a wrong await", edit{"protocol/read/await.go", "unseen: as.recent", "unseen: as.boxes.Arrived()"}),
 	broken("an await reads the whole mailbox", awaitsItsTicket, "a wrong await", edit{"protocol/read/await.go", "unseen: as.recent", "unseen: 0"}),
@@ -74,15 +75,15 @@ var moneyRules = []breakage{
 
 	// Heirs
 	inEconomy("a credit to a desk that has left stands", "false verdict", "returns.go", "if s.Event == slip.Credited && ", "if false && "),
-	inEconomy("a bounced return is dropped", "return dropped", "returns.go", "return d.sendToHeir(note, s)", "return Verdict{}"),
+	inEconomy("a bounced return is dropped", "money made or lost", "returns.go", "return d.sendToHeir(note, s)", "return Verdict{}"),
 	inEconomy("money with no heir is dropped", "money made or lost", "returns.go", "case d.facts.Account != nil && r.Treasury == d.facts.Treasury:", "case false:"),
 	inEconomy("an heir does not wait for an estate", "return dropped", "returns.go", "if desk != d.facts.Self {", "if false {"),
-	inEconomy("an estate lacks the payouts", "money made or lost", "estate.go", "sum := d.sum(key); !sum.IsZero()", "sum := d.sum(key); false"),
+	inEconomy("an estate lacks the payouts", "return dropped", "estate.go", "sum := d.sum(key); !sum.IsZero()", "sum := d.sum(key); false"),
 	inEconomy("a stranger leaves an estate", "money made or lost", "estate.go", "if !d.facts.isColleague(stamp) {", "if false {"),
 	inEconomy("a thief's record stops a member", "draft spoilt", "draft.go", "if !d.facts.Recovered {", "if true {"),
 
 	// Recall
-	inEconomy("an open account is recalled from", "wrongly recalled", "recall.go", "if a.Holder != nil {", "if a.Holder != nil && false {"),
+	inEconomy("an open account is recalled from", "false answer", "recall.go", "if a.Holder != nil {", "if a.Holder != nil && false {"),
 	inEconomy("an order does not open the account", "false advice", "teller.go", "a.Holder, a.Latest = &from, max(a.Latest, o.Ref.Time())\n\t\td.enter(a, nil, advice)", "a.Latest = max(a.Latest, o.Ref.Time())\nd.enter(a, &from, advice)"),
 	inEconomy("a credit is recalled twice", "false verdict", "recall.go", "d.put(undoneKey, &back.Reason)", "_ = undoneKey"),
 	inEconomy("a recall waits for no period", "wrongly recalled", "recall.go", "case asker != nil && d.facts.Now < credit.until:", "case false:"),

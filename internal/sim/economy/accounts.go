@@ -1,6 +1,7 @@
 package economy
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -109,6 +110,7 @@ func (j judge) bookedAtTeller() {
 	case *slip.Order:
 		if a := j.admitted(); a != nil {
 			j.order(a, s)
+			j.checkSpareAnswer(a, s)
 		}
 	case *slip.Inquiry:
 		if a := j.admitted(); a != nil {
@@ -211,6 +213,23 @@ func (j judge) order(a *account, o *slip.Order) {
 	event := map[bool]slip.Event{true: slip.Paid, false: slip.Refused}[first.reason == slip.None]
 	if advice := j.told(a, event, first.entry); advice != nil && (advice.Reason != first.reason || !advice.Repeat || !advice.Answers(o)) {
 		fail("false verdict", "%v's repeat is told %+v, and the first verdict was %+v", a.holder, advice, first)
+	}
+}
+
+// checkSpareAnswer holds the verdict that goes to another address to the one that is recorded.
+func (j judge) checkSpareAnswer(a *account, o *slip.Order) {
+	if o.AnswerTo == nil || j.e.byAddress[*o.AnswerTo].full {
+		return
+	}
+	want := cmp.Or(a.verdicts[o.Ref].reason, slip.OrderPaid)
+	if a.verdicts[o.Ref].terms != o.Terms() {
+		want = slip.OtherTerms
+	}
+	if !slices.ContainsFunc(j.outputs, func(l *letter) bool {
+		answer, is := l.slip.(*slip.Denial)
+		return is && l.to.address == *o.AnswerTo && answer.Ref == o.Ref && answer.Reason == want
+	}) {
+		fail("false verdict", "%v does not tell %v's spare key: %v", j.p, a.holder, want)
 	}
 }
 

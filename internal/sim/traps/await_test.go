@@ -24,13 +24,7 @@ func TestAnAwaitGetsOnlyTheRecentOutputWithItsTicket(t *testing.T) {
 			t.Fatalf("a wrong await: %s got %+v", what, runs)
 		}
 	}
-	paying := teller.Next(nil, wallet.Address, wallet.Address)
-	for i := range paying.Outputs {
-		out := &paying.Outputs[i]
-		out.Sealed = append(make([]byte, format.TicketAt), 1, 2, 3, byte(i))
-		out.Identify(s.Net)
-	}
-	paying.Sign(s.Net, teller.Key)
+	paying := withTickets(s, teller, teller.Next(nil, wallet.Address, wallet.Address))
 	verdict, direct := paying.Outputs[1], s.NewNote(wallet.Address, 64)
 
 	early, forDirect := await(s.N[3], &verdict), await(s.N[3], &direct)
@@ -41,4 +35,29 @@ func TestAnAwaitGetsOnlyTheRecentOutputWithItsTicket(t *testing.T) {
 	want("one for a direct note", forDirect)
 	s.Run(time.Second)
 	want("one for an old output", await(s.N[3], &verdict))
+}
+
+func TestKnownAnAwaitCanGiveWhatAFetchStillMisses(t *testing.T) {
+	s := scene.New(t, sim.Config{})
+	teller, wallet := s.Writer(), s.Writer()
+	s.Claim(s.N[0], teller)
+	paying := withTickets(s, teller, teller.Next(nil, wallet.Address))
+	call := wallet.Call(s.N[0], &wire.Await{Mailbox: wallet.Address, Ticket: format.Ticket{1, 2, 3}})
+	s.Hold(sim.From(s.N[0]), sim.Is[*wire.Append])
+	s.Commit(s.N[0], teller, paying)
+	given := scene.Reply[*wire.Page](s, call).Runs
+	s.Hold(sim.From(s.N[0]))
+	if fetched := s.Fetch(s.N[3], wallet.Client); len(given) != 1 || len(fetched) != 0 {
+		t.Errorf("the await gave %d runs and the fetch %d, so the known issue may be gone", len(given), len(fetched))
+	}
+}
+
+func withTickets(s *scene.Scene, teller *sim.Writer, paying *format.Transition) *format.Transition {
+	for i := range paying.Outputs {
+		out := &paying.Outputs[i]
+		out.Sealed = append(make([]byte, format.TicketAt), 1, 2, 3, byte(i))
+		out.Identify(s.Net)
+	}
+	paying.Sign(s.Net, teller.Key)
+	return paying
 }

@@ -33,6 +33,7 @@ const texts = {
   paced: "too many keys that were never paid have sent orders",
   unproved: "it may bring back a payment of an earlier release, and is in suspense until someone settles it",
   unclaimed: "the payee has not claimed the money",
+  orderPaid: "the order was paid",
 };
 
 export const reasons = Object.fromEntries(Object.keys(texts).map((name, number) => [name, number])) as Record<keyof typeof texts, number>;

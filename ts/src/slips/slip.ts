@@ -1,7 +1,24 @@
 // The typed notes of docs/slips.md.
 import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bool, bytes, encode, fixed, list, mapped, maxU64, struct, text, u64, u8, union, where, type Codec, type Of } from "../codec.js";
+import {
+  bool,
+  bytes,
+  encode,
+  fixed,
+  list,
+  mapped,
+  maxU64,
+  option,
+  struct,
+  text,
+  u64,
+  u8,
+  union,
+  where,
+  type Codec,
+  type Of,
+} from "../codec.js";
 import { check } from "../errors.js";
 import { Address, Hash, NoteID } from "../format.js";
 import { usable } from "../keys.js";
@@ -36,7 +53,7 @@ export const why = (reason: number): Why => ({ reason, words: new Uint8Array() }
 const Reasoned = where(Why, (why) => why.reason > 0);
 
 const orderTerms = { payee: Address, asset: Asset, amount: u64, enclosure: Enclosure };
-const Order = where(struct({ ref: Ref, deadline: u64, ...orderTerms }), hasAmount);
+const Order = where(struct({ ref: Ref, deadline: u64, ...orderTerms, answerTo: option(Address) }), hasAmount);
 export type Order = Of<typeof Order>;
 
 /** Tells a repeat from another order with its ref. */
@@ -101,7 +118,7 @@ export const answers = (slip: Slip, order: Order): boolean =>
 function named(slip: Slip): Uint8Array[] {
   switch (slip.type) {
     case "order":
-      return [slip.payee];
+      return slip.answerTo ? [slip.payee, slip.answerTo] : [slip.payee];
     case "transfer":
       return [slip.payment.payer, slip.payment.payee];
     case "return":

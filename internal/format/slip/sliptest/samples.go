@@ -57,6 +57,7 @@ func Samples(payer, payee format.Address) []Sample {
 			Payouts: []slip.Payout{{Key: ledger.PaidOutKey(payer, payee, "USD")[1:], Sum: held.Amount}}, Keys: []ledger.LeftKey{{Desk: payer, Key: [32]byte{5}}},
 			Records: []ledger.Edit{{Key: "Y1", Value: []byte{7}}}, Version: 3,
 		}, false},
+		{"an order that is answered elsewhere", &slip.Order{Ref: Ref, Payee: payee, Asset: "USD", Amount: 300, AnswerTo: &payer}, true},
 		{"a question", &slip.Question{Recall: recall, Asked: slip.Ref{1, 15: 2}}, true},
 	}
 }
