@@ -75,6 +75,9 @@ type Figures struct {
 	Verdict          Percentiles `json:"verdict_ms"`
 	PurchaseSeries   []Point     `json:"purchase_series"`
 
+	PaymentSeries     []Point `json:"payment_series"`
+	BusiestChainStall Millis  `json:"busiest_chain_stall_ms"`
+
 	Collections Errands `json:"collections"`
 	Polls       Errands `json:"polls"`
 }
@@ -120,7 +123,7 @@ func (r *Run) Compute() (Figures, []Point) {
 	r.settles(&f, chains)
 	r.purchases(&f)
 	r.rootLag(&f, chains)
-	f.LongestStall = MillisOf(r.longestStall(chains))
+	r.stalls(&f, chains)
 	f.Collections, f.Polls = sumUp(r.Collections), sumUp(r.Polls)
 	return f, series
 }
@@ -133,7 +136,7 @@ func (r *Run) acks(f *Figures) []Point {
 	grains := grainsIn(r.Clock)
 	direct, paid, lag := make(samples, grains), make(samples, grains), make(samples, grains)
 	var outcomes [3]int
-	inTime, saved := 0, make([]int, grains)
+	inTime, saved, savedPayments := 0, make([]int, grains), make([]int, grains)
 	for t := range r.Timings.All() {
 		outcomes[t.Outcome]++
 		at, took := grainOf(r.Clock, t.Due), uint32(never)
@@ -142,6 +145,9 @@ func (r *Run) acks(f *Figures) []Point {
 			if t.End <= r.Clock.To {
 				inTime++
 				saved[grainOf(r.Clock, t.End)]++
+				if t.Payer != -1 {
+					savedPayments[grainOf(r.Clock, t.End)]++
+				}
 			}
 		}
 		lag[at] = append(lag[at], t.Lag)
@@ -163,6 +169,7 @@ func (r *Run) acks(f *Figures) []Point {
 	f.Ack = all.percentiles()
 	f.AckedWithin1s = float64(all.upTo(micros(time.Second))) / float64(max(1, f.Offered))
 	f.WorstWindowP99 = worstWindow(grains, during)
+	f.PaymentSeries = series(grains, func(from, count int) samples { return paid[from:min(from+count, grains)] }, savedPayments)
 	return series(grains, during, saved)
 }
 

@@ -119,3 +119,20 @@ func TestAnErrandsTimeIncludesItsQueue(t *testing.T) {
 		t.Errorf("got %+v", c)
 	}
 }
+
+func TestPaymentsThatStopShowBesideNotesThatGoOn(t *testing.T) {
+	r := steady(func(ms int, t *Timing) {
+		t.Payer = [...]int16{-1, 0, 0, 1}[ms%4]
+		if until := 6000 + 2000*int(t.Payer); t.Payer >= 0 && ms >= 4500 && ms < until {
+			t.End = at(until)
+		}
+	})
+	r.Desks = []Desk{{Party: history.Party{1}}, {Party: history.Party{2}}}
+	f, series := r.Compute()
+	if series[5].Saved != 250 || f.PaymentSeries[5].Saved != 0 || f.PaymentSeries[3].Saved != 750 {
+		t.Errorf("got the series %v, and of payments %v", series, f.PaymentSeries)
+	}
+	if f.LongestStall != 3497 || f.BusiestChainStall != 1499 {
+		t.Errorf("got stalls of %v and %v", f.LongestStall, f.BusiestChainStall)
+	}
+}

@@ -41,7 +41,7 @@ func (q *queue) longestStall() (longest time.Duration) {
 	return longest
 }
 
-func (r *Run) longestStall(commits []commit) (longest time.Duration) {
+func (r *Run) stalls(f *Figures, commits []commit) {
 	mailboxes, chains := make([]queue, len(r.Desks)), map[history.Party]*queue{}
 	chain := func(p history.Party) *queue {
 		if chains[p] == nil {
@@ -64,11 +64,17 @@ func (r *Run) longestStall(commits []commit) (longest time.Duration) {
 			chain(c.Partition).add(c.At, c.saved, true)
 		}
 	}
+	var longest, ofBusiest time.Duration
 	for i := range mailboxes {
 		longest = max(longest, mailboxes[i].longestStall())
 	}
+	most := 0
 	for _, q := range chains {
-		longest = max(longest, q.longestStall())
+		stall := q.longestStall()
+		longest = max(longest, stall)
+		if cmp.Or(cmp.Compare(len(q.waits), most), cmp.Compare(stall, ofBusiest)) > 0 {
+			most, ofBusiest = len(q.waits), stall
+		}
 	}
-	return longest
+	f.LongestStall, f.BusiestChainStall = MillisOf(longest), MillisOf(ofBusiest)
 }
