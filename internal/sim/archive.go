@@ -109,7 +109,7 @@ func (b bucket) List(folder string) (map[string]uint64, error) {
 func (n *Node) tiers() host.Tiers {
 	nth := int(n.ID.Operator)
 	return host.Tiers{
-		Bucket: bucket{n}, Beside: n.beside, Window: n.w.HotWindow, Boot: dawn.Add(n.w.Now), SkipsHot: true,
+		Bucket: bucket{n}, Beside: n.beside, Window: n.w.HotWindow, Boot: dawn.Add(n.w.Now),
 		Run: uint64(1 + nth%2), Pinned: uint64(nth % 3), BaseIDs: int(nth % 4), PackBytes: [...]int{1 << 20, 4 << 10}[nth/2%2],
 	}
 }

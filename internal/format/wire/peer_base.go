@@ -15,6 +15,7 @@ const MaxBaseItems = 1 << 16
 // No certificate covers it, so it is taken on its sender's word.
 type Base struct {
 	After   uint64             // it is for a replica that has committed this much
+	Hot     bool               // its sender has dropped nothing past After to the archive
 	Binding *format.Transition // the earlier one that carries the chain's account, if any
 	Horizon uint64             // a rank
 	Spent   []format.NoteID    // all that were consumed before the page, from that rank on, in order
@@ -24,6 +25,7 @@ type Base struct {
 // Code implements codec.Value.
 func (b *Base) Code(c *codec.Coder) {
 	codec.Uint(c, &b.After)
+	c.Bool(&b.Hot)
 	codec.Option(c, &b.Binding)
 	codec.Uint(c, &b.Horizon)
 	codec.List(c, &b.Spent, MaxBaseItems)

@@ -14,13 +14,15 @@ import (
 type AskPast struct {
 	Partition format.Address
 	From      uint64
-	Shared    bool // it asks instead where they are in the archive, which a sibling may share
+	Aside     uint64 // it holds so many from there with no certificate, so an answer may begin that much later
+	Shared    bool   // it asks instead where they are in the archive, which a sibling may share
 }
 
 // Code implements codec.Value.
 func (m *AskPast) Code(c *codec.Coder) {
 	m.Partition.Code(c)
 	codec.Uint(c, &m.From)
+	codec.Uint(c, &m.Aside)
 	c.Bool(&m.Shared)
 }
 
@@ -45,7 +47,7 @@ func (m *Past) Check(net *format.Network) error {
 	if len(m.Entries) == 0 {
 		return nil
 	}
-	if m.Certificate.Partition != m.Partition || m.Entries[0].Number != m.From {
+	if m.Certificate.Partition != m.Partition || m.Entries[0].Number < m.From || m.Entries[0].Number-m.From > m.Aside {
 		return errors.New("entries are not those that were asked for")
 	}
 	return errors.Join(m.Certificate.Verify(net), checkLinks(net, m.Entries, &m.Certificate.Ballot, (*format.Transition).CheckCommitted))

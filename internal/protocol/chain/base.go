@@ -20,26 +20,25 @@ const (
 	baseAgain   = 10 * time.Second
 )
 
-// baseFor returns a base for a replica that has committed up to after, and the number that the page then follows. Without one, that is after.
-func (c *chain) baseFor(after uint64, m *wire.AskChain) (*wire.Base, uint64) {
-	tiers := &c.h.Tiers
-	switch behind := c.committed() - min(after, c.committed()); {
-	case tiers.Window == 0 || c.h.Now < c.noBaseUntil,
-		m.Last > after,      // it must settle its tail first
-		c.shard.Heir() != 0: // an heir takes over with no debt
-		return nil, after
-	case after < c.Cold.Dropped:
-	case !tiers.SkipsHot || behind <= tiers.Run || after >= c.Cold.Archived && behind <= tiers.Pinned: // not worth a debt
+// baseFor returns a base for a replica that has committed up to after, and the number that the page then follows. It may be nil.
+// The replica skips what this store lacks. If a write waits for its vote, it skips all that it can.
+func (c *chain) baseFor(to wire.NodeID, after uint64, m *wire.AskChain) (*wire.Base, uint64) {
+	if c.h.Tiers.Window == 0 || c.h.Now < c.noBaseUntil || c.shard.Heir() != 0 { // an heir takes over with no debt
 		return nil, after
 	}
-	last := c.Cold.Dropped
-	if tiers.SkipsHot {
-		last = max(last, c.firstNeeded(tiers.Pinned)-1)
+	last := c.wholeAfter()
+	if worth := max(after, m.Last) + c.h.Tiers.Run; after >= c.Cold.Dropped && worth < c.committed() && c.needs(to) {
+		if head := c.firstNeeded(0); worth < head {
+			last = max(last, head-1)
+		}
 	}
-	if after >= c.Cold.Dropped && last < after+tiers.Run {
+	if last <= after {
 		return nil, after
 	}
-	base := &wire.Base{After: after}
+	if m.Last >= last && c.hadEntry(m.Last, m.LastHash) { // its tail bridges what the store lacks
+		return nil, last
+	}
+	base := &wire.Base{After: after, Hot: after >= c.Cold.Dropped}
 	if !c.addOutputs(base, last) || !c.addSpent(base, last) {
 		c.noBaseUntil = c.h.Now + baseAgain
 		return nil, after
@@ -67,9 +66,13 @@ func (c *chain) addOutputs(base *wire.Base, last uint64) (fit bool) {
 // It gives none that were consumed later: the receiver would delete those notes before it learned that they are to be kept.
 func (c *chain) addSpent(base *wire.Base, last uint64) (fit bool) {
 	horizon, end := c.horizonOfBase(), format.NoteID(bytes.Repeat([]byte{0xff}, len(format.NoteID{})))
+	if last == c.Cold.Dropped && c.Cold.Reach <= horizon { // the receiver learns all newer ids from the hot history
+		base.Horizon = uint64(c.Cold.Reach)
+		return true
+	}
 	ids, fit := c.spentSet().Between(horizon.FirstID(), end, c.committed(), wire.MaxBaseItems)
 	later := map[format.NoteID]bool{}
-	for number, read := last+1, 0; fit && len(later) < len(ids) && number <= c.committed(); number++ {
+	for number, read := c.committed(), 0; fit && len(later) < len(ids) && number > last; number-- {
 		t := c.loadBare(c.name, number)
 		for _, id := range t.Consumed {
 			if pack.RankOf(id) >= horizon {
@@ -87,7 +90,7 @@ func (c *chain) addSpent(base *wire.Base, last uint64) (fit bool) {
 // It never passes the present, or notes dated in the future would make every new one unknown.
 func (c *chain) horizonOfBase() pack.Rank {
 	now := c.h.Clock()
-	at := func(milliseconds int) pack.Rank { return max(pack.RankAt(int64(milliseconds)), c.Cold.Horizon) }
+	at := func(milliseconds int) pack.Rank { return max(pack.RankAt(int64(milliseconds)), c.horizon()) }
 	few := func(milliseconds int) bool {
 		_, fit := c.spentSet().Between(at(milliseconds).FirstID(), pack.RankAt(now).FirstID(), c.committed(), c.h.Tiers.BaseIDs)
 		return fit

@@ -9,7 +9,7 @@
 //	lead.go    a term's owner
 //	resume.go  going on in its last term, after a rest
 //	spares.go  asking only a majority to vote for a wallet's write
-//	needed.go  sending the chain's past to a voter that is needed, and far behind
+//	needed.go  sending the chain's head to a voter that is needed, and far behind
 //	announce.go telling the other replicas what has committed
 //	admit.go   the writer's calls
 //	custody.go which key may make them
@@ -27,6 +27,7 @@
 //	tidy.go    deleting both from the store
 //	base.go    what stands for a chain's past, for a replica that is far behind
 //	skip.go    taking that, and owing the past
+//	gap.go     putting a hot past back into the store
 //	resting.go the records of the wallets that wrote last
 //	rota.go    the turns that chains take in place of timers
 //	foresee.go what other goroutines can read ahead
@@ -62,8 +63,8 @@ type Chains struct {
 	OnAmend func(format.Hash)
 	// OnClosed is told of a chain that has the closing claim. Set it, and then call ResumeClosed.
 	OnClosed func(format.Address)
-	// OnSkip is told of a chain whose past is now owed, and who sent the base.
-	OnSkip func(*host.Replica, format.Address, wire.NodeID)
+	// OnSkip is told of a chain whose past is now owed, and who sent the base, if one has just come.
+	OnSkip func(*host.Replica, format.Address, *wire.NodeID)
 
 	h        *host.Host
 	boxes    *mailbox.Boxes

@@ -19,8 +19,9 @@ type cold struct {
 	Dropped  uint64 // the store lacks the transitions up to here, but for the one with the binding
 	Horizon  pack.Rank
 	Searched uint64
-	Untidy   bool   // the store still has what was archived last
-	Remnant  uint64 // unless 0, it still has some from here to Dropped, which were there before a skip
+	Untidy   bool      // the store still has what was archived last
+	Remnant  uint64    // unless 0, it still has some from here to Dropped, which were there before a skip
+	Reach    pack.Rank // above every id that was consumed up to Dropped
 }
 
 // Code implements codec.Value.
@@ -31,6 +32,7 @@ func (k *cold) Code(c *codec.Coder) {
 	codec.Uint(c, &k.Searched)
 	c.Bool(&k.Untidy)
 	codec.Uint(c, &k.Remnant)
+	codec.Uint(c, &k.Reach)
 }
 
 const (
@@ -99,12 +101,16 @@ func (cs *Chains) search(s *host.Replica, name format.Address, token format.Toke
 // Recall comes before a read of committed transitions from a number on. If the store has them, it calls then at once, with no block.
 // Otherwise it gives the archive's block from that number, or why it cannot.
 func (cs *Chains) Recall(s *host.Replica, name format.Address, from uint64, token format.TokenID, then func(*pack.Block, *wire.Problem)) {
-	if from == 0 || from > cs.peek(name).Cold.Dropped {
+	if from == 0 || from > cs.peek(name).wholeAfter() {
 		then(nil, nil)
 		return
 	}
 	if block := cs.remnant(name, from); block != nil && block.First() == from {
 		then(block, nil)
+		return
+	}
+	if from > cs.peek(name).Cold.Dropped {
+		then(nil, host.NotReady())
 		return
 	}
 	var read, block *pack.Block
@@ -131,14 +137,14 @@ func (c *chain) replyWithStretch(caller host.Caller, token format.TokenID, from 
 // withPage calls send with the page that follows a number, or a later one with a base: at once if the store has it, and then it returns send's cost.
 // Otherwise the page is read from the archive, and then waits for the peer's credit like any other.
 func (c *chain) withPage(to wire.NodeID, after uint64, m *wire.AskChain, send func(c *chain, page *wire.ChainState, cost int) int) int {
-	base, after := c.baseFor(after, m)
-	if after >= c.Cold.Dropped {
+	base, after := c.baseFor(to, after, m)
+	if after >= c.wholeAfter() {
 		page, cost := c.page(after, m)
 		page.Base = base
 		return send(c, page, cost+base.Size())
 	}
 	cs, s, name := c.Chains, c.shard, c.name
-	cs.nextBlock(name, after+1, m.Last, func(block *pack.Block) {
+	cs.NextBlock(name, after+1, m.Last, func(block *pack.Block) {
 		cs.h.ServePage(to, coldPage{to, *m, name, after}, func() int {
 			if s.Erased() {
 				return 0
@@ -166,14 +172,16 @@ func (cs *Chains) Block(name format.Address, from uint64, then func(*pack.Block)
 	})
 }
 
-// nextBlock is Block for a peer whose tail ends at last. If that block is owed, it gives the next that could join on to the tail.
-func (cs *Chains) nextBlock(name format.Address, from, last uint64, then func(*pack.Block)) {
+// NextBlock is Block for a peer that holds transitions with no certificate up to last. If that block is owed, it gives the next that could join on to those.
+func (cs *Chains) NextBlock(name format.Address, from, last uint64, then func(*pack.Block)) {
 	cs.Block(name, from, func(block *pack.Block) {
-		if next := cs.pastHole(name, from); block == nil && next > from && next <= last+1 {
-			cs.Block(name, next, then)
-		} else {
-			then(block)
+		if block == nil && cs.h.ShardOf(name) != nil && 0 < from && from <= min(last, cs.Committed(name)) {
+			if next := cs.pastHole(name, from); next > from && next <= last+1 {
+				cs.Block(name, next, then)
+				return
+			}
 		}
+		then(block)
 	})
 }
 

@@ -67,6 +67,9 @@ func (c *chain) consumed(id format.NoteID) (consumed, known bool) {
 
 // pruned is the Test for the ids that the spent set has forgotten.
 func (c *chain) pruned(id format.NoteID) (consumed, known bool) {
+	if pack.RankOf(id) < c.Gap.Horizon {
+		return false, false
+	}
 	if pack.RankOf(id) >= c.Cold.Horizon {
 		return false, true
 	}
@@ -76,6 +79,10 @@ func (c *chain) pruned(id format.NoteID) (consumed, known bool) {
 
 // Search looks for ids in a chain's archive, at a token's expense. If then gets no problem, a Test knows them, unless more was pruned meanwhile.
 func (cs *Chains) Search(s *host.Replica, name format.Address, ids []format.NoteID, token format.TokenID, then func(*wire.Problem)) {
+	if below := cs.peek(name).Gap.Horizon; slices.ContainsFunc(ids, func(id format.NoteID) bool { return pack.RankOf(id) < below }) {
+		then(host.NotReady())
+		return
+	}
 	var spent map[format.NoteID]bool
 	var through uint64
 	cs.search(s, name, token, func(r *pack.Reading, f pack.Forest) (err error) {
@@ -110,7 +117,7 @@ func (cs *Chains) Fate(s *host.Replica, name format.Address, id format.NoteID, t
 // spendsPruned is the owner's check of a transition's ids against the archive. It returns why the transition
 // is declined, or else reports whether the queue waits for a search.
 func (c *chain) spendsPruned(q *call) (problem *wire.Problem, waits bool) {
-	if c.Cold.Horizon == 0 {
+	if c.horizon() == 0 {
 		return nil, false
 	}
 	var spent, unknown []format.NoteID
@@ -145,7 +152,7 @@ func spentAgain(ids []format.NoteID) *wire.Problem {
 
 // appendUnknown adds the ids of the notes that a Test does not know.
 func (c *chain) appendUnknown(ids []format.NoteID, notes []format.Note) []format.NoteID {
-	for i := 0; i < len(notes) && len(ids) < MaxUnknown && c.Cold.Horizon > 0; i++ {
+	for i := 0; i < len(notes) && len(ids) < MaxUnknown && c.horizon() > 0; i++ {
 		if !Test(c.consumed).Knows(notes[i].ID) {
 			ids = append(ids, notes[i].ID)
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/spent"
 )
@@ -107,13 +108,20 @@ func (c *chain) push(e *entry) {
 
 // truncate drops the uncommitted entries past number, and unspends their notes.
 func (c *chain) truncate(number uint64) {
+	for past := number + 1; past <= c.Tail.Number; past++ {
+		c.h.Disk.Delete(c.key(host.TableTransition, c.name).Uint(past))
+	}
+	c.setAside(number)
+}
+
+// setAside is truncate that leaves the bare transitions in the store.
+func (c *chain) setAside(number uint64) {
 	if number >= c.Tail.Number {
 		return
 	}
 	keep := number - c.committed()
 	c.spentSet().Unspend(number)
 	for _, e := range c.tail[keep:] {
-		c.h.Disk.Delete(c.key(host.TableTransition, c.name).Uint(e.Number))
 		c.outputs.Drop(c.name, e.Number)
 		c.dropSources(e.Transition)
 	}
@@ -149,22 +157,32 @@ func (c *chain) follow(end *format.Ballot, entries []*format.Transition, adopted
 		c.truncate(after)
 	}
 	for ; len(entries) > 0 && entries[0].Number <= adopted; entries = entries[1:] {
-		if c.spentSet().Spend(entries[0].Consumed, entries[0].Number) != nil {
+		if !c.pushChecked(entries[0]) {
 			return false
 		}
-		c.push(&entry{Transition: entries[0]})
 	}
 	if newer {
 		c.enter(end.Term)
 	}
 	for _, t := range entries {
-		e, problem := c.check(t)
-		if problem != nil {
+		switch e, problem := c.check(t); {
+		case problem == nil:
+			c.push(e)
+		case problem.Reason == wire.UnknownNote && c.h.LacksRuns() && c.pushChecked(t): // the notes may be minutes away
+		default:
 			c.lanes.Want(c.shard, from.NodeID, positions(t)...)
 			return false
 		}
-		c.push(e)
 	}
+	return true
+}
+
+// pushChecked appends a transition on the word of an owner that has checked it, unless it consumes a spent note.
+func (c *chain) pushChecked(t *format.Transition) bool {
+	if c.spentSet().Spend(t.Consumed, t.Number) != nil {
+		return false
+	}
+	c.push(&entry{Transition: t})
 	return true
 }
 
@@ -242,7 +260,7 @@ func (c *chain) commit(cert *format.Certificate) {
 		cost += uint64(e.Size() + entryOverhead)
 	}
 	if c.Waypoint > 0 && c.Waypoint+cost > waypointCost && len(done) > 0 {
-		c.h.Disk.Save(c.key(host.TableWaypoint, c.name).Uint(c.committed()), &c.Certificate)
+		c.keepWaypoint(&c.Certificate)
 		c.Waypoint = 0
 	}
 	c.Waypoint += cost
@@ -276,6 +294,10 @@ func (c *chain) commit(cert *format.Certificate) {
 	c.answerWaiters(done)
 	clear(done) // the tail's array outlives them
 	c.checkBarriers()
+}
+
+func (c *chain) keepWaypoint(cert *format.Certificate) {
+	c.h.Disk.Save(c.key(host.TableWaypoint, c.name).Uint(cert.Number), cert)
 }
 
 // mergeIfDue follows a commit. A wallet mostly writes once and leaves, so its first

@@ -7,13 +7,19 @@ import (
 	"noterelay.example/noterelay/internal/protocol/host"
 )
 
-// A voter needs the chain's past. One that is far behind asks for it among all else that it has missed, a page at a time,
-// and gets little while writes flow. So if the majority needs that voter, the owner sends it the past unasked, as part of the write.
+// A voter needs the chain's head. One that is far behind asks for it among all else that it has missed, and gets little while
+// writes flow. So if the majority needs that voter, the owner sends it unasked, as part of the write, and lets it skip all that it can.
+
+// needs reports whether this replica's term lacks a node's vote, and has no majority of level replicas without it.
+func (c *chain) needs(voter wire.NodeID) bool {
+	return c.h.Others(voter.Operator) && c.lead.waitsFor(c, voter.Operator) && c.h.NeedsVote(c.shard, voter)
+}
 
 // brief takes a withheld vote, with where that replica stands.
 func (c *chain) brief(voter host.Source, theirs *wire.Summary) {
 	l := c.lead
-	if !l.waitsFor(c, voter.Operator) || !c.h.Others(voter.Operator) || theirs.Promise != l.term || !c.h.NeedsLaggard(c.shard) {
+	behind := theirs.Tail.Number < c.committed() // which it may not know of itself
+	if !c.needs(voter.NodeID) || theirs.Promise != l.term || !behind && !c.h.NeedsLaggard(c.shard) {
 		return
 	}
 	if sent, briefed := l.briefed[voter.NodeID]; briefed && !c.h.Received(voter.NodeID, sent) {

@@ -16,7 +16,7 @@ func (cs *Chains) Committed(name format.Address) uint64 { return cs.Summary(name
 func (cs *Chains) certificateFrom(name format.Address, number uint64) *format.Certificate {
 	s := cs.peek(name)
 	cert := s.Certificate
-	if number <= s.Cold.Dropped || number < s.committed() && s.committed()-number >= wire.MaxTail/8 {
+	if number <= s.wholeAfter() || number < s.committed() && s.committed()-number >= wire.MaxTail/8 {
 		prefix := cs.key(host.TableWaypoint, name)
 		cs.h.Disk.Scan(prefix.Uint(number), prefix.End(), func(_, value []byte) bool {
 			cert = format.Certificate{}

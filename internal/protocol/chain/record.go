@@ -24,6 +24,7 @@ type state struct {
 	Kept     keeping
 	Plain    bool // the last committed transition is known to have the zero head
 	Cold     cold
+	Gap      gap
 }
 
 func (s *state) Code(c *codec.Coder) {
@@ -36,7 +37,8 @@ func (s *state) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Waypoint)
 	codec.Uint(c, &s.FeedAt)
 	// The rest came with later formats, and is left out while it is zero.
-	tiered := s.Cold != cold{}
+	gapped := s.Gap != gap{}
+	tiered := s.Cold != cold{} || gapped
 	if c.More() || !c.Decoding() && (s.Kept.Last > 0 || s.Plain || tiered) {
 		s.Kept.Code(c)
 	}
@@ -45,6 +47,9 @@ func (s *state) Code(c *codec.Coder) {
 	}
 	if c.More() || !c.Decoding() && tiered {
 		s.Cold.Code(c)
+	}
+	if c.More() || !c.Decoding() && gapped {
+		s.Gap.Code(c)
 	}
 }
 

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
@@ -10,42 +11,41 @@ import (
 )
 
 // A replica skips to a page that comes with a base. For the agreement that is only the learning of a certificate.
-// What it skipped is as if archived and then lost: reads of it fail, its ids are unknown, and package tier fetches it.
+// What it skipped is owed: reads of it fail, its ids are unknown, and package tier fetches it.
 //
-// A skip gives up nothing that the replica holds, since that may be one of a transition's three copies:
-//   - It needs an empty tail. Whether a tail was committed shows only in the transitions that follow it.
-//   - What was committed stays in the store as a remnant, until the archive is whole.
-//
-// Three survivors may then hold a chain only between them. So one that lacks a page gives the next that it has,
-// if that could join on to the asker's tail. journal/skipping.md shows why one of them can always go on.
+// A skip deletes no transition that may be committed, since that may be one of its three copies. Whether a tail was
+// shows only in the transitions that follow it. So it is set aside in the store, and is believed only as far as
+// the hashes lead back to it from a certificate. journal/skipping.md shows why any three survivors can so restore a chain.
 
 // skip moves the log up to a page, if that is allowed. The caller must learn the page at once.
 func (c *chain) skip(m *wire.ChainState, from wire.NodeID) {
 	base, last := m.Base, m.Entries[0].Number-1
-	if len(c.tail) > 0 || c.committed() < base.After || c.committed() >= last {
+	if c.committed() < base.After || c.committed() >= last || c.holds(last, m.Entries[0].Previous) {
 		return
 	}
 	c.promise(m.Certificate.Term) // an owner that steps down sends its certificate, which must still be a true one
+	c.truncate(last - 1)          // the page shows that any more is beaten
+	c.setAside(c.committed())
 	if c.committed() > 0 {
-		c.h.Disk.Save(c.key(host.TableWaypoint, c.name).Uint(c.committed()), &c.Certificate)
-		if c.Cold.Remnant == 0 {
-			c.Cold.Remnant = c.Cold.Dropped + 1
-		}
+		c.keepWaypoint(&c.Certificate)
 	}
 	if base.Binding != nil && base.Binding.Number > c.committed() {
 		c.h.Disk.Save(c.key(host.TableTransition, c.name).Uint(base.Binding.Number), base.Binding)
 	}
 	c.takeOutputs(base.Outputs)
 	c.takeSpent(base.Spent, last)
-	c.Cold.Archived, c.Cold.Dropped, c.Cold.Searched = last, last, last
-	c.Cold.Horizon = max(c.Cold.Horizon, pack.Rank(base.Horizon))
+	c.Gap.Next, c.Gap.Last = cmp.Or(c.Gap.Next, c.committed()+1), last
+	c.Gap.Horizon = max(c.Gap.Horizon, pack.Rank(base.Horizon))
+	if !base.Hot {
+		c.oweToArchive()
+	}
 	c.Tail.Number, c.Tail.Hash = last, m.Entries[0].Previous
 	c.Certificate, c.Waypoint, c.account = format.Certificate{Ballot: c.Tail}, 0, nil
 	if c.Kept.Last > 0 { // a base ends before the first transition whose notes are kept
 		c.Kept.After = last
 	}
 	c.sweepSoon()
-	c.OnSkip(c.shard, c.name, from)
+	c.OnSkip(c.shard, c.name, &from)
 }
 
 func (c *chain) takeOutputs(all []format.Note) {
@@ -72,21 +72,48 @@ func (c *chain) takeSpent(ids []format.NoteID, last uint64) {
 	c.Merged = last
 }
 
-// remnant returns the first block from a number on that a skip has left in the store, or nil. It may begin later.
+// remnant returns the first block from a number on that the store has in spite of skips, or nil. It may begin later.
 func (cs *Chains) remnant(name format.Address, from uint64) *pack.Block {
-	k := cs.peek(name).Cold
-	if k.Remnant == 0 || from < k.Remnant {
+	if k := cs.peek(name).Cold; from <= k.Dropped && (k.Remnant == 0 || from < k.Remnant) {
 		return nil
 	}
 	cert := cs.certificateFrom(name, from)
-	if cert.Number > k.Dropped {
+	return &pack.Block{Transitions: cs.leadingTo(name, from, cert.Number, cert.Hash), Certificate: *cert}
+}
+
+// leadingTo returns the stored transitions that lead to one with a hash, as far back as a number.
+func (cs *Chains) leadingTo(name format.Address, from, number uint64, hash format.Hash) (found []*format.Transition) {
+	for ; number >= from; number-- {
+		t := new(format.Transition)
+		if !cs.h.Disk.Load(cs.key(host.TableTransition, name).Uint(number), t) || t.Hash(cs.h.Net) != hash {
+			break
+		}
+		cs.copied += t.Size()
+		found, hash = append(found, t), t.Previous
+	}
+	slices.Reverse(found)
+	return found
+}
+
+// Aside counts the transitions from an owed number on that the store has all the same.
+func (cs *Chains) Aside(name format.Address, from uint64) (count uint64) {
+	for count < format.MaxHeaders/2 && cs.h.Disk.Get(cs.key(host.TableTransition, name).Uint(from+count)) != nil {
+		count++
+	}
+	return count
+}
+
+// Fit makes a peer's block begin at a number, with what was set aside, and end within what this replica has committed. Otherwise it returns nil.
+func (cs *Chains) Fit(name format.Address, from uint64, b *pack.Block) *pack.Block {
+	if from == 0 || from > b.Certificate.Number {
 		return nil
 	}
-	first := cert.Number
-	for first > from && cs.h.Disk.Get(cs.key(host.TableTransition, name).Uint(first-1)) != nil {
-		first--
+	b = b.From(max(from, b.First()))
+	b.Transitions = append(cs.leadingTo(name, from, b.First()-1, b.Transitions[0].Previous), b.Transitions...)
+	if b.First() != from || len(b.Transitions) > format.MaxHeaders {
+		return nil
 	}
-	return cs.HotBlock(name, first)
+	return cs.upToHead(name, b)
 }
 
 // pastHole returns the next number that this replica has after one that it owes, or 0 if it does not owe that one.
@@ -95,8 +122,8 @@ func (cs *Chains) pastHole(name format.Address, number uint64) (next uint64) {
 	for lost := forest.Owed(number - 1); lost != nil && lost.First <= max(number, next); lost = forest.Owed(lost.Last) {
 		next = lost.Last + 1
 	}
-	if block := cs.remnant(name, number); block != nil {
-		next = min(next, block.First())
+	if block := cs.remnant(name, number); block != nil && (next == 0 || block.First() < next) {
+		return block.First()
 	}
 	return next
 }

@@ -43,10 +43,10 @@ func (cs *Chains) TakeDue(shard format.Shard) []format.Address {
 	return names
 }
 
-// Tiers returns how far a chain is dropped from the store, archived and committed.
+// Tiers returns past which transition the store has all of a chain, and how far that is archived and committed.
 func (cs *Chains) Tiers(name format.Address) (dropped, archived, committed uint64) {
 	s := cs.peek(name)
-	return s.Cold.Dropped, s.Cold.Archived, s.committed()
+	return s.wholeAfter(), s.Cold.Archived, s.committed()
 }
 
 // HotBlock reads the committed transitions from a number that is not dropped, up to the next certificate.
@@ -58,9 +58,9 @@ func (cs *Chains) HotBlock(name format.Address, from uint64) *pack.Block {
 	return b
 }
 
-// UpToHead returns as much of a block as this replica has committed, or nil for none. A peer's block can go further,
+// upToHead returns as much of a block as this replica has committed, or nil for none. A peer's block can go further,
 // and a replica that is handing its shard over never will. Its own certificate then ends the block.
-func (cs *Chains) UpToHead(name format.Address, b *pack.Block) *pack.Block {
+func (cs *Chains) upToHead(name format.Address, b *pack.Block) *pack.Block {
 	head := cs.peek(name).Certificate
 	if b.Certificate.Number <= head.Number {
 		return b
@@ -85,9 +85,9 @@ func (cs *Chains) SetForest(s *host.Replica, name format.Address, f pack.Forest)
 }
 
 // Tidy deletes what the store no longer needs of a chain, in as many rounds as that takes, and then calls done:
-// its archived transitions up to a number, and its archived ids below a rank.
-func (cs *Chains) Tidy(s *host.Replica, name format.Address, upTo uint64, below pack.Rank, done func()) {
-	t := &tidying{upTo: upTo, below: below, recent: map[format.NoteID]bool{}}
+// its archived transitions up to a number, which consumed no id from reach on, and its archived ids below a rank.
+func (cs *Chains) Tidy(s *host.Replica, name format.Address, upTo uint64, reach, below pack.Rank, done func()) {
+	t := &tidying{upTo: upTo, reach: reach, below: below, recent: map[format.NoteID]bool{}}
 	var step func() int
 	step = func() int {
 		if s.Erased() {
@@ -101,7 +101,7 @@ func (cs *Chains) Tidy(s *host.Replica, name format.Address, upTo uint64, below 
 			cs.h.Background(step)
 			return cost
 		}
-		c.Cold.Untidy = upTo < c.Cold.Archived || c.merging || c.Cold.Remnant > 0
+		c.Cold.Untidy = upTo < c.Cold.Archived || c.merging || c.Cold.Remnant > 0 || c.Gap.Next > 0
 		cs.listIfDue(name, &c.state)
 		done()
 		return cost
@@ -110,8 +110,8 @@ func (cs *Chains) Tidy(s *host.Replica, name format.Address, upTo uint64, below 
 }
 
 type tidying struct {
-	upTo  uint64
-	below pack.Rank
+	upTo         uint64
+	reach, below pack.Rank
 
 	begun  bool
 	drops  uint64                 // as far as nothing needs them
@@ -121,6 +121,9 @@ type tidying struct {
 }
 
 func (c *chain) tidy(t *tidying) (cost int, more bool) {
+	if c.Gap.Next > 0 {
+		return 0, false
+	}
 	if !t.begun {
 		if c.Forest(c.name).Owed(c.Cold.Dropped) != nil { // the store's copy may be this operator's only one
 			return 0, false
@@ -133,6 +136,7 @@ func (c *chain) tidy(t *tidying) (cost int, more bool) {
 	}
 	if c.Cold.Dropped < t.drops {
 		c.Cold.Dropped, cost = c.drop(c.Cold.Dropped+1, t.drops)
+		c.Cold.Reach = t.reach
 		return cost, true
 	}
 	if c.Cold.Dropped <= t.upTo {

@@ -27,7 +27,7 @@ func topOf(id format.NoteID) uint64 { return binary.BigEndian.Uint64(id[:]) }
 
 // bound returns an id that none consumed up to Merged is above. A skip leaves those below the horizon unknown.
 func (s *state) bound() format.NoteID {
-	if first := s.Cold.Horizon.FirstID(); first.Compare(s.Top) > 0 {
+	if first := s.horizon().FirstID(); first.Compare(s.Top) > 0 {
 		return first
 	}
 	return s.Top

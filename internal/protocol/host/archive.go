@@ -20,10 +20,6 @@ type Tiers struct {
 	Pinned    uint64 // the most transitions that stay in the store because a start from the key reads them
 	PackBytes int    // of memory, for the transitions of one pack
 	BaseIDs   int    // the newest spent ids, which a replica is given when it skips a chain's past
-
-	// SkipsHot lets a replica also skip what its peer's store still has, so that it votes sooner. It is off, since recent history then depends
-	// on archives, and a recent tail can stall a chain. Turn it on once neither is so: see journal/skipping.md. The simulator does, to skip often.
-	SkipsHot bool
 }
 
 // ErrArchiveHung stands for the error of an errand that has not ended in time.

@@ -52,6 +52,9 @@ func (h *Host) missesMuch() bool { return h.repairs.until > h.Now+lagsOver }
 // It still votes, but another operator would serve a client much sooner.
 func (h *Host) Lagging() bool { return h.flow.inDebt || h.missesMuch() || h.waking() }
 
+// LacksRuns reports whether the node is lagging, or has a gap in a lane.
+func (h *Host) LacksRuns() bool { return h.Lagging() || h.flow.gapped }
+
 // waking holds after a freeze so long that the peers stopped sending writes, until the node has worked
 // through its stale mail. The calls in its sockets have gone to other operators since. To serve them
 // would save each note twice, and take desks' chains back from the operators that they have turned to.

@@ -33,6 +33,12 @@ func (h *Host) NeedsLaggard(s *Replica) bool {
 	return h.makeMajority(s, h.mayBeThere) && !h.makeMajority(s, level)
 }
 
+// NeedsVote reports whether a shard has no majority of level replicas without a node.
+func (h *Host) NeedsVote(s *Replica, id wire.NodeID) bool {
+	voter := h.peer(id)
+	return !h.makeMajority(s, func(p *peer) bool { return p != voter && h.mayBeThere(p) && !p.lagging })
+}
+
 // makeMajority reports whether this replica, if it votes, and the voters that count are a majority.
 func (h *Host) makeMajority(s *Replica, counts func(*peer) bool) bool {
 	voters := h.countVoters(s, counts)

@@ -48,7 +48,7 @@ func (h *Host) clock() uint64 { return h.Session>>2 + uint64(h.Now) }
 func (h *Host) address(l Letter) {
 	e := l.Envelope
 	e.Session, e.Boot, e.Stamp = h.Session, h.boot, h.record.Stamp
-	e.Full, e.Lagging, e.Stopping = h.Full, h.Lagging() || h.flow.gapped, h.Stopping
+	e.Full, e.Lagging, e.Stopping = h.Full, h.LacksRuns(), h.Stopping
 	e.Clock, e.Echo, e.Unready = h.clock(), h.peer(l.To).clock, h.unready()
 	e.Credit = h.grant(h.peer(l.To))
 }

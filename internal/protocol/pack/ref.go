@@ -100,6 +100,14 @@ func (f Forest) Last() uint64 {
 	return f[len(f)-1].Last
 }
 
+// Reach returns a rank that is above every id that the forest's transitions consumed.
+func (f Forest) Reach() (end Rank) {
+	for _, r := range f {
+		end = max(end, r.ids.End)
+	}
+	return end
+}
+
 // Through returns the forest with all that it lacks up to a number as lost. Those may have consumed any id.
 func (f Forest) Through(last uint64) Forest {
 	if f.Last() >= last {

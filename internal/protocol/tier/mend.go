@@ -48,7 +48,6 @@ type source struct {
 
 // A question is a request for a page that is out to a peer.
 type question struct {
-	wire.AskPast
 	answered func(*wire.Past) // or nil
 }
 
@@ -94,9 +93,8 @@ func (m *mending) takeNext() {
 		return
 	}
 	m.mendFrom = host.TableOwed.Key(m.h.Net.ShardOf(name)).Name(name).End()
-	if s := m.h.ShardOf(name); s != nil {
-		forest := m.chains.Forest(name)
-		lost := forest.Owed(0)
+	forest := m.chains.Forest(name)
+	if s, lost := m.h.ShardOf(name), forest.Owed(0); s != nil && lost != nil {
 		m.open++
 		(&debt{mending: m, shard: s, name: name, forest: forest, next: lost.First, last: lost.Last, part: -1, sources: m.sourcesOf(s, name)}).soon()
 	}
@@ -139,26 +137,25 @@ func (d *debt) step() (cost int) {
 	case from.NodeID == d.h.Self:
 		d.chains.Block(d.name, d.next, d.take)
 	case from.shared:
-		d.ask(from, d.share)
+		d.ask(from, d.name, d.next, d.share)
 	default:
-		d.ask(from, d.takePast)
+		d.ask(from, d.name, d.next, func(m *wire.Past) { d.take(blockOf(m)) })
 	}
 	return d.bytes - before
 }
 
-func (d *debt) takePast(m *wire.Past) {
+func blockOf(m *wire.Past) *pack.Block {
 	if m == nil || len(m.Entries) == 0 {
-		d.take(nil)
-	} else {
-		d.take(&pack.Block{Transitions: m.Entries, Certificate: m.Certificate})
+		return nil
 	}
+	return &pack.Block{Transitions: m.Entries, Certificate: m.Certificate}
 }
 
 // take goes on after a block, or with nil to the next source. A forest never holds what its own replica has not committed.
 func (d *debt) take(block *pack.Block) {
 	defer d.soon()
 	if block != nil && !d.shard.Erased() {
-		block = d.chains.UpToHead(d.name, block)
+		block = d.chains.Fit(d.name, d.next, block)
 	}
 	if block == nil || d.shard.Erased() {
 		d.sources = d.sources[1:]
@@ -171,26 +168,29 @@ func (d *debt) take(block *pack.Block) {
 	d.next = block.Certificate.Number + 1
 }
 
-func (d *debt) ask(from source, then func(*wire.Past)) {
-	q := &question{AskPast: wire.AskPast{Partition: d.name, From: d.next, Shared: from.shared}}
+// ask gives then a source's answer about a chain's history from a number on, or nil.
+func (k *Keeper) ask(from source, name format.Address, number uint64, then func(*wire.Past)) {
+	asked, q := wire.AskPast{Partition: name, From: number, Aside: k.chains.Aside(name, number), Shared: from.shared}, new(question)
 	q.answered = func(m *wire.Past) {
-		if d.asked[d.name] == q {
-			delete(d.asked, d.name)
-			then(m)
+		q.answered = func(*wire.Past) {}
+		if k.asked[asked] == q {
+			delete(k.asked, asked)
 		}
+		then(m)
 	}
-	d.asked[d.name] = q
+	k.asked[asked] = q
 	var wait time.Duration
-	if d.h.Reach(from.NodeID) {
+	if k.h.Reach(from.NodeID) {
 		wait = answerWithin
-		d.h.SendNode(from.NodeID, &q.AskPast)
+		k.h.SendNode(from.NodeID, &asked)
 	}
-	d.h.After(wait, func() { q.answered(nil) })
+	k.h.After(wait, func() { q.answered(nil) })
 }
 
-// OnPast takes a peer's answer.
+// OnPast takes a peer's answer. A gap takes even a late one, since a slow node may get no others.
 func (k *Keeper) OnPast(m *wire.Past) {
-	if q := k.asked[m.Partition]; q != nil && q.AskPast == m.AskPast {
+	k.offer(m.Partition, blockOf(m))
+	if q := k.asked[m.AskPast]; q != nil {
 		q.answered(m)
 	}
 }
@@ -207,7 +207,7 @@ func (k *Keeper) OnAskPast(from wire.NodeID, m *wire.AskPast) {
 		k.h.SendNode(from, &wire.Past{AskPast: *m, Refs: codec.Encode(&forest)})
 		return
 	}
-	k.chains.Block(m.Partition, m.From, func(block *pack.Block) {
+	k.chains.NextBlock(m.Partition, m.From, m.From+m.Aside-1, func(block *pack.Block) {
 		k.h.ServePage(from, pastAsked{from, *m}, func() (cost int) {
 			past := &wire.Past{AskPast: *m}
 			if block != nil {

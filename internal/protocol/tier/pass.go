@@ -25,8 +25,9 @@ type pass struct {
 type visit struct {
 	shard *host.Replica
 	name  format.Address
-	was   uint64 // archived before this pass
-	next  uint64 // to read
+	was   uint64    // archived before this pass
+	reach pack.Rank // of that
+	next  uint64    // to read
 	goal  uint64
 	part  int // in the batch, or -1
 }
@@ -76,11 +77,11 @@ func (p *pass) step() (cost int) {
 
 func (p *pass) visit(name format.Address) *visit {
 	s := p.h.ShardOf(name)
-	if s == nil {
+	if s == nil || p.chains.AwaitsRefill(s, name) {
 		return nil
 	}
 	_, archived, committed := p.chains.Tiers(name)
-	v := &visit{shard: s, name: name, was: archived, next: archived + 1, goal: committed, part: -1}
+	v := &visit{shard: s, name: name, was: archived, reach: p.chains.Forest(name).Reach(), next: archived + 1, goal: committed, part: -1}
 	if committed-archived < p.h.Tiers.Run {
 		v.goal = archived
 	}
@@ -135,9 +136,9 @@ func (p *pass) tidyUp(then func()) {
 	}
 	p.each(len(visits), func(i int, next func()) {
 		v := visits[i]
-		upTo, below := v.was, old
+		upTo, reach, below := v.was, v.reach, old
 		if p.hurried() {
-			upTo = v.next - 1
+			upTo, reach = v.next-1, p.chains.Forest(v.name).Reach()
 		}
 		if v == unfinished { // to prune its ids would read all the rest
 			below = 0
@@ -145,7 +146,7 @@ func (p *pass) tidyUp(then func()) {
 		if len(p.gone) > 0 {
 			upTo, below = 0, 0
 		}
-		p.chains.Tidy(v.shard, v.name, upTo, below, next)
+		p.chains.Tidy(v.shard, v.name, upTo, reach, below, next)
 	}, then)
 }
 

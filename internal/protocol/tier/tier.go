@@ -9,6 +9,7 @@
 //	check.go  finding packs that are gone, and the history that is owed for them
 //	mend.go   getting that back
 //	share.go  finding it in the archive that a sibling shares
+//	refill.go getting hot history back into the store, beside all that
 package tier
 
 import (
@@ -57,7 +58,8 @@ type Keeper struct {
 	mendAt   time.Duration
 	mendWait time.Duration // after the last try that gained nothing
 	mendFrom host.Key
-	asked    map[format.Address]*question
+	asked    map[wire.AskPast]*question
+	refills  refills
 }
 
 // record is stored.
@@ -85,11 +87,17 @@ func New(h *host.Host, chains *chain.Chains, lanes *lane.Lanes) *Keeper {
 	k := &Keeper{
 		h: h, chains: chains, lanes: lanes, gone: map[pack.ID]bool{}, owed: map[format.Shard]int{},
 		verifyFrom: packKey(pack.ID{byte(h.Session >> 8), byte(h.Session >> 16)}), // so that frequent starts do not read the same ones
-		mendFrom:   host.TableOwed.Key(0), asked: map[format.Address]*question{}, lenders: map[format.Shard]wire.NodeID{},
+		mendFrom:   host.TableOwed.Key(0), asked: map[wire.AskPast]*question{}, lenders: map[format.Shard]wire.NodeID{},
+		refills: refills{listed: map[format.Address]bool{}},
 	}
 	h.Disk.Load(recordKey(), &k.record)
+	var owed []format.Address
 	for s := range h.Shards {
-		h.Disk.ScanAll(host.TableOwed.Key(s.ID), func(_, _ []byte) { k.owed[s.ID]++ })
+		h.Disk.ScanAll(host.TableOwed.Key(s.ID), func(key, _ []byte) { owed = append(owed, host.FirstName(key)) })
+	}
+	for _, name := range owed {
+		k.owed[h.Net.ShardOf(name)]++
+		k.refillSoon(name)
 	}
 	h.OnErase = append(h.OnErase, func(s *host.Replica) { delete(k.owed, s.ID) })
 	h.OnArchiveError, chains.OnSkip = k.onError, k.onSkip
@@ -208,18 +216,19 @@ func (k *Keeper) setForest(s *host.Replica, name format.Address, f pack.Forest) 
 	k.reckon(s, name)
 }
 
-func (k *Keeper) onSkip(s *host.Replica, name format.Address, from wire.NodeID) {
+func (k *Keeper) onSkip(s *host.Replica, name format.Address, from *wire.NodeID) {
 	k.reckon(s, name)
 	k.mendAt, k.mendWait = 0, 0
-	if !k.h.Others(from.Operator) {
-		k.lenders[s.ID] = from
+	if from != nil && !k.h.Others(from.Operator) {
+		k.lenders[s.ID] = *from
 	}
+	k.refillSoon(name)
 }
 
 // reckon keeps the list of the chains that are owed.
 func (k *Keeper) reckon(s *host.Replica, name format.Address) {
 	key := host.TableOwed.Key(s.ID).Name(name)
-	switch listed, owed := k.owed[s.ID] > 0 && k.h.Disk.Get(key) != nil, k.chains.Forest(name).Owed(0) != nil; {
+	switch listed, owed := k.owed[s.ID] > 0 && k.h.Disk.Get(key) != nil, k.chains.Forest(name).Owed(0) != nil || k.chains.Lacks(name) > 0; {
 	case owed && !listed:
 		k.h.Disk.Save(key, new(host.Count))
 		k.owed[s.ID]++
@@ -254,7 +263,7 @@ func (b *batch) add(part int, block *pack.Block) {
 type Figures struct {
 	Packs, Bytes uint64
 	Gone         int   // packs that are missing or damaged, and not yet counted in Owed
-	Owed         int   // chains, of which the archive lacks some history
+	Owed         int   // chains, of which some history is owed
 	Trouble      error // why the last check or write failed, or nil
 }
 

@@ -3,19 +3,21 @@ package breaks
 const (
 	owesAndVotes = "TestAReplicaThatOwesThePastVotesAndMissesNoDuplicate"
 	futureIDs    = "TestABaseHoldsTheIDsThatAreDatedInTheFuture"
-	lastCopy     = "TestATailThatIsTheLastCopyIsNotSkipped"
+	lastCopy     = "TestATailThatIsTheLastCopyOutlastsASkip"
+	allSkipped   = "TestThreeSurvivorsThatAllSkippedMendEachOther"
+	laggardVotes = "TestANeededLaggardVotesWithoutThePastOrTheNotes"
 	keptPastBase = "TestASkipDeletesNoNoteThatIsToBeKept"
 )
 
 var skips = []breakage{
 	broken("a skip leaves the horizon where it was", futureIDs, "stale read",
-		edit{"protocol/chain/skip.go", "max(c.Cold.Horizon, pack.Rank(base.Horizon))", "max(c.Cold.Horizon)"}),
+		edit{"protocol/chain/skip.go", "max(c.Gap.Horizon, pack.Rank(base.Horizon))", "max(c.Gap.Horizon)"}),
 	broken("what is skipped has consumed nothing", owesAndVotes, "consumed twice",
 		edit{"protocol/pack/ref.go", "ids: span{0, math.MaxUint64}, ", ""}),
 	broken("a base has no ids", futureIDs, "stale read",
 		edit{"protocol/chain/skip.go", "c.takeSpent(base.Spent, last)", "c.takeSpent(nil, last)"}),
 	broken("a search stays good after a skip", "TestASkipEndsWhatEarlierSearchesFound", "stale read",
-		edit{"protocol/chain/skip.go", "= last, last, last", "= last, last, c.Cold.Searched"}),
+		edit{"protocol/chain/gap.go", "= last, last, last", "= last, last, k.Searched"}),
 	broken("a base has no outputs", "TestABaseHoldsTheBindingAndThePaymentsThatWait", "it holds the payment",
 		edit{"protocol/chain/skip.go", "c.takeOutputs(base.Outputs)", ""}),
 	broken("a base has ids that were consumed after it", keptPastBase, "kept note deleted",
@@ -23,12 +25,28 @@ var skips = []breakage{
 	broken("a base passes over kept notes", keptPastBase, "kept note",
 		edit{"protocol/chain/tidy.go", "first = min(first, kept)", ""}),
 	broken("a skip drops the tail", lastCopy, "history lost",
-		edit{"protocol/chain/base.go", "m.Last > after,", ""},
-		edit{"protocol/chain/follow.go", "held = m.Last", ""},
-		edit{"protocol/chain/skip.go", "if len(c.tail) > 0 ||", "if c.truncate(c.committed());"}),
-	broken("a replica with a hole gives nothing past it", lastCopy, "not a *format.Stretch",
+		edit{"protocol/chain/skip.go", "c.setAside(c.committed())", "c.truncate(c.committed())"}),
+	broken("a replica with a tail cannot skip", "TestAnOldTailStopsNoChain", "not a *format.Stretch",
+		edit{"protocol/chain/skip.go", "if c.committed() < base.After ||", "if len(c.tail) > 0 || c.committed() < base.After ||"}),
+	broken("a tail that is set aside passes for committed", "TestATailThatIsSetAsideIsNotTakenForCommitted", "bad certificate",
+		edit{"protocol/chain/skip.go", " || t.Hash(cs.h.Net) != hash", ""}),
+	broken("a replica with a hole gives nothing past it", lastCopy, "has the debts that it should",
 		edit{"protocol/chain/cold.go", "next <= last+1", "false"}),
-	broken("what a skip leaves behind is not served", "TestThreeSurvivorsThatAllSkippedMendEachOther", "has the debts that it should",
+	broken("a gap is filled without its ids", allSkipped, "stale read",
+		edit{"protocol/chain/gap.go", "c.takeSpent(ids, c.Merged)", ""}),
+	broken("hot history is owed to the archive", allSkipped, "has the debts that it should",
+		edit{"protocol/chain/skip.go", "if !base.Hot {", "if true {"}),
+	broken("a gap keeps its chain in the store for good", "TestAGapThatNobodyFillsKeepsNoChainOutOfTheArchive", "has dropped the transition",
+		edit{"protocol/chain/gap.go", "c.Gap.Aged = true", ""}),
+	broken("a base for dropped history hides recent ids", "TestAWipedReplicaNeedsNoArchiveForARecentNote", "cannot read that far back",
+		edit{"protocol/chain/base.go", "c.Cold.Reach <= horizon", "false"}),
+	broken("a base for dropped history has no horizon", owesAndVotes, "consumed twice",
+		edit{"protocol/chain/tidy.go", "c.Cold.Reach = t.reach", ""}),
+	broken("a laggard waits for the past", laggardVotes, "only the head",
+		edit{"protocol/chain/base.go", "c.needs(to)", "false"}),
+	broken("a laggard waits for the notes", laggardVotes, "needs no page",
+		edit{"protocol/chain/log.go", "c.h.LacksRuns()", "false"}),
+	broken("what a skip leaves behind is not served", allSkipped, "has the debts that it should",
 		edit{"protocol/chain/cold.go", "block != nil && block.First() == from", "false"}),
 	broken("what a skip leaves behind is dropped while history is owed", "TestWhatASkipLeavesBehindStaysUntilItIsArchived", "it keeps what it had",
 		edit{"protocol/chain/skip.go", " || c.Forest(c.name).Owed(0) != nil", ""}),

@@ -32,7 +32,7 @@ var tiers = []breakage{
 	broken("a pack that is gone is not missed", getsItBack, "it owes the chain",
 		edit{"protocol/tier/check.go", "k.gone[id] = true", "_ = id"}),
 	broken("a restart forgets what is owed", getsItBack, "forgets no debt",
-		edit{"protocol/tier/tier.go", "func(_, _ []byte) { k.owed[s.ID]++ }", "func(_, _ []byte) {}"}),
+		edit{"protocol/tier/tier.go", "k.owed[h.Net.ShardOf(name)]++", ""}),
 	broken("the last copy is dropped while it is owed", "TestWhatIsOwedIsNeitherDeniedNorDropped", "the store keeps",
 		edit{"protocol/chain/tidy.go", "if c.Forest(c.name).Owed(c.Cold.Dropped) != nil {", "if false {"}),
 	broken("two operators share an archive", "TestANodeWritesNothingToAnotherOperatorsArchive", "whose the archive is",

@@ -53,6 +53,7 @@ type replica struct {
 	promise, committed uint8
 	leads              bool
 	stored             numbers         // the rest of the log is owed
+	aside              numbers         // owed, though it holds the right entry with no certificate. The hashes rule out a wrong one.
 	voted              [maxTerms]uint8 // one more than the longest log, in each term
 }
 
@@ -71,7 +72,7 @@ type state struct {
 type rules struct {
 	replicas, terms, length uint8
 
-	dropsTail, dropsRemnant, stopsAtHole bool
+	dropsTail, dropsRemnant, stopsAtHole, waitsWithTail bool
 }
 
 func (m rules) majority() int { return int(m.replicas)/2 + 1 }
@@ -105,35 +106,56 @@ func (r *replica) learn(cert ballot, after uint8) {
 // skip takes a base, with a page of one entry.
 func (m rules) skip(r *replica, cert ballot) {
 	last := cert.length()
-	if r.length() > r.committed && !m.dropsTail || last < r.committed+2 {
+	if r.length() > r.committed && m.waitsWithTail || r.shared(cert.log)+1 >= last {
 		return
 	}
 	if m.dropsRemnant {
 		r.stored = 0
+	}
+	if !m.dropsTail {
+		r.aside |= span(r.committed, r.shared(cert.log))
 	}
 	r.stored = r.stored&span(0, r.committed) | span(last-1, last)
 	r.log, r.committed = cert.log, last
 	r.enter(cert.term)
 }
 
-// pull merges a peer's page. That ends at the peer's next hole, or else has its tail too.
-func (m rules) pull(r *replica, peer replica, certs []ballot) {
-	after := min(r.committed, peer.committed)
-	for after < peer.committed && !peer.stored.has(after+1) && !m.stopsAtHole {
+// block returns the first committed entries past a number that the replica has in a row.
+func (r replica) block(past uint8) (after, last uint8) {
+	for after = min(past, r.committed); after < r.committed && !r.stored.has(after+1); {
 		after++
 	}
-	last := after
-	for last < peer.committed && peer.stored.has(last+1) {
+	for last = after; last < r.committed && r.stored.has(last+1); {
 		last++
 	}
+	return after, last
+}
+
+// pull merges a peer's page. That has a base if it follows a hole. It ends at the peer's next hole, or else has its tail too.
+func (m rules) pull(r *replica, peer replica, certs []ballot) {
+	after, last := peer.block(r.committed)
 	for _, cert := range certs { // the oldest helps least
 		if last > after && cert.length() == last {
 			r.learn(cert, after)
+			m.skip(r, cert)
 			break
 		}
 	}
 	if last == peer.committed && peer.above(r.ballot) {
 		r.take(peer.ballot, last)
+	}
+}
+
+// mend fetches the first entries that a replica owes. A later block will do, if it joins on to what was set aside.
+func (m rules) mend(r *replica, peer replica) {
+	var whole uint8
+	for whole < r.committed && r.stored.has(whole+1) {
+		whole++
+	}
+	after, last := peer.block(whole)
+	if between := span(whole, after); last > after && r.aside&between == between && (between == 0 || !m.stopsAtHole) {
+		gained := span(whole, min(last, r.committed))
+		r.stored, r.aside = r.stored|gained, r.aside&^gained
 	}
 }
 
@@ -222,5 +244,6 @@ func (m rules) steps(s state, i int, certs []ballot, majorities [][]int, visit f
 	}
 	for _, peer := range s.replicas[:m.replicas] {
 		try(func(r *replica) { m.pull(r, peer, certs) })
+		try(func(r *replica) { m.mend(r, peer) })
 	}
 }

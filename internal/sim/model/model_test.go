@@ -15,6 +15,7 @@ var (
 	errFork  = errors.New("two certificates conflict")
 	errLost  = errors.New("a committed entry is on no majority")
 	errStuck = errors.New("a majority cannot agree on a log by itself")
+	errOwed  = errors.New("a majority cannot restore the past by itself")
 )
 
 // check holds a state to the promises.
@@ -30,25 +31,33 @@ func (m rules) check(s *state, certs []ballot, majorities [][]int) error {
 	for _, survivors := range majorities {
 		var stored numbers
 		for _, i := range survivors {
-			stored |= s.replicas[i].stored & span(0, s.replicas[i].shared(chain))
+			stored |= (s.replicas[i].stored | s.replicas[i].aside) & span(0, s.replicas[i].shared(chain))
 		}
 		if stored != span(0, chain.length()) {
 			return errLost
 		}
-		if !m.recovers(*s, survivors, certs, chain) {
-			return errStuck
+		if err := m.recover(*s, survivors, certs, chain); err != nil {
+			return err
+		}
+		forgetful := *s // as after lost disks and archives
+		for _, i := range survivors {
+			forgetful.replicas[i].stored &^= span(0, max(s.replicas[i].committed, 1)-1)
+		}
+		if err := m.recover(forgetful, survivors, certs, chain); errors.Is(err, errStuck) {
+			return err
 		}
 	}
 	return nil
 }
 
-// recovers reports whether pages alone give the survivors one log, with all that is committed. Any of them can then lead.
-func (m rules) recovers(s state, survivors []int, certs []ballot, chain log) bool {
+// recover fails unless the survivors alone come to one log, with all that is committed, so that any can lead. They must then owe nothing.
+func (m rules) recover(s state, survivors []int, certs []ballot, chain log) error {
 	for before := (state{}); before != s; {
 		before = s
 		for _, i := range survivors {
 			for _, peer := range survivors {
 				m.pull(&s.replicas[i], s.replicas[peer], certs)
+				m.mend(&s.replicas[i], s.replicas[peer])
 			}
 		}
 	}
@@ -56,11 +65,17 @@ func (m rules) recovers(s state, survivors []int, certs []ballot, chain log) boo
 	differs := func(i int) bool {
 		return s.replicas[i].ballot != first.ballot || s.replicas[i].committed != first.committed
 	}
-	return first.extends(chain) && !slices.ContainsFunc(survivors, differs)
+	if !first.extends(chain) || slices.ContainsFunc(survivors, differs) {
+		return errStuck
+	}
+	if slices.ContainsFunc(survivors, func(i int) bool { return s.replicas[i].stored != span(0, first.length()) }) {
+		return errOwed
+	}
+	return nil
 }
 
-func (r replica) key() (key [11]byte) {
-	key = [11]byte{r.term, r.promise, r.committed, byte(r.stored)}
+func (r replica) key() (key [12]byte) {
+	key = [12]byte{r.term, r.promise, r.committed, byte(r.stored), 11: byte(r.aside)}
 	copy(key[4:], r.log[:])
 	copy(key[8:], r.voted[:])
 	return key
@@ -110,9 +125,10 @@ func TestEveryStateKeepsThePromises(t *testing.T) {
 
 func TestEveryRuleIsNeeded(t *testing.T) {
 	for broken, want := range map[rules]error{
-		{dropsTail: true}:    errLost,
-		{dropsRemnant: true}: errLost,
-		{stopsAtHole: true}:  errStuck,
+		{dropsTail: true}:     errLost,
+		{dropsRemnant: true}:  errLost,
+		{stopsAtHole: true}:   errOwed,
+		{waitsWithTail: true}: errStuck,
 	} {
 		broken.replicas, broken.terms, broken.length = 3, 1, 4
 		if _, err := broken.explore(); !errors.Is(err, want) {

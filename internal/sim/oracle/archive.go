@@ -19,7 +19,8 @@ func (r *Replica) checkDropped(w disk.Write) {
 		return
 	}
 	_, err := r.archived(r.EverArchived, name, number)
-	if errors.Is(err, pack.ErrSkipped) && !r.votedFor(w.Old) { // one round can hold both the beating of a tail and a skip
+	lacks := r.chains.Lacks(name)
+	if skipped := errors.Is(err, pack.ErrSkipped) || lacks > 0 && number >= lacks; skipped && !r.votedFor(w.Old) { // one round can hold both the beating of a tail and a skip
 		return
 	}
 	if err != nil {
@@ -59,6 +60,9 @@ func (r *Replica) archived(from pack.Bucket, name format.Address, number uint64)
 // Owes returns something that a node's archive should hold, and does not.
 func (r *Replica) Owes() error {
 	for _, c := range r.o.chainList {
+		if next := r.chains.Lacks(c.name); next > 0 && r.holdsShard(c.name) {
+			return fmt.Errorf("node %v, chain %s: the store is owed transition %d", r.id, Short(c.name), next)
+		}
 		forest := r.chains.Forest(c.name)
 		if len(forest) == 0 || !r.holdsShard(c.name) {
 			continue

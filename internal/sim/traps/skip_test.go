@@ -1,6 +1,7 @@
 package traps
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -55,6 +56,33 @@ func (p past) extend(via *sim.Node, count int) {
 	}
 }
 
+// consumeSome commits transitions that each consume a note.
+func (p *past) consumeSome() {
+	for range 8 {
+		p.notes = append(p.notes, p.Save(p.N[0], p.owner.Address))
+		p.Commit(p.N[0], p.owner, p.owner.Next(p.Fetch(p.N[0], p.owner.Client)))
+	}
+}
+
+// need leaves only an owner and two others in touch, and keeps those from fetching what they missed until the rule stops.
+func (p past) need(majority ...*sim.Node) *sim.Rule {
+	p.Run(2 * time.Second)
+	slowPages := p.noRepair()
+	p.Heal()
+	p.Isolate(slices.DeleteFunc(slices.Clone(p.N), func(n *sim.Node) bool { return slices.Contains(majority, n) })...)
+	p.Run(2 * time.Second)
+	return slowPages
+}
+
+// commitWith commits through the first of three nodes, with the votes of the other two however far behind they are.
+func (p past) commitWith(majority ...*sim.Node) {
+	p.t.Helper()
+	slowPages := p.need(majority...)
+	p.extend(majority[0], 1)
+	p.Run(moment)
+	slowPages.Stop()
+}
+
 func TestAReplicaThatOwesThePastVotesAndMissesNoDuplicate(t *testing.T) {
 	p, n := withPast(t, sim.Config{})
 	archivesDown(true, n...)
@@ -86,14 +114,17 @@ func TestABaseHoldsTheIDsThatAreDatedInTheFuture(t *testing.T) {
 		p.Run(time.Second)
 	}
 	ahead := p.postdated(p.owner.Address)
+	p.Isolate(n[2])
 	p.Commit(n[0], p.owner, p.owner.Next(p.Fetch(n[0], p.owner.Client)))
 	p.extend(n[0], 8)
-	p.wipeAndSkip(n[2])
+	p.Hold(sim.Is[*wire.AskPast])
+	p.commitWith(n[:3]...)
 	restart(n[2])
 	p.Run(time.Second)
+	p.want(owes(n[2]), "it owes the past")
 	p.want(scene.Reply[*wire.Fate](p.Scene, p.lookUp(n[2], ahead.ID)).Consumed, "the note is consumed")
 	p.fails(p.lookUp(n[2], p.notes[0].ID), wire.NotReady)
-	p.waiting(n[2], p.owner, p.Save(n[0], p.owner.Address))
+	p.want(!scene.Reply[*wire.Fate](p.Scene, p.lookUp(n[2], p.Save(n[0], p.owner.Address).ID)).Consumed, "a new note is not")
 }
 
 // The replica has searched for the note, and found it unspent, before it misses its consumption.
@@ -104,7 +135,7 @@ func TestASkipEndsWhatEarlierSearchesFound(t *testing.T) {
 	p.waiting(n[3], p.owner, late)
 	p.Isolate(n[3])
 	p.Commit(n[0], p.owner, p.owner.Next(p.Fetch(n[0], p.owner.Client)))
-	p.extend(n[0], 8)
+	p.grow(p.owner, 8)
 	p.Hold(sim.Is[*wire.AskPast])
 	p.Heal()
 	archivesDown(true, n[3]) // so that it prunes nothing
@@ -116,11 +147,14 @@ func TestABaseHoldsTheBindingAndThePaymentsThatWait(t *testing.T) {
 	p, n := allHot(t)
 	desks := boundDesks(p.Scene, 2)
 	p.owner = desks[0]
+	p.Isolate(n[2])
 	deliveries := p.Hold(sim.Is[*wire.Held])
 	paid := pay(p.Scene, n[0], p.owner, desks[1].Address)
 	p.extend(n[0], 8)
-	mending := p.wipeAndSkip(n[2])
-	p.want(n[2].Durable.Keys(host.TableOutputs, 0) == 1, "it holds the payment")
+	mending := p.Hold(sim.Is[*wire.AskPast])
+	p.commitWith(n[:3]...)
+	p.want(owes(n[2]) && n[2].Durable.Keys(host.TableOutputs, 0) == 1, "it holds the payment")
+	p.Heal()
 	p.Claim(n[2], p.owner)
 	p.extend(n[2], 1)
 	deliveries.Stop()
@@ -146,17 +180,21 @@ func TestASkipDeletesNoNoteThatIsToBeKept(t *testing.T) {
 		page, is := packet.Body.(*wire.ChainState)
 		return is && page.Base == nil
 	})
-	p.Heal()
+	mending, slowPages := p.Hold(sim.Is[*wire.AskPast]), p.need(n[0], n[1], n[3])
+	p.owner.Submit(n[0], p.owner.Next(nil))
 	p.untilOwing(true, n[3])
 	p.Run(ages)
-	later.Stop()
+	for _, rule := range []*sim.Rule{later, mending, slowPages} {
+		rule.Stop()
+	}
+	p.Heal()
 	p.Converge()
 	page := scene.Reply[*wire.KeptPage](p.Scene, p.owner.Call(n[3], &wire.ReadKept{}))
 	p.want(len(page.Parts) == 2, "a standby gets both kept notes")
 }
 
 // Of the three survivors, only one has the first transitions, and it never heard that they were committed.
-func TestATailThatIsTheLastCopyIsNotSkipped(t *testing.T) {
+func TestATailThatIsTheLastCopyOutlastsASkip(t *testing.T) {
 	p, n := allHot(t)
 	p.Isolate(n[3], n[4])
 	news := p.Hold(sim.To(n[2]), func(packet sim.Packet) bool { return sim.Is[*wire.Commit](packet) || sim.Is[*wire.ChainState](packet) })
@@ -165,10 +203,16 @@ func TestATailThatIsTheLastCopyIsNotSkipped(t *testing.T) {
 	n[2].Crash()
 	news.Stop()
 	mending := p.Hold(sim.Is[*wire.AskPast])
-	p.Heal()
+	p.commitWith(n[0], n[3], n[4])
 	p.untilOwing(true, n[3], n[4])
-	p.extend(n[0], 8)
-	p.Run(time.Second) // or their own tails would join on to its
+	for _, late := range n[3:] { // so that their bases end past its tail
+		p.Heal()
+		p.Isolate(late)
+		p.Run(3 * time.Second)
+		p.extend(n[0], 8)
+		p.commitWith(n[0], n[3], n[4])
+	}
+	p.Heal()
 	each(crash, n[0], n[1])
 	n[2].Start()
 	p.Run(2 * time.Second)
@@ -178,23 +222,26 @@ func TestATailThatIsTheLastCopyIsNotSkipped(t *testing.T) {
 	each(p.remembers, n[2:]...)
 }
 
+// No archive works, and none is needed for what is so recent.
 func TestThreeSurvivorsThatAllSkippedMendEachOther(t *testing.T) {
 	p, n := allHot(t)
+	archivesDown(true, n...)
 	mending := p.Hold(sim.Is[*wire.AskPast])
 	p.Isolate(n[3], n[4])
+	p.consumeSome()
+	p.commitWith(n[0], n[3], n[4])
 	p.extend(n[0], 8)
-	p.Run(time.Second)
-	p.Heal()
-	p.Isolate(n[2])
-	p.untilOwing(true, n[3], n[4])
-	p.extend(n[0], 8)
-	p.Heal()
-	p.untilOwing(true, n[2])
+	p.commitWith(n[:3]...)
+	p.untilOwing(true, n[2:]...)
 	each(crash, n[0], n[1])
+	p.Heal()
 	p.extend(n[2], 1)
 	mending.Stop()
 	p.untilOwing(false, n[2:]...)
 	each(p.remembers, n[2:]...)
+	late := p.backdated(p.owner.Address)
+	p.saved(p.Offer(n[2], late))
+	each(func(via *sim.Node) { p.waiting(via, p.owner, late) }, n[2:]...)
 }
 
 func TestWhatASkipLeavesBehindStaysUntilItIsArchived(t *testing.T) {
@@ -242,4 +289,117 @@ func TestASourceServesUntilItsHeirOwesNothing(t *testing.T) {
 	archivesDown(false, heir)
 	p.untilVoting(heir)
 	p.remembers(heir)
+}
+
+// One survivor crashed with a tail long ago. The other two have skipped all that would settle it.
+func TestAnOldTailStopsNoChain(t *testing.T) {
+	p, n := withPast(t, sim.Config{})
+	n[3].Crash()
+	p.Isolate(n[2])
+	news := p.Hold(sim.To(n[4]), sim.Is[*wire.Commit])
+	p.extend(n[0], 1)
+	p.Run(moment)
+	tail := n[4].Durable.Chain(p.owner.Address)
+	p.want(tail.Tail.Number > tail.Committed, "it has a tail")
+	n[4].Crash()
+	news.Stop()
+	p.Heal()
+	p.grow(p.owner, 8)
+	mending := p.Hold(sim.Is[*wire.AskPast])
+	n[3].Start()
+	p.untilOwing(true, n[3])
+	p.wipeAndSkip(n[2]).Stop()
+	each(crash, n[0], n[1])
+	n[4].Start()
+	p.Run(2 * time.Second)
+	p.extend(n[2], 1)
+	p.want(n[4].Durable.Entry(p.owner.Address, tail.Tail.Number) == tail.Tail.Hash, "the tail is set aside")
+	each(start, n[0], n[1])
+	mending.Stop()
+	p.Converge()
+	each(p.remembers, n...)
+}
+
+// The laggard's own tail was beaten.
+func TestATailThatIsSetAsideIsNotTakenForCommitted(t *testing.T) {
+	p, n := allHot(t)
+	p.extend(n[2], 1)
+	p.strand(n[2], p.owner, p.twin(p.owner).Next(nil, p.Writer().Address))
+	p.Isolate(n[2])
+	p.consumeSome()
+	mending := p.Hold(sim.Is[*wire.AskPast])
+	p.commitWith(n[:3]...)
+	p.untilOwing(true, n[2])
+	p.fails(p.readChain(n[2], 2), wire.NotReady)
+	restart(n[2])
+	mending.Stop()
+	p.untilOwing(false, n[2])
+	p.remembers(n[2])
+}
+
+func TestAReplicaThatIsNotNeededSkipsNothingHot(t *testing.T) {
+	p, n := allHot(t)
+	archivesDown(true, n...)
+	p.Hold(sim.Is[*wire.AskPast])
+	n[3].Crash()
+	p.consumeSome()
+	n[3].Start()
+	p.Converge()
+	p.remembers(n[3])
+}
+
+func TestAWipedReplicaNeedsNoArchiveForARecentNote(t *testing.T) {
+	s, n := fiveWith(t, sim.Config{HotWindow: ages})
+	p := past{stage: s, owner: s.Writer()}
+	p.consumeSome()
+	p.Run(2 * ages)
+	p.untilCold(p.owner, 1)
+	archivesDown(true, n...)
+	late := p.NewNote(p.owner.Address, 0)
+	p.Run(time.Second)
+	p.consumeSome()
+	p.wipeAndSkip(n[2])
+	p.saved(p.Offer(n[0], late))
+	p.waiting(n[2], p.owner, late)
+}
+
+func TestAGapThatNobodyFillsKeepsNoChainOutOfTheArchive(t *testing.T) {
+	s, n := fiveWith(t, sim.Config{HotWindow: ages})
+	p := past{stage: s, owner: s.Writer()}
+	p.Isolate(n[2])
+	p.consumeSome()
+	mending := p.Hold(sim.Is[*wire.AskPast])
+	p.commitWith(n[:3]...)
+	after := p.owner.Last.Number
+	p.Heal()
+	p.extend(n[0], 8)
+	p.Run(3 * ages)
+	p.untilCold(p.owner, after)
+	p.fails(p.lookUp(n[2], p.notes[0].ID), wire.NotReady)
+	mending.Stop()
+	p.untilOwing(false, n[2])
+	p.remembers(n[2])
+}
+
+func TestANeededLaggardVotesWithoutThePastOrTheNotes(t *testing.T) {
+	p, n := allHot(t)
+	old := p.saveOnThree(n[2], p.owner)
+	p.Save(n[2], p.owner.Address)
+	p.extend(n[2], 400) // enough to count as lagging
+	runs := p.Fetch(n[2], p.owner.Client)
+	slowPages := p.need(n[1:4]...)
+
+	pages, entries := 0, 0
+	p.watch(func(packet sim.Packet) {
+		if page, ok := packet.Body.(*wire.ChainState); ok && packet.To == n[3] {
+			pages, entries = pages+1, entries+len(page.Entries)
+		}
+	})
+	p.Commit(n[2], p.owner, p.owner.Next(runs[:1]))
+	p.want(entries == 1, "it is sent only the head")
+	p.Commit(n[2], p.owner, p.owner.Next(runs[1:]))
+	p.want(pages == 1 && !n[3].Durable.Holds(old.ID), "its next vote needs no page, and no note")
+	slowPages.Release()
+	p.Heal()
+	p.Converge()
 }
