@@ -62,6 +62,11 @@ func name(body codec.Value) string {
 
 func (w *World) noteMessage(from, to *Node, m *wire.Message) {
 	w.Counts[name(m.Body)]++
+	if page, is := m.Body.(*wire.ChainState); is && page.Base != nil {
+		w.Counts[map[bool]string{true: "base for hot history", false: "base for dropped history"}[page.Base.Hot]]++
+	} else if asked, is := m.Body.(*wire.AskPast); is && asked.Aside > 0 {
+		w.Counts["tail set aside"]++
+	}
 	if w.Trace == nil {
 		return
 	}

@@ -108,10 +108,11 @@ func (c *chain) push(e *entry) {
 
 // truncate drops the uncommitted entries past number, and unspends their notes.
 func (c *chain) truncate(number uint64) {
-	for past := number + 1; past <= c.Tail.Number; past++ {
-		c.h.Disk.Delete(c.key(host.TableTransition, c.name).Uint(past))
+	last := c.Tail.Number
+	c.setAside(number) // first, since it may read them
+	for ; last > number; last-- {
+		c.h.Disk.Delete(c.key(host.TableTransition, c.name).Uint(last))
 	}
-	c.setAside(number)
 }
 
 // setAside is truncate that leaves the bare transitions in the store.

@@ -23,6 +23,7 @@ var paths = []string{
 	"long outage", "gossip cut", "siblings apart", "late boots", "placement lost", "reboot during a move",
 	"handover", "mail from a key with no seat", "mail between nodes that lack a handover",
 	"pack written", "archive read", "archive lost", "archive damaged", "archive restored", "archive shared", "old note sent again",
+	"base for hot history", "base for dropped history", "tail set aside",
 	"ailment: slow", "Overloaded",
 	"InDoubt", "NoMajority", "NotReady", "MailboxFull", "DiskFull", "Invalid", "Fenced", "Gap", "Spent", "UnknownNote",
 	"note sent again", "note refused", "payment refused", "payment in doubt", "desk fenced", "desk rebuilt", "head presumed", "transition recovered", "rival takeover",
