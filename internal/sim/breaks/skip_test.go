@@ -6,6 +6,7 @@ const (
 	lastCopy     = "TestATailThatIsTheLastCopyOutlastsASkip"
 	allSkipped   = "TestThreeSurvivorsThatAllSkippedMendEachOther"
 	laggardVotes = "TestANeededLaggardVotesWithoutThePastOrTheNotes"
+	recentNote   = "TestAWipedReplicaNeedsNoArchiveForARecentNote"
 	keptPastBase = "TestASkipDeletesNoNoteThatIsToBeKept"
 )
 
@@ -38,9 +39,9 @@ var skips = []breakage{
 		edit{"protocol/chain/skip.go", "if !base.Hot {", "if true {"}),
 	broken("a gap keeps its chain in the store for good", "TestAGapThatNobodyFillsKeepsNoChainOutOfTheArchive", "has dropped the transition",
 		edit{"protocol/chain/gap.go", "c.Gap.Aged = true", ""}),
-	broken("a base for dropped history hides recent ids", "TestAWipedReplicaNeedsNoArchiveForARecentNote", "cannot read that far back",
+	broken("a base for dropped history hides recent ids", recentNote, "cannot read that far back",
 		edit{"protocol/chain/base.go", "c.Cold.Reach <= horizon", "false"}),
-	broken("a base for dropped history has no horizon", owesAndVotes, "consumed twice",
+	broken("a base for dropped history has no horizon", recentNote, "stale read",
 		edit{"protocol/chain/tidy.go", "c.Cold.Reach = t.reach", ""}),
 	broken("a laggard waits for the past", laggardVotes, "only the head",
 		edit{"protocol/chain/base.go", "c.needs(to)", "false"}),

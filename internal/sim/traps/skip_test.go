@@ -232,6 +232,8 @@ func TestThreeSurvivorsThatAllSkippedMendEachOther(t *testing.T) {
 	p.commitWith(n[0], n[3], n[4])
 	p.extend(n[0], 8)
 	p.commitWith(n[:3]...)
+	p.extend(n[0], 8)
+	p.commitWith(n[0], n[3], n[4])
 	p.untilOwing(true, n[2:]...)
 	each(crash, n[0], n[1])
 	p.Heal()
@@ -320,16 +322,20 @@ func TestAnOldTailStopsNoChain(t *testing.T) {
 	each(p.remembers, n...)
 }
 
-// The laggard's own tail was beaten.
+// The laggard's own tail was beaten, and the one peer that answers it has only what follows that number.
 func TestATailThatIsSetAsideIsNotTakenForCommitted(t *testing.T) {
 	p, n := allHot(t)
+	mending := p.Hold(sim.Is[*wire.AskPast], func(packet sim.Packet) bool { return packet.To != n[3] })
+	p.Isolate(n[3])
 	p.extend(n[2], 1)
 	p.strand(n[2], p.owner, p.twin(p.owner).Next(nil, p.Writer().Address))
-	p.Isolate(n[2])
+	p.extend(n[0], 2)
+	p.commitWith(n[0], n[1], n[3])
 	p.consumeSome()
-	mending := p.Hold(sim.Is[*wire.AskPast])
 	p.commitWith(n[:3]...)
-	p.untilOwing(true, n[2])
+	p.untilOwing(true, n[2], n[3])
+	p.Heal()
+	p.Run(2 * ages)
 	p.fails(p.readChain(n[2], 2), wire.NotReady)
 	restart(n[2])
 	mending.Stop()
@@ -361,6 +367,7 @@ func TestAWipedReplicaNeedsNoArchiveForARecentNote(t *testing.T) {
 	p.wipeAndSkip(n[2])
 	p.saved(p.Offer(n[0], late))
 	p.waiting(n[2], p.owner, late)
+	p.fails(p.lookUp(n[2], p.notes[0].ID), wire.NotReady)
 }
 
 func TestAGapThatNobodyFillsKeepsNoChainOutOfTheArchive(t *testing.T) {
