@@ -19,7 +19,7 @@ var (
 		"one-slow-node/4 aim":    "the worst p99: 58.864654ms, which is over 31.622096ms",
 		"one-slow-node/5 aim":    "the worst p99: 63.072928ms, which is over 30.035244ms",
 		"one-slow-node/6 aim":    "the worst p99: 202.876042ms, which is over 30.229374ms",
-		"one-slow-node/6 goal":   "the worst p99: 186.225449ms, which is over 30.229374ms",
+		"one-slow-node/6 goal":   "the worst p99: 194.217055ms, which is over 30.229374ms",
 		"one-slow-node/7 aim":    "the worst p99: 55.907638ms, which is over 31.199036ms",
 		"one-slow-node/8 aim":    "the worst p99: 50.519083ms, which is over 30.855028ms",
 		"two-ailing/1 aim":       "the worst p99: 329.367941ms, which is over 300ms",

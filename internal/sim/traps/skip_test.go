@@ -69,7 +69,11 @@ func (p past) need(majority ...*sim.Node) *sim.Rule {
 	p.Run(2 * time.Second)
 	slowPages := p.noRepair()
 	p.Heal()
-	p.Isolate(slices.DeleteFunc(slices.Clone(p.N), func(n *sim.Node) bool { return slices.Contains(majority, n) })...)
+	for _, n := range p.N {
+		if !slices.Contains(majority, n) {
+			p.Isolate(n)
+		}
+	}
 	p.Run(2 * time.Second)
 	return slowPages
 }
