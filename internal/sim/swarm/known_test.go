@@ -26,6 +26,7 @@ var (
 		"two-ailing/2 aim":       "the worst p99: 494.319955ms, which is over 300ms",
 		"two-ailing/4 aim":       "the worst p99: 362.271303ms, which is over 300ms",
 		"two-ailing/5 aim":       "the worst p99: 429.277379ms, which is over 300ms",
+		"two-ailing/6 aim":       "the worst p99: 318.718978ms, which is over 300ms",
 		"two-ailing/7 aim":       "the worst p99: 409.68461ms, which is over 300ms",
 		"two-ailing/8 aim":       "the worst p99: 786.374285ms, which is over 300ms",
 	}
