@@ -36,7 +36,8 @@ func (cs *Chains) Lacks(name format.Address) uint64 { return cs.peek(name).Gap.N
 
 // Refill stores a block, and reports whether it was the next that the chain's gap needs.
 func (cs *Chains) Refill(s *host.Replica, name format.Address, b *pack.Block) bool {
-	if b = cs.Fit(name, cs.Lacks(name), b); b == nil {
+	b = cs.Fit(name, cs.Lacks(name), b)
+	if b == nil {
 		return false
 	}
 	c := cs.get(s, name)
