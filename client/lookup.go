@@ -86,9 +86,12 @@ func (w *Writer) fetchLasting(ctx context.Context, from, end uint64, wanted []st
 // lookUpReturned is lookUp for what it takes to judge the returns among some notes.
 func (w *Writer) lookUpReturned(ctx context.Context, notes []Incoming) error {
 	var keys []string
+	head, _ := w.book.head()
 	for i := range notes {
 		if origin := notes[i].Returns; origin != nil && origin.Partition == w.key.Address() && notes[i].Kind == KindPlain {
 			keys = append(keys, recordPrefix+ledger.TagsKey(origin.Number), recordPrefix+ledger.ReturnedKey(origin.Number, origin.Index))
+		} else if note := &notes[i]; note.Kind == KindReturn && !w.isTeller() && note.Stamp.Account != head.Account { // an outsider may have returned a part before
+			keys = append(keys, recordPrefix+ledger.CameBackKey(note.Ref))
 		}
 	}
 	if err := w.lookUp(ctx, keys...); err != nil {

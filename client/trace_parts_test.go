@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestAPaymentIsReturnedOnlyOnceAllOfItIsBack(t *testing.T) {
@@ -25,6 +26,25 @@ func TestAPaymentIsReturnedOnlyOnceAllOfItIsBack(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAPartThatComesBackIsAddedToOneInTheArchive(t *testing.T) {
+	w := newWorld(t)
+	desk := w.desk(100)
+	writer := w.writer(w.client, desk, client.WriterOptions{})
+	try.Value(writer.Pay(t.Context(), "cash", usd(soleBank, 2)))
+	for range 300 { // or the page with the payment would have the first part too
+		try.Value(writer.Pay(t.Context(), "", usd(client.GenerateKey(), 0)))
+	}
+	back := slipBack(w.receiveWith(soleBank, client.WriterOptions{Accept: client.AcceptAll}, 1)[0])
+	back.Amount = 1
+	for range 2 {
+		w.forgeSlips(soleBank, desk, back)
+		w.inbox(desk, 1)
+		standby := w.skipper(desk, "")
+		try.OK(t, standby.Receive(t.Context()), standby.Close(), w.client.Archive(t.Context(), desk))
+	}
+	w.awaitFate(desk, "cash", client.Returned)
 }
 
 func keyAt(address client.Address, keys []client.Key) client.Key {

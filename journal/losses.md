@@ -50,7 +50,6 @@ A notice from the wallet to the desk would have needed no record, but costs a no
 
 - **Another device can miss a verdict for a moment.** An await answers from one operator's copy. Waiting for a majority would add a survey to every purchase, and an inquiry for each read would add a note. No money depends on it.
 - **Omitted advices are missing from the history.** A teller would have to hold any number of them, with their memos, for a wallet that a stranger keeps full.
-- A second partial return that comes after the first has gone to a desk's archive is not added to it, so `fate` can say `partly_returned` of the whole.
 - The two marks apply only to an account that was never opened. Nobody reports a foreign desk that consumed its payment under an earlier release and kept it.
 
 ## What cannot be mended

@@ -49,3 +49,15 @@ func TestAReturnWithNoAmountLowersTheDebtWhenItIsSettled(t *testing.T) {
 		}
 	}
 }
+
+func TestACarryOverNamesTheConsumedPaymentsAndKeepsToWhatItHasSaid(t *testing.T) {
+	account, tally := &format.Account{Partitions: []format.Address{address(0)}}, &Tally{Desk: address(0)}
+	debt := Debt{Wallet: address(9), Asset: "USD", Amount: 10}
+	tally.Sum([]Flow{{Debt: debt, Paid: true, Note: format.NoteID{31: 1}}, {Debt: debt, Paid: true, Note: format.NoteID{31: 2}, Unspendable: true}})
+	for _, want := range []string{"0000000000000001", ""} {
+		if debts, err := Unspent(account, tally.Desk, tally); err != nil || len(debts) != 1 || debts[0].Notes != want {
+			t.Errorf("the desk carries over %+v, want the notes %q: %v", debts, want, err)
+		}
+		tally.Shares = []Share{{tally.Desk, debt}}
+	}
+}
