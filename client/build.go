@@ -102,7 +102,7 @@ func (d drafting) End() (*writer.Transition, error) {
 		d.draft.RecordFlows(d.draft.number, money.FoldEvery)
 	}
 	var snapshot uint64
-	snapshot, p.repeated = w.draftSnapshot(d.draft, w.tip().Number+1)
+	snapshot, p.repeated = w.draftSnapshot(d.draft, w.tip().Number+1, len(p.Received))
 	if d.draft.spoilt() != nil {
 		return nil, d.draft.spoilt()
 	}

@@ -17,17 +17,20 @@ var errSnapshotTooLarge = errors.New("the register is too large for a snapshot")
 
 // draftSnapshot returns the transition that the draft is to name as the last snapshot.
 // If that is the draft itself, it also returns the edits to repeat.
-func (w *Writer) draftSnapshot(d *draft, number uint64) (last uint64, repeated []ledger.Edit) {
+func (w *Writer) draftSnapshot(d *draft, number uint64, consumed int) (last uint64, repeated []ledger.Edit) {
 	var schedule ledger.Schedule
 	if d.account != nil {
 		return 0, nil
 	}
 	d.load(ledger.ScheduleKey, &schedule)
-	if !schedule.IsDue(number) || d.lowDisks || d.Change > maxSizeForNotes-ledger.MaxSnapshot {
+	room := schedule.Room(number, consumed)
+	if room == 0 || d.lowDisks || d.Change > maxSizeForNotes-ledger.MaxSnapshot {
 		return schedule.Last, nil
 	}
-	repeated, size, err := w.snapshot(d)
+	repeated, size, err := w.snapshot(d, room)
 	switch {
+	case errors.Is(err, errSnapshotTooLarge) && room < ledger.MaxSnapshot:
+		return schedule.Last, nil
 	case errors.Is(err, errSnapshotTooLarge):
 		schedule.Due = 2 * number
 	case err != nil:
@@ -40,8 +43,8 @@ func (w *Writer) draftSnapshot(d *draft, number uint64) (last uint64, repeated [
 }
 
 // snapshot returns the records that the draft does not edit itself, and one that lists all earlier payouts.
-func (w *Writer) snapshot(d *draft) (edits []ledger.Edit, size int, err error) {
-	payouts, err := w.allPayouts()
+func (w *Writer) snapshot(d *draft, room int) (edits []ledger.Edit, size int, err error) {
+	payouts, err := w.allPayouts(ledger.MaxPastPayouts * room / ledger.MaxSnapshot)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -66,26 +69,26 @@ func (w *Writer) snapshot(d *draft) (edits []ledger.Edit, size int, err error) {
 		if err != nil {
 			return nil, 0, err
 		}
-		if size > ledger.MaxSnapshot {
+		if size > room {
 			break
 		}
 		add(key)
 	}
-	if size > ledger.MaxSnapshot {
+	if size > room {
 		return nil, 0, errSnapshotTooLarge
 	}
 	return edits, size, d.err
 }
 
 // allPayouts returns those of the chain and of the pipeline.
-func (w *Writer) allPayouts() (all ledger.PastPayouts, err error) {
+func (w *Writer) allPayouts(most int) (all ledger.PastPayouts, err error) {
 	net, head := w.client.net, w.State().Number
 	listed := map[[16]byte]bool{}
 	add := func(payout ledger.PastPayout) error {
 		if !listed[payout.Key] {
 			all, listed[payout.Key] = append(all, payout), true
 		}
-		if len(all) > ledger.MaxPastPayouts {
+		if len(all) > most {
 			return errSnapshotTooLarge
 		}
 		return nil

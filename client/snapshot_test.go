@@ -3,6 +3,7 @@ package client_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -73,9 +74,12 @@ func (m *modelWallet) locked(do func()) {
 	do()
 }
 
-func (m *modelWallet) collect(amount uint64) string {
-	note := try.Value(client.Seal(m.network, m.key, usd(m.key, amount)))
-	m.locked(func() { m.waiting = []format.Run{{Position: format.Position{Seq: 1}, Notes: []format.Note{note}}} })
+func (m *modelWallet) collect(amounts ...uint64) string {
+	var notes []format.Note
+	for _, amount := range amounts {
+		notes = append(notes, try.Value(client.Seal(m.network, m.key, usd(m.key, amount))))
+	}
+	m.locked(func() { m.waiting = []format.Run{{Position: format.Position{Seq: 1}, Notes: notes}} })
 	return m.session(func(w *client.Writer) { try.OK(m.t, w.Receive(m.t.Context())) })
 }
 
@@ -90,6 +94,27 @@ func TestAWalletPaysInTwoCallsAndCollectsInThree(t *testing.T) {
 			t.Fatalf("payment %d called %s", i, calls)
 		}
 	}
+}
+
+func TestATransitionThatClearsNotesTakesASmallSnapshotAlong(t *testing.T) {
+	m := newModelWallet(t)
+	expectAfter := func(notes int, want uint64) {
+		m.collect(slices.Repeat([]uint64{1}, notes)...)
+		m.locked(func() {
+			public, _, _ := format.SplitChange(m.changes[len(m.changes)-1])
+			if head := m.headers[len(m.headers)-1]; public.Snapshot != want || head.Checkpoint < want {
+				t.Errorf("transition %d names the snapshot %d and the checkpoint %d, want %d", head.Number, public.Snapshot, head.Checkpoint, want)
+			}
+		})
+	}
+	expectAfter(8, 0)
+	expectAfter(7, 0)
+	expectAfter(8, 3)
+	for i := range 5 {
+		m.session(func(w *client.Writer) { try.Value(w.Pay(t.Context(), fmt.Sprint(i), usd(m.key, 1))) })
+	}
+	expectAfter(8, 3)
+	expectAfter(32, 10)
 }
 
 func TestAStaleOperatorCausesNoOverdraftAndNoStaleBalance(t *testing.T) {

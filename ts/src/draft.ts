@@ -247,7 +247,8 @@ export class Draft {
     for (const [index, { to, slip }] of this.#books.outputs.entries()) {
       outputs.push(await sealSlip(network, key, to, slip, { account: zeroHash, partition: key.address, number, index }));
     }
-    const { last, repeated } = draftSnapshot(this.register, this.#edits, number, lowDisks || this.#bulk > maxBulkBesideSnapshot);
+    const postpone = lowDisks || this.#bulk > maxBulkBesideSnapshot;
+    const { last, repeated } = draftSnapshot(this.register, this.#edits, number, this.#consumed.length, postpone);
     const edits = [...repeated, ...this.#edits.list()];
     const change = {
       balances: this.#books.balances,

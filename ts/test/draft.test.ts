@@ -157,3 +157,14 @@ test("a wallet with the most assets still writes when a large snapshot is due", 
   await ledger.consume([noteFrom(desk, 1n, treasury)]);
   assert.equal(ledger.dollars, 1n);
 });
+
+test("a transition that clears notes takes a small snapshot along", async () => {
+  const ledger = new Ledger();
+  const snapshotAfter = async (notes: number) => {
+    await ledger.consume(Array.from({ length: notes }, () => noteFrom(desk, 1n, treasury)));
+    return ledger.head.snapshot;
+  };
+  assert.deepEqual([await snapshotAfter(8), await snapshotAfter(7), await snapshotAfter(8)], [0n, 0n, 3n]);
+  ledger.register.records.set(tagsRecord(1n), new Uint8Array(300));
+  assert.deepEqual([await snapshotAfter(8), await snapshotAfter(32)], [3n, 5n]);
+});

@@ -26,6 +26,10 @@ const (
 	// Snapshots add at most this much to each transition, which is about what reading its header costs.
 	snapshotShare = 256
 	leastInterval = 16
+
+	// A transition that clears notes is large anyway. So it takes a small snapshot along, and operators can archive all before it.
+	leastCleared = 8
+	clearedShare = 32 // bytes for each note
 )
 
 // A Schedule says which transition was the last snapshot, or 0, and from which on the next is due.
@@ -42,8 +46,16 @@ func ScheduleAfter(number uint64, size int) Schedule {
 	return Schedule{Last: number, Due: number + uint64(max(size/snapshotShare, leastInterval))}
 }
 
-// IsDue reports whether a transition should be a snapshot.
-func (s *Schedule) IsDue(number uint64) bool { return number >= max(s.Due, leastInterval) }
+// Room returns the most bytes for which a transition that consumes so many notes should be a snapshot. It is MaxSnapshot if one is due.
+func (s *Schedule) Room(number uint64, consumed int) int {
+	switch {
+	case number >= max(s.Due, leastInterval):
+		return MaxSnapshot
+	case number > 1 && consumed >= leastCleared:
+		return min(consumed*clearedShare, MaxSnapshot/2)
+	}
+	return 0
+}
 
 // A PastPayout is a payout, with the transition that made it.
 type PastPayout struct {

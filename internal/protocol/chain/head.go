@@ -1,6 +1,9 @@
 package chain
 
-import "noterelay.example/noterelay/internal/format"
+import (
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/protocol/host"
+)
 
 // A head is what a transition settles for those that follow it. A wallet's is
 // zero, which its chain's record says, so that extending it reads no transition.
@@ -49,6 +52,8 @@ func (c *chain) setHead(t *format.Transition) {
 	c.Plain = h.plain()
 	if !c.Plain {
 		c.keepHead(h)
+	} else if t.Public().Snapshot == t.Number { // the store no longer needs what came before
+		c.Cold.Untidy = true
 	}
 }
 
@@ -68,4 +73,10 @@ func (c *chain) binding() *format.Account {
 		}
 	}
 	return c.account
+}
+
+// Outlived reports whether a wallet's snapshot has passed a transition that is not archived.
+func (cs *Chains) Outlived(s *host.Replica, name format.Address) bool {
+	c := cs.get(s, name)
+	return c.Plain && c.committed() > c.Cold.Archived+1 && c.firstNeeded(cs.h.Tiers.Pinned) > c.Cold.Archived+1
 }

@@ -10,10 +10,11 @@ import (
 )
 
 // A segment goes with the last of its runs. One that is a third garbage is cleaned,
-// which copies what is left of its blocks to the newest segment. While its runs are still going, that waits until it is half garbage.
+// which copies what is left of its blocks to the newest segment. While its runs are going fast, that waits until it is half garbage.
 const (
 	tickEvery  = 100 * time.Millisecond // while there is work; each tick's writes share one sync
 	cleanAfter = 2 * time.Second        // in which a desk that drains its backlog empties the segment itself
+	goingFast  = 256                    // parts of a segment, of which one goes in that time
 
 	// A tick copies a tenth of what is due, so that a large backlog goes in seconds and a small one delays nobody.
 	cleanTicks = 10
@@ -248,7 +249,7 @@ func (b *Boxes) clean() {
 func (b *Boxes) putOffCleaning() {
 	var later []*segment
 	b.segments.wasteful = slices.DeleteFunc(b.segments.wasteful, func(s *segment) bool {
-		if b.reclaiming.low || b.h.Now < s.cleanAt || s.cleaned > 0 || s.live == s.listed || 2*s.garbage() >= s.written {
+		if b.reclaiming.low || b.h.Now < s.cleanAt || s.cleaned > 0 || s.listed-s.live <= s.written/goingFast || 2*s.garbage() >= s.written {
 			return false
 		}
 		later = append(later, s)
