@@ -217,8 +217,10 @@ func openAll(o *noteOpener, notes []*Note) []Incoming {
 	incoming := make([]Incoming, len(notes))
 	places, count := openers()
 	inParallel(len(notes), min(max(len(notes)/count, minOpenChunk), maxOpenChunk), func(from, to int) {
-		_ = places.Acquire(context.Background(), 1) // fails only if its context ends
-		defer places.Release(1)
+		if len(notes) > minOpenChunk { // or thousands of wallets' single notes would queue with a teller's chunks, and each wait for the other
+			_ = places.Acquire(context.Background(), 1) // fails only if its context ends
+			defer places.Release(1)
+		}
 		opened := money.Open(o.net, o.opener, notes[from:to])
 		for i := range opened {
 			incoming[from+i] = incomingOf(o.net, o.key, notes[from+i], &opened[i])
