@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
-	"regexp"
 	"strings"
 	"time"
 
@@ -34,8 +33,6 @@ func NewSource(treasury format.Hash, now time.Time) Source {
 
 const sourcedPrefix = "nrpay2."
 
-var sourced = regexp.MustCompile(`^nrpay2\.[0-9a-f]{64}$`)
-
 // The parts of such an id, after its Ref.
 const (
 	treasuryAt  = len(slip.Ref{})
@@ -44,7 +41,8 @@ const (
 
 // NamesSource reports whether Source.ID could have made id.
 func NamesSource(id string) bool {
-	return strings.HasPrefix(id, sourcedPrefix) && sourced.MatchString(id)
+	digits, sourced := strings.CutPrefix(id, sourcedPrefix)
+	return sourced && len(digits) == 64 && strings.TrimLeft(digits, "0123456789abcdef") == ""
 }
 
 // IsForPayment reports whether id was drawn for a payment, so that no direct note can have it.
