@@ -159,3 +159,6 @@ func (w *Writer) HasSuspense() bool {
 	first, _ := w.book.register.NextKey(money.SuspenseTable, money.SettledTable)
 	return first != ""
 }
+
+// HasExchanged reports whether the writer has had to find a line.
+func (w *Writer) HasExchanged() bool { return w.wallet.seals.saveLines() != nil }
