@@ -8,13 +8,16 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"noterelay.example/noterelay/internal/node/cputime"
 )
 
-// acceptPause is the wait after a failed accept, such as for lack of files.
-const acceptPause = 50 * time.Millisecond
+const (
+	acceptPause     = 50 * time.Millisecond // after a failed accept, such as for lack of files
+	maxIdleGreeters = 64
+)
 
 // An Entrance admits the new connections of all a process's ports, by what they cost.
 type Entrance struct {
@@ -46,21 +49,29 @@ func (e *Entrance) serve(ctx context.Context, l net.Listener, opening *Lobby, gr
 		_ = l.Close()
 	})
 	open := func(s *socket) {
-		stop := context.AfterFunc(ctx, func() { _ = s.Close() })
+		defer context.AfterFunc(ctx, func() { _ = s.Close() })()
 		leave, done := opening.Enter(s), s.takeTurns(e.computing, e.budget.charge)
 		then := greet(s)
 		done()
 		leave()
 		if then == nil {
-			stop()
 			_ = s.Close()
-			return
-		}
-		// A new goroutine gives back the deep stack that the handshake grew.
-		running.Go(func() {
-			defer stop()
+		} else {
 			then()
-		})
+		}
+	}
+	// A goroutine stays for the next socket, with the deep stack that its handshake grew.
+	next, idle := make(chan *socket), semaphore.NewWeighted(maxIdleGreeters)
+	defer close(next)
+	openEach := func(s *socket) {
+		for s != nil {
+			open(s)
+			if !idle.TryAcquire(1) {
+				return
+			}
+			s = <-next
+			idle.Release(1)
+		}
 	}
 	for {
 		raw, err := l.Accept()
@@ -71,7 +82,12 @@ func (e *Entrance) serve(ctx context.Context, l net.Listener, opening *Lobby, gr
 			e.budget.admit(ctx) // once ctx ends, so does the handshake
 			// The queue stays in the kernel, where it costs nothing. In the lobby, all could be pushed out half done.
 			e.computing.take()
-			running.Go(func() { open(newSocket(raw)) })
+			s := newSocket(raw)
+			select {
+			case next <- s:
+			default:
+				running.Go(func() { openEach(s) })
+			}
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):

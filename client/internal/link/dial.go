@@ -37,6 +37,9 @@ func (c *conn) serve(ctx context.Context) error {
 	if !c.early {
 		c.pool.With(func(*pool.Pool) { c.state.Opened() })
 	}
+	if len(c.queued) == 0 {
+		_ = c.line.flush() // if this fails, so does the first read
+	}
 	go c.write()
 	return c.read()
 }
@@ -106,9 +109,7 @@ func (c *conn) greet() error {
 		c.pool.With(func(*pool.Pool) { c.early = c.state.OpenEarly() })
 	}
 	if c.early {
-		// If this fails, so does the first read.
-		_ = c.socket.Gather(func() error { return errors.Join(c.socket.Write(hello), c.socket.Write(codec.Encode(c.firstFrame()))) })
-		return nil
+		return errors.Join(c.socket.Write(hello), c.socket.Write(codec.Encode(c.firstFrame())))
 	}
 	if err := c.socket.Write(hello); err != nil {
 		return err

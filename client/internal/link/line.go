@@ -18,12 +18,20 @@ type line struct {
 	watch    func()
 	reported time.Time // or when the frame's first bytes came; zero between frames
 
+	// Until it is open, writes wait here for a read. So the end of the handshake, the hello and the first requests share a packet.
+	opening []byte
+
 	reading, writing atomic.Bool
 	pings            atomic.Int32              // that are queued, and not written yet
 	pushed           atomic.Pointer[time.Time] // when a handshake, a ping, or what was ahead of that, was last given to the system
 }
 
 func (l *line) Read(p []byte) (int, error) {
+	if l.watch == nil {
+		if err := l.flush(); err != nil {
+			return 0, err
+		}
+	}
 	l.reading.Store(true)
 	n, err := l.Conn.Read(p)
 	l.reading.Store(false)
@@ -39,7 +47,26 @@ func (l *line) Read(p []byte) (int, error) {
 }
 
 func (l *line) Write(p []byte) (int, error) {
-	if l.pings.Load() > 0 || l.watch == nil { // it is watched once it is open
+	if l.watch != nil && l.opening == nil { // it is watched once it is open
+		return l.send(p, l.pings.Load() > 0)
+	}
+	l.opening = append(l.opening, p...)
+	if l.watch == nil {
+		return len(p), nil
+	}
+	return len(p), l.flush()
+}
+
+func (l *line) flush() (err error) {
+	if opening := l.opening; opening != nil {
+		l.opening = nil
+		_, err = l.send(opening, true)
+	}
+	return err
+}
+
+func (l *line) send(p []byte, awaited bool) (int, error) {
+	if awaited {
 		l.pushed.Store(new(time.Now()))
 	}
 	l.writing.Store(true)
