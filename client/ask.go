@@ -246,6 +246,12 @@ func (l *lastAnswers) of(to Address) []lastAnswer {
 	return slices.DeleteFunc(slices.Clone(l.list), func(a lastAnswer) bool { return a.to != to || time.Since(a.at) >= wire.DoubtAfter })
 }
 
+func (l *lastAnswers) forget(answers ...lastAnswer) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.list = slices.DeleteFunc(l.list, func(a lastAnswer) bool { return slices.Contains(answers, a) })
+}
+
 // awaitOwnAnswers returns once a fetch will find the answers that this client has just had for a key, so that it reads its own writes.
 func (c *Client) awaitOwnAnswers(ctx context.Context, to Address) {
 	list := c.answers.of(to)
@@ -256,7 +262,5 @@ func (c *Client) awaitOwnAnswers(ctx context.Context, to Address) {
 			}
 		}
 	}
-	c.answers.mu.Lock()
-	defer c.answers.mu.Unlock()
-	c.answers.list = slices.DeleteFunc(c.answers.list, func(a lastAnswer) bool { return slices.Contains(list, a) })
+	c.answers.forget(list...)
 }

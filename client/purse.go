@@ -210,7 +210,13 @@ const skimBytes = 1 << 20
 func (c *Client) skim(ctx context.Context, key Key, limit int, visit func(*wire.Page)) (*wire.Page, error) {
 	missed := c.answers.of(key.Address())
 	last, err := c.skimOnce(ctx, key, limit, func(page *wire.Page) {
-		missed = slices.DeleteFunc(missed, func(a lastAnswer) bool { return notesOf(page, func(n *Note) bool { return n.ID == a.id }) != nil })
+		missed = slices.DeleteFunc(missed, func(a lastAnswer) bool {
+			found := notesOf(page, func(n *Note) bool { return n.ID == a.id }) != nil
+			if found { // so it is on a majority, and a later page lacks it only once it is consumed
+				c.answers.forget(a)
+			}
+			return found
+		})
 		visit(page)
 	})
 	if err != nil || last.More || len(missed) == 0 {

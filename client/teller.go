@@ -16,8 +16,11 @@ import (
 // What a teller's writer does unlike a desk's. Wallets wait for it, a standby watches it, and all that it knows is in its chain.
 
 const (
-	// tellerPollEvery lets a busy teller's notes gather, since a transition costs the nodes as much as 20 of them. After a pause none waits.
-	tellerPollEvery = 10 * time.Millisecond
+	// A teller lets its notes gather, since a transition costs the nodes as much as 20 of them.
+	// The busier it is, the longer, so that a wallet which pays alone does not wait for others. After a pause none waits.
+	tellerPollEvery   = 10 * time.Millisecond
+	tellerPollPerNote = 2 * time.Millisecond
+	busyTellerPoll    = 40 * time.Millisecond
 	// beatAfter leaves a beat the time to commit.
 	beatAfter = standby.Beat * 3 / 4
 	// flushAfter is how far a teller's folder may lag behind its chain.
@@ -37,7 +40,7 @@ type tellerDuties struct {
 
 func (w *Writer) pollEvery() time.Duration {
 	if w.isTeller() {
-		return tellerPollEvery
+		return min(tellerPollEvery+time.Duration(w.intake.held())*tellerPollPerNote, busyTellerPoll)
 	}
 	return pollEvery
 }
@@ -55,7 +58,7 @@ func (w *Writer) strangers() *rate.Limiter {
 // untilBeat returns how long until a teller must show its standbys that it lives, although it can book none of its notes.
 func (w *Writer) untilBeat(now time.Time) time.Duration {
 	t := &w.duties.teller
-	if !w.isTeller() || len(w.core.Pipeline()) > 0 || w.core.Closing() || !w.intake.holdsAny() {
+	if !w.isTeller() || len(w.core.Pipeline()) > 0 || w.core.Closing() || w.intake.held() == 0 {
 		t.holding = time.Time{}
 		return never
 	}
@@ -65,15 +68,15 @@ func (w *Writer) untilBeat(now time.Time) time.Duration {
 	return t.holding.Add(beatAfter).Sub(now)
 }
 
-// holdsAny reports whether any note that was fetched is not committed.
-func (in *intake) holdsAny() bool {
+// held counts the notes that were fetched, and are not committed.
+func (in *intake) held() int {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	held := len(in.seen)
 	for _, s := range in.spent {
 		held -= len(s.ids)
 	}
-	return held > 0
+	return held
 }
 
 // mustStore reports whether a transition must be on the disk before it is sent, and returns the edits that must be there with it.

@@ -132,7 +132,7 @@ func replies() []vector {
 		vectors = append(vectors, good(nameOf(body), encode(&wire.Replies{{ID: 1, Body: body}}), nil))
 	}
 	return append(vectors,
-		good("a grant", encode(&wire.Replies{{Body: &wire.Grant{Windows: [2]uint32{300, 512}, Queued: [3]wire.Millis{200, 0, 7}, Disk: 1, Peers: 60_000}}}), nil),
+		good("a grant", encode(&wire.Replies{{Body: &wire.Grant{Windows: [2]uint32{300, 512}, Queued: [3]wire.Millis{200, 0, 7}, Disk: 1, Peers: 60_000, Gather: 20}}}), nil),
 		good("a problem with a wait", encode(&wire.Replies{{ID: 1, Body: &wire.Problem{Reason: wire.Overloaded, WaitMs: 300}}}), nil),
 		bad("an operator of 256", "010001"+"8002"+encode(&format.Hash{}), "malformed"),
 		bad("a nonce cut short", "010001"+"00"+"0000", "malformed"),

@@ -74,3 +74,19 @@ func TestABrowserThatAsksHasItsChallengeBeforeItsHello(t *testing.T) {
 		challenges = append(challenges, *challenge)
 	}
 }
+
+func TestAWelcomeThatWaitsForTheFirstAnswerStillComesBeforeIt(t *testing.T) {
+	r := newRig(t, oneEach, alone)
+	hello := r.hello(r.token(math.MaxUint32), nil)
+	l := try.Value(r.first(0).dial(nil))
+	r.ok(l.conn.Gather(func() error {
+		l.write(&hello)
+		l.write(&wire.Requests{l.request(nil, &wire.Follow{}), l.request(nil, &wire.Await{Mailbox: format.GenerateKey().Address()})})
+		return nil
+	}))
+	as[*wire.Welcome](r, l.next())
+	as[*format.Handovers](r, l.next())
+	if reply := l.nextReply(); reply.ID != l.last {
+		t.Errorf("the request got no answer, but a %T", reply.Body)
+	}
+}

@@ -74,6 +74,7 @@ const Reply = union({
     queuedMs: struct({ notes: u16, read: u16, chain: u16 }),
     diskMs: u16,
     peersMs: u16,
+    gatherMs: u16,
   }),
   found: struct({ consumed: bool, held: bool }),
   challenge: struct({ challenge: f.Challenge }),

@@ -383,7 +383,14 @@ test("another machine names no teller, and a wallet does not go without them una
   assert.deepEqual((await Network.fetch("http://127.0.0.1:1/network.json")).tellers.get(ours), [bob.address]);
 });
 
-const grant = { type: "grant", windows: { notes: 8, read: 8 }, queuedMs: { notes: 0, read: 0, chain: 0 }, diskMs: 0, peersMs: 0 } as const;
+const grant = {
+  type: "grant",
+  windows: { notes: 8, read: 8 },
+  queuedMs: { notes: 0, read: 0, chain: 0 },
+  diskMs: 0,
+  peersMs: 0,
+  gatherMs: 0,
+} as const;
 
 test("a wallet keeps within its window, and calls a wait in a queue busy", async (t) => {
   const { wallet, operators } = open(t, briefly);

@@ -101,3 +101,8 @@ func (p *Pool) Waits(operator int) time.Duration {
 	grant := &p.operator(operator).grant
 	return grant.Queued[chainClass].Duration() + grant.Delay()
 }
+
+// Gather returns how long an operator would have a writer let its payments gather.
+func (p *Pool) Gather(operator int) time.Duration {
+	return p.operator(operator).grant.Gather.Duration()
+}

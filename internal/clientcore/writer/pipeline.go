@@ -77,7 +77,7 @@ func (m *Machine) sendPipeline() (wait time.Duration) {
 			}
 		}
 		if r.picked {
-			r.waits = p.Waits(r.operator)
+			r.waits = max(p.Waits(r.operator), p.Gather(r.operator)-leastSpacing)
 		}
 		for _, t := range m.sendable() {
 			if r.picked && t.attempt == nil && !t.unstored {

@@ -19,7 +19,7 @@ type route struct {
 	lastSent  time.Time // of any transition, to any operator
 	waiter    pool.Waiter
 
-	waits time.Duration // at the operator, as of the last look at the pool
+	waits time.Duration // at the operator, or that it asks for, as of the last look at the pool
 	took  time.Duration // to commit the last transition
 	pace  pace
 

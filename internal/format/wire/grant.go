@@ -43,6 +43,7 @@ type Grant struct {
 	Queued  [Classes]Millis    // how long this connection's requests wait for admission
 	Disk    Millis             // that admitted work waits for this node's disk and loop
 	Peers   Millis             // and in the queues of the majority, besides the distance
+	Gather  Millis             // how long the node would have a writer let its payments gather
 }
 
 // Delay is how long admitted work waits in all.
@@ -58,4 +59,5 @@ func (m *Grant) Code(c *codec.Coder) {
 	}
 	codec.Uint(c, &m.Disk)
 	codec.Uint(c, &m.Peers)
+	codec.Uint(c, &m.Gather)
 }

@@ -60,6 +60,7 @@ func (s strain) tick() time.Duration {
 // A ticker keeps the tick's length.
 type ticker struct {
 	length  atomic.Int64
+	gather  atomic.Int64
 	awaited atomic.Int64 // since the last look
 
 	// Only FitTick touches these.
@@ -85,6 +86,7 @@ func (l *Loop) FitTick(nodes int, cores float64) {
 		s.crowding += (float64(times.waited)/float64(times.ran) - s.crowding) / 4
 	}
 	t.length.Store(int64(s.tick()))
+	t.gather.Store(int64(s.gather()))
 	busy := s.busy
 	l.Post(func(core *protocol.Core) { core.SetBusy(busy) })
 }

@@ -36,6 +36,7 @@ type client struct {
 	expiry   *time.Timer
 	suspect  bool // it has failed a check, and could spoil every batch of signatures
 	replies  []wire.Reply
+	due      bool // its station will write them
 	finish   bool // once those are written
 	owed     owed
 	tab      admit.Tab

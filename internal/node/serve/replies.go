@@ -54,15 +54,16 @@ func (c *client) reply(r wire.Reply) {
 
 func (c *client) queue(r wire.Reply) {
 	c.settle(&r)
-	if len(c.replies) == 0 {
-		c.station.unwritten = append(c.station.unwritten, c)
+	if !c.due {
+		c.due, c.station.unwritten = true, append(c.station.unwritten, c)
 	}
 	c.replies = append(c.replies, r)
 }
 
 // write sends the replies that have gathered.
 func (c *client) write() {
-	if !c.attached {
+	c.due = false
+	if !c.attached || c.greetingCanWait() {
 		return
 	}
 	st := c.station
@@ -86,12 +87,24 @@ func (c *client) write() {
 	}
 }
 
+// greetingCanWait reports whether only the welcome has gathered, and can share a write with an answer that will soon follow.
+// A client that hears nothing pings, which ends the wait.
+func (c *client) greetingCanWait() bool {
+	if len(c.replies) != 2 || !c.following { // the second tells the handovers
+		return false
+	}
+	_, welcome := c.replies[0].Body.(*wire.Welcome)
+	return welcome && c.owed.notes+len(c.owed.calls) > 0 && c.station.intake.Queue.Len() == 0
+}
+
 // grant puts the connection's grant ahead of its replies, if that has changed.
 func (c *client) grant() {
 	if c.granted == nil || len(c.replies) == 0 {
 		return
 	}
-	if grant := c.station.intake.Queue.Grant(c.station.Clock(), &c.tab); grant != *c.granted {
+	grant := c.station.intake.Queue.Grant(c.station.Clock(), &c.tab)
+	grant.Gather = wire.ToMillis(c.server.Loop.Gather())
+	if grant != *c.granted {
 		*c.granted = grant
 		c.replies = slices.Insert(c.replies, 0, wire.Reply{Body: c.granted})
 	}
