@@ -120,6 +120,14 @@ func tiersItself(t *testing.T, place func() string) {
 	c.remembered(4)
 }
 
+func TestAShortChainIsArchivedBehindItsSnapshot(t *testing.T) {
+	c := &oldChain{rig: newRig(t, oneEach, alone, shortWindow), key: format.GenerateKey()}
+	c.grow(2)
+	m := c.first(0)
+	c.await("the node archives it", func() bool { return m.view().Operators[0].ArchiveBytes > 0 })
+	c.remembered(0)
+}
+
 func TestAStoreTiersItselfIntoAFolder(t *testing.T) {
 	dir := t.TempDir()
 	tiersItself(t, func() string { return filepath.Join(dir, rand.Text()) })

@@ -104,9 +104,9 @@ func (cs *Chains) Tidy(s *host.Replica, name format.Address, upTo uint64, reach,
 		c.Cold.Untidy = upTo < c.Cold.Archived || c.merging || c.Cold.Remnant > 0 || c.Gap.Next > 0
 		cs.listIfDue(name, &c.state)
 		done()
-		return cost
+		return cost + sweepPast*host.KeyCost // for oldestWaiting
 	}
-	cs.h.Background(step)
+	cs.boxes.WhenWarm(name, 0, func() { cs.h.Background(step) })
 }
 
 type tidying struct {

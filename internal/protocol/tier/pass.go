@@ -62,6 +62,7 @@ func (p *pass) step() (cost int) {
 		cost = p.read(p.at)
 	case len(p.left) > 0:
 		p.at, p.left = p.visit(p.left[0]), p.left[1:]
+		cost = 8 * host.KeyCost // most are wallets, which no cache has
 	case p.shard < p.h.Net.Shards:
 		for ; len(p.left) == 0 && p.shard < p.h.Net.Shards; p.shard++ {
 			p.left = p.chains.TakeDue(format.Shard(p.shard))
@@ -82,7 +83,7 @@ func (p *pass) visit(name format.Address) *visit {
 	}
 	_, archived, committed := p.chains.Tiers(name)
 	v := &visit{shard: s, name: name, was: archived, reach: p.chains.Forest(name).Reach(), next: archived + 1, goal: committed, part: -1}
-	if committed-archived < p.h.Tiers.Run {
+	if committed-archived < p.h.Tiers.Run && !p.chains.Outlived(s, name) {
 		v.goal = archived
 	}
 	if v.goal == 0 { // its shard has been away, and is not back yet
