@@ -246,7 +246,13 @@ func TestQuestionsReadNoMoreOfALongerChain(t *testing.T) {
 			}
 		})
 		ask("the debts at a root", state, func(_ *client.Client, r *client.Records) { try.Value(r.OwedAt(ctx, latest)) })
-		ask("a repeated audit", "", func(c *client.Client, _ *client.Records) { try.Value(c.Audit(ctx, desk, account, audited, nil)) })
+		ask("a repeated audit", "", func(c *client.Client, _ *client.Records) {
+			try.Value(c.Audit(ctx, desk, account, audited, func(checked, _ uint64) {
+				if checked > latest.Height()-audited.Height() {
+					t.Errorf("a repeated audit checked %d transitions", checked)
+				}
+			}))
+		})
 		try.OK(t, w.client.Archive(ctx, desk))
 		ask("a fate from the key alone", "", func(c *client.Client, r *client.Records) { isConsumed(r, try.Value(c.Find(ctx, desk, "old")).Leg()) })
 		writer = w.writer(w.client, desk, client.WriterOptions{State: state})

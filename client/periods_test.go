@@ -31,8 +31,11 @@ func TestATimeIsFoundByItsDistanceAndNotByTheChainsLength(t *testing.T) {
 			}
 		})
 	}
-	if short, long := lastMinute(400), lastMinute(3600); long > short*3/2 {
-		t.Errorf("finding the last minute took %d bytes, and %d with a tenth of the chain", long, short)
+	// Where a page ends depends on timing. The first leap is 256 transitions of under 300 bytes, and a slow read may be made twice.
+	for _, more := range []int{400, 3600} {
+		if bytes := lastMinute(more); bytes > 2*256*300 {
+			t.Errorf("finding the last minute of %d transitions took %d bytes", head, bytes)
+		}
 	}
 	for _, number := range []uint64{1, 11, 12, 1025, 2000, head - 256, head - 255, head, head + 1, head + 9} {
 		want := min(max(number-1, 10), head)

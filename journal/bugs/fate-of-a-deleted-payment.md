@@ -13,3 +13,5 @@
 **What is left.** Nothing knows the recipient of a payment whose event an earlier release deleted. `fate` says that it is saved, and that it cannot tell more.
 
 **Cost.** Deleting events reads them first, and leaves about 100 bytes more for each id. `fate` of such a payment reads the chain from there on.
+
+[Crumbs](../folders.md) later replaced this, except for the payments of earlier releases.
