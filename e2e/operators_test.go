@@ -20,6 +20,9 @@ func TestOperatorsGuide(t *testing.T) {
 	const page = "docs/operators.md"
 	text := readText(t, "../"+page)
 	handovers := between(t, text, "## 8.", "To stop this page's network") // TestSeatsGuide follows these
+	// A note is counted once it is filed, which takes less time than a person does to type.
+	const watch = "noterelay node status --config acme/node.toml"
+	text = strings.Replace(text, watch, "until "+watch+` | grep "$bob" >/dev/null; do sleep 0.1; done; `+watch, 1)
 	got := u.followPart(page, strings.Replace(text, handovers, "", 1), "saved", "5 of 5 operators have saved that", "token is revoked", "shut out",
 		"There is a majority: 5 of 5", "/#token=", "safe to switch off", "125")
 	ids := regexp.MustCompile(`Its id is (\w+)`).FindAllString(got.stdout, -1)
