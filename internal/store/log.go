@@ -153,7 +153,7 @@ func (l *roundLog) remove(f logFile) error {
 	if f.first == 0 {
 		return nil
 	}
-	return l.fs.Remove(l.path(f.first))
+	return removeInSteps(l.fs, l.path(f.first), func() {})
 }
 
 func (l *roundLog) liveFiles() []logFile {

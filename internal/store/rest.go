@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"strings"
 	"time"
 
@@ -37,6 +38,23 @@ type restingFile struct {
 func (f *restingFile) Write(p []byte) (int, error) {
 	f.rest(f.hurry)
 	return f.File.Write(p)
+}
+
+// removeInSteps removes a large file that nothing reads any more. To free all its pages and blocks
+// at once would hold a core, and a disk that is told of free blocks, for 10 ms or more for each 32 MiB.
+func removeInSteps(fs vfs.FS, path string, between func()) error {
+	if _, err := fs.Stat(path); err != nil {
+		return err
+	}
+	f, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil { // a disk that is full or short of files still needs the room
+		return fs.Remove(path)
+	}
+	err = fs.Remove(path)
+	for shorten(f, syncEvery) {
+		between()
+	}
+	return errors.Join(err, f.Close())
 }
 
 // A rester knows when its goroutine last rested.

@@ -167,19 +167,7 @@ func (w *segmentWriter) remove(segment uint64) error {
 	w.mu.Lock()
 	delete(w.lengths, segment)
 	w.mu.Unlock()
-	if _, err := w.fs.Stat(w.path(segment)); err != nil {
-		return w.describe(segment, err)
-	}
-	f, err := w.fs.OpenReadWrite(w.path(segment), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	// To free all its pages and blocks in one step would hold a core, and a disk that is told of free blocks, for 10 to 30 ms.
-	err = w.fs.Remove(w.path(segment))
-	for shorten(f, syncEvery) {
-		w.rest(w.hurry)
-	}
-	return errors.Join(err, f.Close())
+	return w.describe(segment, removeInSteps(w.fs, w.path(segment), func() { w.rest(w.hurry) }))
 }
 
 // hurry reports whether the writes are falling behind.
