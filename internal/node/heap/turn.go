@@ -3,6 +3,7 @@ package heap
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -35,17 +36,24 @@ func (t Turn) until(now time.Time) time.Duration {
 }
 
 // collectInTurn starts a collection in the last turn before Go would start one by itself.
+// A heap that will not last until then is collected out of turn, since timers stall in one that Go starts.
 func (t Turn) collectInTurn(ctx context.Context) {
-	for before := read("/gc/heap/allocs:bytes"); pause.For(ctx, t.until(time.Now())); {
-		allocated := read("/gc/heap/allocs:bytes")
+	allocated := slices.Repeat([]int64{read("/gc/heap/allocs:bytes")}, t.Operators) // at each turn of the last round
+	for pause.For(ctx, Turn{Operators: 1}.until(time.Now())) {
+		now, since := read("/gc/heap/allocs:bytes"), allocated[t.Operators-1]
+		if t.isAt(time.Now()) {
+			since = allocated[0]
+		}
 		live := read("/gc/heap/live:bytes")
 		garbage := read("/memory/classes/heap/objects:bytes") - live
-		if due(garbage, read("/gc/heap/goal:bytes")-live, allocated-before) {
+		if due(garbage, read("/gc/heap/goal:bytes")-live, now-since) {
 			collectNow()
 		}
-		before = allocated
+		allocated = append(allocated[1:], now)
 	}
 }
+
+func (t Turn) isAt(now time.Time) bool { return t.until(now) > turnLength*time.Duration(t.Operators-1) }
 
 func collectNow() {
 	collecting.Store(true)

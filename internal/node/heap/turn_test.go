@@ -15,6 +15,9 @@ func TestOperatorsTurnsFollowEachOtherAndNeverOverlap(t *testing.T) {
 			if wait <= 0 || wait > operators*turnLength || inRound != time.Duration(operator)*turnLength {
 				t.Errorf("at %v, operator %d waits %v", offset, operator, wait)
 			}
+			if got := (Turn{operator, operators}).isAt(now); got != (operator == int(offset/turnLength)) {
+				t.Errorf("at %v, it is the turn of operator %d: %t", offset, operator, got)
+			}
 		}
 	}
 }
