@@ -32,7 +32,7 @@ func (p *places) latestOf(id *format.NoteID) *uint32 {
 // add forgets the oldest note once there are most, which must not change.
 func (p *places) add(id format.NoteID, at format.Position, most int) {
 	if len(p.ring) < most {
-		p.grow()
+		p.grow(most)
 	}
 	latest := p.latestOf(&id)
 	p.ring[p.added%uint64(len(p.ring))] = place{id, at, *latest}
@@ -40,9 +40,10 @@ func (p *places) add(id format.NoteID, at format.Position, most int) {
 	*latest = uint32(p.added)
 }
 
-func (p *places) grow() {
+func (p *places) grow(most int) {
 	if len(p.latest) <= 2*len(p.ring) {
 		p.latest = make([]uint32, max(2*len(p.latest), 64))
+		p.ring = append(make([]place, 0, min(len(p.latest)/2, most)), p.ring...)
 		for i := range p.ring {
 			latest := p.latestOf(&p.ring[i].id)
 			p.ring[i].earlier, *latest = *latest, uint32(i+1)
