@@ -91,9 +91,10 @@ func roomForVisits(connections, desks int) (int, error) {
 	return int(min(1+(limit.Cur-need)/socketsPerVisit, math.MaxInt32)), nil
 }
 
-// A note or a poll, a wallet's transition, and a handshake make the load process allocate about this much.
+// A note or a poll, a backlog's note, a wallet's transition, and a handshake make the load process allocate about this much.
 const (
 	garbagePerNote        = 24 << 10
+	garbagePerDrained     = 10 << 10
 	garbagePerWalletWrite = 96 << 10
 	garbagePerReconnect   = 64 << 10
 )
@@ -106,6 +107,9 @@ func headroom(w *workload.Workload, parts int) int {
 	notes := w.Offered() + seconds*(w.PollsPerS+float64(w.InFlight))
 	garbage := notes*garbagePerNote + seconds*w.ReconnectsPerS*garbagePerReconnect
 	garbage += w.Offered() * w.WalletWritesPerNote() * garbagePerWalletWrite
+	for _, backlog := range w.Backlog {
+		garbage += float64(backlog.Notes) * garbagePerDrained
+	}
 	if w.Visits != nil {
 		garbage += notes * garbagePerReconnect
 	}

@@ -207,7 +207,10 @@ func Each[T any](c *Coder, p *[]T, limit int, item func(*Coder, *T)) {
 		*p = make([]T, 0, min(n, len(c.buf), 512))
 	}
 	for i := 0; i < n && c.err == nil; i++ {
-		*p = slices.Grow(*p, 1)[:i+1] // fresh memory is zero
+		if i == cap(*p) {
+			*p = slices.Grow(*p, min(n-i, 3*i+1))
+		}
+		*p = (*p)[:i+1] // fresh memory is zero
 		item(c, &(*p)[i])
 	}
 }
