@@ -1,0 +1,83 @@
+# The peak with two operators lost
+
+**Problem.** The worst window of `peak-two-lost.json` had risen from 46 to 74 ms to [115 to 155](tellers-at-size.md), always in the 27th second. The goal is 50.
+
+Whole runs are from a quiet machine with 32 virtual cores. Profiles are from four shared cores, at a quarter of the traffic and with the tick four times as long, so that batches keep their size.
+
+## The regression was the load's own collector
+
+We suspected the catalog, advices to cold mailboxes, and clients that went back too soon. A build that printed each second's CPU, collections and longest turn for every process cleared all three.
+No node had a turn over 14 ms. But in six runs of six the load process collected its garbage in that second, and its own lag rose from 3 ms to 51 to 123.
+
+It sets 16 KiB a note aside so as never to do that. With tellers it makes 21 KB, which used the whole up after 26 s. The operators' return at 24 s was a coincidence.
+[The same had happened before](speed.md#what-a-collection-sets-off), so a run's results now say when it does. The allowance is 24 KiB. **That is no gain of the product.**
+
+The first second's spares were a wrong guess too: clients dial those before the clock starts. That second had a p99 of 41 to 58 ms, or 87 to 96 in the three runs in which the load itself began 20 ms late.
+A cold node adds about a tenth to its CPU for 0.4 s, until it has each desk's table for signatures.
+
+## Why a collection hurt
+
+Marking takes about 30 ms of CPU, at a quarter of the cores. A node with a fifth to spare should hardly notice, yet a second with a collection had a p99 of 50 to 60 ms against 25 to 35.
+And [four trials](speed.md) had found that stopping the world was no worse.
+
+That is because the world did stop. When one of Go's processors has nothing to do, it marks until a goroutine or a file is ready, and it never looks at its timers.
+A busy node's workers wait only for their tick, which is a timer. So both processors marked until the runtime took them back, 10 ms later.
+During a collection a timer of the kernel's now beats twice a millisecond. It is a file, so the markers see it.
+
+| a small program on two cores, 15 collections each | a timer's worst delay, median | highest |
+| --- | --- | --- |
+| A collection | 10.7 ms | 17.4 ms |
+| With the beat | 4.4 ms | 9.5 ms |
+| No collection, on that busy machine | 4.5 ms | 7.7 ms |
+
+## The roofline
+
+One of three nodes spends about 36 µs on each note offered, at 40,000 a second.
+
+| part | share | the least that these formats allow, by estimate |
+| --- | --- | --- |
+| Clients' sockets: one read and one write, with TLS and coding | 22% | 13%, which is the kernel and AES |
+| Signatures: transitions 9, polls 4, rounds 2 | 15% | 10%, with fewer transitions |
+| Peers' sockets, with TLS and coding | 10% | 5% |
+| Hashes of notes and trees | 5% | 5% |
+| The log and the segments | 5% | 3% |
+| Handshakes | 2% | 2% |
+| The loop | 27% | 10%, with no cache misses |
+| Go's scheduler and collector, and the rest | 14% | 2% |
+
+So the floor is about 18 µs, or 110,000 notes a second on two full cores, and 80,000 with the slack that a tail needs. No step of the loop is over 1.5% of the node.
+The loop would fill one core as the node fills four, so **loops by shard were not built**: they gain nothing up to there.
+
+## Each step by itself
+
+| step | measure | before | after |
+| --- | --- | --- | --- |
+| A busy node rests between a laggard's pages | The median ack in the six seconds after the return, mean of each of three runs in turn | 38, 34, 30 ms | 26, 27, 29 ms |
+| | Its price: seconds until the killed operator is level | 7.5 to 7.7 | 9.1 to 10.0 |
+| The latest notes are in a ring, and not a map | Share of the node | 1.2% | 0.5 to 0.7% |
+| Envelopes and confirmations grow in memory that is used again | Share of the garbage | 5.6% | 1.4% |
+| A transition's ids are ranked by numbers | Sorting 8,192, on the loop | 2.4 ms | 1.0 ms |
+| Segments and logs are removed a MiB at a time | The longest sync beside the removal of 32 MiB, where the file system tells the disk of free blocks | 8 to 11 ms | 1.2 to 2.2 ms |
+| | The longest sync in each second of a desk's drain | 17 to 31 ms | 6 to 12 ms |
+
+Tables are still removed whole, since the scrub would take a shortened one for damage.
+
+## What failed
+
+**A table for signatures that is looked up directly,** on another library's field arithmetic: 77 additions in place of 128, and none that reads a whole row.
+With 73 keys in turn a check took 32 µs, against 34. The table misses the cache, and its additions lack vector code.
+
+The rest ran on three nodes at 50,000 opaque notes a second for 14 s. The host withheld CPU throughout, which the load's own lag measures, so compare only runs with a like lag. Times are in ms, without the first 2 s.
+
+| variant | lag: p50, p99 |
+| --- | --- |
+| As kept | 1.1: 15, 32. 5.5: 17, 257. 22: 163, 1,073. |
+| Without the beat | 3.2: 27, 107. 4.0: 36, 142. 14: 103, 432. |
+| Transitions 8 ms further apart, which a busy node now asks for | 1.1: 14, 39. 1.5: 14, 35. 2.8: 17, 135. |
+| Reads do not wait out a collection | 1.5: 18, 62. 2.4: 23, 75. 3.5: 27, 86. |
+| A tick of at most 1.5 ms | 2.2: 23, 65. 2.8: 24, 68. 3.3: 28, 81. |
+| The syncer writes and syncs in one call, and gives up its processor for it | 2.6: 32, 87. 2.7: 30, 77. 13: 64, 165. |
+| Peers' sockets are read at once, and not on the tick | 3.6: 30, 96. 4.4: 31, 152. |
+| A third processor | 2.0: 23, 101. 3.2: 30, 148. 4.5: 45, 130. |
+
+Only the wider spacing showed a gain. The other trials are too noisy to rule out a small one.
