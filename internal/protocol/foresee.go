@@ -37,8 +37,6 @@ func Foresee(f *host.Foresight, key *format.Address, body codec.Value) {
 		chain.Foresee(f, m.Partition)
 	case *wire.Prepare:
 		chain.Foresee(f, m.Partition)
-	case *wire.AskTip:
-		f.Touch(f.Key(host.TableChain, m.Partition))
 	case *wire.Feed:
 		if !m.Last { // a feed's last places are compared in memory
 			for i := range m.Chains {

@@ -235,16 +235,18 @@ func (m *Commit) Check(net *format.Network) error {
 	return checkLinks(net, m.Entries, &m.Ballot, (*format.Transition).CheckCommitted)
 }
 
-// AskTip asks for a Tip.
+// AskTip asks for a Tip. That may be empty, if the chain has no tail and has not changed since Read.
 type AskTip struct {
 	OfChain
 	Nonce uint64
+	Read  FeedMark // how far the asker has followed the receiver's feed, or zero
 }
 
 // Code implements codec.Value.
 func (m *AskTip) Code(c *codec.Coder) {
 	m.Partition.Code(c)
 	codec.Uint(c, &m.Nonce)
+	m.Read.Code(c)
 }
 
 // A Tip answers an AskTip, or with nonce 0 an Accept that gets no vote: it is of an older term, or the replica lacks something.

@@ -106,6 +106,7 @@ func New(h *host.Host, feeds *feed.Feeds, lanes *lane.Lanes, chains *chain.Chain
 		lists:    nodeLists{told: map[wire.NodeID]telling{}, given: map[wire.NodeID][]uint32{}},
 		windows:  slices.Repeat([]windows{{host.Window{Host: h, Size: 128}, host.Window{Host: h, Size: 256}}}, int(h.Operators())),
 	}
+	chains.Followed = func(s *host.Replica, operator uint8) wire.FeedMark { return u.mark(u.of(s), operator) }
 	h.AntiEntropy(u.gossip)
 	h.OnBehind(u.compare)
 	u.compare()

@@ -63,6 +63,8 @@ type Chains struct {
 	OnAmend func(format.Hash)
 	// OnClosed is told of a chain that has the closing claim. Set it, and then call ResumeClosed.
 	OnClosed func(format.Address)
+	// Followed returns the mark in an operator's feed up to which this replica has merged every chain.
+	Followed func(s *host.Replica, operator uint8) wire.FeedMark
 	// OnSkip is told of a chain whose past is now owed, and who sent the base, if one has just come.
 	OnSkip func(*host.Replica, format.Address, *wire.NodeID)
 

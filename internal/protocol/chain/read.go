@@ -126,7 +126,18 @@ func (cs *Chains) Barrier(s *host.Replica, name format.Address, done func(ok boo
 		owner = c.Tail.Term.Operator
 	}
 	first := func(operator uint8) bool { return !cs.h.Others(operator) || quickest(operator) || operator == owner }
-	cs.tips.Start(cs.h, s, first, cs.askTip(s, name), done)
+	cs.tips.Start(cs.h, s, first, func(nonce uint64, wanted func(uint8) bool) {
+		for operator := range cs.h.Operators() {
+			if !wanted(operator) {
+				continue
+			}
+			m := &wire.AskTip{OfChain: wire.OfChain{Partition: name}, Nonce: nonce}
+			if cs.h.Others(operator) {
+				m.Read = cs.Followed(s, operator)
+			}
+			cs.h.SendTo(s, operator, m)
+		}
+	}, done)
 }
 
 func (cs *Chains) askTip(s *host.Replica, name format.Address) host.Question {
@@ -135,12 +146,16 @@ func (cs *Chains) askTip(s *host.Replica, name format.Address) host.Question {
 	}
 }
 
-// OnAskTip answers a Barrier's question.
+// OnAskTip answers a Barrier's question. Most are about a wallet that has long been at rest, and cost no read.
 func (cs *Chains) OnAskTip(from host.Source, m *wire.AskTip) {
-	if c := cs.loaded[m.Partition]; c != nil && cs.h.Others(from.Operator) {
+	c, tip := cs.loaded[m.Partition], &wire.Tip{Summary: emptySummary(m.Partition), Nonce: m.Nonce}
+	if c != nil && cs.h.Others(from.Operator) {
 		c.hurry()
 	}
-	cs.h.SendShard(from.Shard, from.NodeID, &wire.Tip{Summary: cs.Summary(m.Partition), Nonce: m.Nonce})
+	if c != nil || !cs.feeds.Unchanged(from.Shard, m.Partition, m.Read) { // a chain with a tail stays loaded
+		tip.Summary = cs.Summary(m.Partition)
+	}
+	cs.h.SendShard(from.Shard, from.NodeID, tip)
 }
 
 // OnTip takes an answer to a Barrier's question, or the refusal of an Accept.

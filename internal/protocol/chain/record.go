@@ -95,12 +95,16 @@ func (cs *Chains) Summary(name format.Address) wire.Summary {
 	}
 	data := cs.record(name)
 	if data == nil {
-		return wire.Summary{Tail: format.Ballot{Partition: name}}
+		return emptySummary(name)
 	}
 	if _, err := codec.DecodePrefix(data, &cs.start); err != nil {
 		host.Damaged("the record of a chain: %v", err)
 	}
 	return cs.start.Summary
+}
+
+func emptySummary(name format.Address) wire.Summary {
+	return wire.Summary{Tail: format.Ballot{Partition: name}}
 }
 
 // recordStart is a stored state, up to the proof of its certificate.

@@ -3,6 +3,7 @@ package feed
 import (
 	"encoding/binary"
 
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
 )
@@ -57,4 +58,18 @@ func (f *Feeds) Had(s *host.Replica, theirs *wire.Summary) bool {
 		}
 	}
 	return false
+}
+
+// Unchanged reports whether a chain surely stands as it did for a peer that has read up to a mark. It reads no disk.
+func (f *Feeds) Unchanged(s *host.Replica, name format.Address, since wire.FeedMark) bool {
+	fd := f.of(s)
+	if since.Epoch&^atEnd != s.Mine() || since.Epoch == 0 || since.Seq > uint64(fd.head) {
+		return false
+	}
+	for place := since.Seq + 1; place <= uint64(fd.head); place++ {
+		if e := fd.at(place); e == nil || e.Name == name {
+			return false
+		}
+	}
+	return true
 }

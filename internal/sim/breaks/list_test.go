@@ -94,6 +94,8 @@ var chains = []breakage{
 		edit{"protocol/chain/lead.go", "still >= orphanedAfter", "false"}),
 	broken("only a closed connection shows that a node is gone", "TestOutputsDoNotWaitOutAFrozenOwner", "nobody waits out the frozen node",
 		edit{"protocol/host/majority.go", ">= frozenAfter+", ">= time.Hour+frozenAfter+"}),
+	broken("a tip is empty although the feed lists its chain", "TestAFetchLearnsOfAMissedCommitToAChainAtRest", "stale read",
+		edit{"protocol/feed/recent.go", "e == nil || e.Name == name", "e == nil"}),
 	broken("no index of tails", "TestAStrandedTailFinishesWithoutItsWriterOrOwner", "the others finished the tail",
 		edit{"protocol/chain/chain.go", "has := len(c.tail) > 0 || c.sweeping", "has := false"}),
 }

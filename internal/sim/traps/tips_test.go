@@ -1,0 +1,38 @@
+package traps
+
+import (
+	"testing"
+
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/sim"
+	"noterelay.example/noterelay/internal/sim/scene"
+)
+
+func TestAFetchCostsThePeersNoReadOfAChainAtRest(t *testing.T) {
+	s, n := five(t)
+	w := s.Writer()
+	s.Commit(n[0], w, w.Next(nil))
+	note := s.Save(n[0], w.Address)
+	s.Run(ages)
+	summaries := s.Hold(sim.From(n[:4]...), func(p sim.Packet) bool {
+		tip, is := p.Message.Body.(*wire.Tip)
+		return is && tip.Committed > 0
+	})
+	s.waiting(n[4], w, note)
+	s.want(len(summaries.Held) == 0, "the peers only say that nothing has changed")
+}
+
+func TestAFetchLearnsOfAMissedCommitToAChainAtRest(t *testing.T) {
+	s, n := five(t)
+	w := s.Writer()
+	s.Commit(n[0], w, w.Next(nil))
+	s.Save(n[0], w.Address)
+	s.Run(ages)
+	s.Isolate(n[4])
+	s.Commit(n[0], w, w.Next(s.Fetch(n[0], w.Client)))
+	s.Run(ages)
+	s.Hold(sim.Is[*wire.Feed])
+	s.Heal()
+	page := scene.Reply[*wire.Page](s.Scene, w.Call(n[4], &wire.Fetch{}))
+	s.want(len(page.Runs) == 0, "the consumed note is left out")
+}
