@@ -143,7 +143,7 @@ func (s shelf) extend(tail *archive.Tail, l *legacy, horizon slip.Time) {
 		if !live {
 			tail.Lasting = append(tail.Lasting, archive.Entry{Hash: s.hashOf(e.Key), Number: l.to})
 		}
-		if inRegister && money.Lasting(key) {
+		if inRegister && money.Ages(key) {
 			tail.Horizon, tail.Expired, live = uint64(horizon), expired, money.IsVerdictFrom(key, horizon)
 		}
 		if live {

@@ -38,8 +38,11 @@ func (a *asking) learn(need money.Need, answer money.Answer) {
 	}
 }
 
-// answer finds a fact about a desk. It runs outside the loop.
+// answer finds a fact. It runs outside the loop.
 func (w *Writer) answer(ctx context.Context, need money.Need) (money.Answer, error) {
+	if need.Question == money.Archived {
+		return money.Answer{}, w.lookUp(ctx, recordPrefix+need.Key)
+	}
 	if need.Question != money.Joined {
 		return w.answerAboutDesk(ctx, need)
 	}

@@ -10,6 +10,7 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/format/till"
 )
 
 // A wallet pays out of its account by an order to its home, which alone pays or refuses it. That needs no chain,
@@ -127,7 +128,7 @@ func (w *Writer) order(ctx context.Context, source keyed.Source, p *Payment) (re
 		key: w.key, teller: c.homeOf(source.Treasury, self), kind: KindOrder, ref: order.Ref,
 		slip: func() slip.Slip {
 			try := order
-			try.Deadline = slip.At(c.now().Add(orderLife))
+			try.Deadline = till.Deadline(order.Ref, slip.At(c.now().Add(orderLife)))
 			return &try
 		},
 		isDone: func(n *Incoming) bool { return n.Advice != nil && n.Advice.Answers(&order) },

@@ -36,7 +36,7 @@ func (d *draft) pay(batch []Outgoing) (money.Verdict, error) {
 		if d.account.HasLeft(out.To) { // which gets no message either
 			return refused, inBatch(i, len(batch), slip.PayeeLeft)
 		}
-		payments[i] = money.Payment{To: out.To, Ref: out.Ref, Asset: out.Asset, Amount: out.Amount, Memo: out.Memo}
+		payments[i] = money.Payment{To: out.To, Ref: out.Ref, Asset: out.Asset, Amount: out.Amount, Memo: out.Memo, Refunds: out.refunds()}
 	}
 	if err := d.oweCarried(batch[0]); err != nil {
 		return refused, err

@@ -185,7 +185,7 @@ func (o *noteOpener) openMemos(notes []Incoming) {
 // prove gives a note the memo of its enclosure, if that had one.
 func (n *Incoming) prove(memo []byte) {
 	if memo != nil {
-		n.Memo, n.MemoUnproved = memo, false
+		n.Memo, n.MemoUnproved, n.opened.Enclosed = memo, false, memo
 	}
 }
 

@@ -52,6 +52,7 @@ var kinds = map[string]kind{
 	"note":       {notes, readNote},
 	"keyed":      {keyedNotes, readKeyedNote},
 	"id":         {spellings, readSpelling},
+	"link":       {links, readLink},
 	"record":     {records, readRecord},
 	"receipt":    {receipts, readReceipt},
 	"stretch":    {stretches, readStretch},
@@ -72,7 +73,7 @@ var kinds = map[string]kind{
 
 // classes tells the Go errors apart by their words.
 var classes = map[string][]string{
-	"malformed":        {"cannot decode", "not an address", "not a secret key", "not an access token", "not a directory", "names no source"},
+	"malformed":        {"cannot decode", "not an address", "not a secret key", "not an access token", "not a directory", "names no source", "not a payment request"},
 	"checksum":         {"checksum"},
 	"unusable_address": {"not a usable public key"},
 	"wrong_network":    {"trusted_accounts", "was not issued"},
@@ -84,7 +85,7 @@ var classes = map[string][]string{
 	"bad_path":         {"Merkle path"},
 	"too_few_signers":  {"the directory needs", "a proof needs"},
 	"bad_signer":       {"repeats an operator", "not in this network"},
-	"bad_signature":    {"0's signature", "2's signature", "4's signature", errSignature.Error()},
+	"bad_signature":    {"0's signature", "2's signature", "4's signature", "shop has not signed", errSignature.Error()},
 	"bad_epochs":       {"epoch"},
 	"broken_chain":     {"of another chain", "do not lead"},
 	"bad_change":       {"state change"},

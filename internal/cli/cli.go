@@ -57,6 +57,7 @@ Exit status: 0 done or saved, 1 failed, 2 bad usage or input,
 	addGroup(root, "Send and receive:", keygenCommand(), addressCommand(),
 		sendCommand(), payCommand(), inboxCommand(), receiveCommand(), balanceCommand(),
 		statementCommand(), fateCommand(), recallCommand(), outboxCommand())
+	addGroup(root, "Run a till:", requestCommand(), saleCommand(), refundCommand())
 	addGroup(root, "Run a treasury:", accountCommand(), deskCommand(), tellerCommand(), directoryCommand(), proveCommand(), discloseCommand())
 	addGroup(root, "Watch and verify:", statusCommand(), checkupCommand(), liveCommand(), rootCommand(), auditCommand(), closeCommand(), saveCommand(), verifyCommand())
 	addGroup(root, "Operate:", operatorCommand(), networkCommand(), seatCommand(), nodeCommand(), gatewayCommand(), tokenCommand())

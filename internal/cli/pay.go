@@ -21,18 +21,20 @@ A desk or a bank pays by a transition of its own. If 'desk run' runs for the key
 machine, it makes the payment. Otherwise this command becomes the partition's writer,
 and stops any earlier one, but a desk that runs elsewhere only with --take-over.
 
+With --request, a wallet pays what a shop's link asks for.
+
 ` + outcomesHelp,
 		Example: `  noterelay pay --key net/desks/0.key --to "$(noterelay address --key wallet.key)" \
       --amount 25 --asset USD --id refund-17`,
 	}
 	account := addBindingFlag(cmd)
 	addTakeOverFlag(cmd)
-	return asPayer(cmd, func(s *session, o *order) (client.Result, error) {
+	return addPaySources(asPayer(cmd, func(s *session, o *order) (client.Result, error) {
 		if o.drawn {
 			o.id = client.NewPayID()
 		}
 		return s.guardRepeats(o, func() (client.Result, error) { return s.pay(o, *account) })
-	})
+	}))
 }
 
 func (s *session) pay(o *order, accountFile string) (client.Result, error) {

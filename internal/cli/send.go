@@ -102,6 +102,9 @@ func asPayer(cmd *cobra.Command, write func(*session, *order) (client.Result, er
 	cmd.Flags().StringVar(&id, "id", "", "an idempotency `key`: the same one means the same note (default a new one, so each run pays)")
 	require(cmd, "to", "amount", "asset")
 	return asKeyHolder(cmd, "the sender", func(s *session) error {
+		if source := givenPaySource(cmd); source != nil {
+			return source.pay(s, cmd.Flag(source.flag).Value.String())
+		}
 		payment, err := parsePayment(to, amount, asset, memo)
 		if err != nil {
 			return err

@@ -18,6 +18,8 @@ type Note struct {
 	// Plain is what a plain direct note says, or an output of an earlier release, or such an output that has bounced.
 	Plain  *seal.Content
 	Bounce *Bounce
+	// Enclosed is the memo in the enclosure of a transfer to this key.
+	Enclosed []byte
 	// Tagged says that the chain's old tags show the earlier payment that this note returns, and that it has not come back yet.
 	Tagged bool
 	// Doubt, if set, judges a return that no debt or sum covers, from what else is known of earlier releases. It says
@@ -130,7 +132,7 @@ func (d *Draft) transfer(note *Note, t *slip.Transfer) Verdict {
 	case t.Payer != note.From && note.Stamp.Account == format.Hash{}: // only a member keeps another's money
 		why.Reason = slip.Untrusted
 	case t.Payee == d.facts.Self:
-		why = d.accept(note, t.Asset, t.Amount)
+		why = d.acceptTransfer(note, t)
 	case d.facts.Account.EverBank(t.Payee):
 		why.Words = "the address has become a bank's, and was paid as a wallet: pay it again"
 	case d.facts.isColleague(note.Stamp) && d.facts.keeps(slip.WalletOf(t.Payee)):

@@ -13,6 +13,8 @@ type Payment struct {
 	Asset  string
 	Amount uint64
 	Memo   []byte
+	// Refunds is the reference of the sale that it pays back, if any.
+	Refunds string
 }
 
 // Pay makes all of some payments, or none. Each adds one output.
@@ -22,6 +24,8 @@ func (d *Draft) Pay(batch ...Payment) Verdict {
 			t := &slip.Transfer{Payment: slip.Payment{Payer: d.facts.Self, Payee: p.To, Ref: p.Ref, Asset: p.Asset, Amount: p.Amount}, Memo: p.Memo}
 			if p.Amount == 0 {
 				d.send(p.To, t)
+			} else if reason := d.countRefund(&p); reason != slip.None {
+				return reason
 			} else if d.facts.isTeller() || !d.debit(p.Asset, amountOf(&t.Payment)) { // all that a teller has is its wallets'
 				return slip.LowBalance
 			} else if reason := d.forward(t, false); reason != slip.None {

@@ -27,7 +27,10 @@ const (
 
 // Lasting reports a record that is written once and seldom read, so that it can go to an archive.
 // All others are live, and grow only with the number of keys and of payments out of suspense.
-func Lasting(key string) bool {
+func Lasting(key string) bool { return Ages(key) || strings.HasPrefix(key, SaleTable) }
+
+// Ages reports a Lasting record of a teller's, whose folder drops it in time.
+func Ages(key string) bool {
 	return key != "" && (key[:1] == VerdictTable || key[:1] == CreditTable)
 }
 

@@ -1,4 +1,5 @@
 // The wallet page: an example of the client.
+import { encodeQR } from "qr";
 import { browserStore, Key, messageOf, Wallet, type Directory } from "../src/index.js";
 import { needsCollecting } from "./activity.js";
 import { wireBackup } from "./backup.js";
@@ -9,7 +10,7 @@ import { dropStoredKey, lock } from "./lock.js";
 import { useDecimals } from "./money.js";
 import { useNames } from "./names.js";
 import { keepACopy } from "./offline.js";
-import { wirePayment } from "./payment.js";
+import { openLinkedRequest, wirePayment } from "./payment.js";
 import { isOnHold } from "./questions.js";
 import { Session } from "./session.js";
 import { loadNetwork } from "./start.js";
@@ -34,6 +35,7 @@ function wireCollection(session: Session): void {
 
 function wireAddress(address: string): void {
   say("#address", address);
+  find<HTMLImageElement>("#address-code img").src = encodeQR(address, "data-url", { border: 4, scale: 5 });
   find("#copy").onclick = async () => {
     const [copied] = await Promise.allSettled([navigator.clipboard.writeText(address)]);
     say("#copy", copied.status === "fulfilled" ? "Copied" : "Not allowed");
@@ -60,7 +62,7 @@ async function main(): Promise<void> {
 
   wireAddress(session.wallet.address);
   wireCollection(session);
-  wirePayment(session);
+  wirePayment(session, network);
   await wireBackup(session, keyring, { keyFile, token });
   find("#lock").onclick = lock;
   onSubmit("#retoken", async () => {
@@ -70,6 +72,8 @@ async function main(): Promise<void> {
   session.start();
   find("#wallet").hidden = false;
   scrollTo(0, 0);
+  addEventListener("hashchange", openLinkedRequest);
+  openLinkedRequest();
 }
 
 main().catch((error: unknown) => tell("#fatal", messageOf(error), "refused"));

@@ -1,5 +1,19 @@
 // The form that pays, with a review before anything is sent.
-import { formatAddress, fromText, maxMemo, parseAddress, Rejected, toText, type Payment, type Sent } from "../src/index.js";
+import {
+  formatAddress,
+  fromText,
+  isRequest,
+  isTryOf,
+  maxMemo,
+  parseAddress,
+  parseRequest,
+  Rejected,
+  toText,
+  type Network,
+  type Payment,
+  type PaymentRequest,
+  type Sent,
+} from "../src/index.js";
 import { effectOf, isSettling, paymentsOf } from "./activity.js";
 import { field, find, onSubmit, say, sentence, tell } from "./dom.js";
 import { formatMoney, parseAmount, parseAsset } from "./money.js";
@@ -7,7 +21,7 @@ import { whoIs } from "./names.js";
 import { askAbout } from "./questions.js";
 import { repeatsOf, stillSettling, type Repeats } from "./repeats.js";
 import type { Session } from "./session.js";
-import { outcomeOf, whyFailed } from "./words.js";
+import { outcomeOf, when, whyFailed } from "./words.js";
 
 const notice = "#payment .notice";
 /** How long the form goes on saying that a payment was saved. */
@@ -52,7 +66,8 @@ function checkFunds({ balances, inbox }: Session, { asset, amount }: Payment): v
 }
 
 /** Reports whether the user confirms the payment. */
-function review({ to, asset, amount, memo }: Required<Payment>, direct: boolean, warning: string): Promise<boolean> {
+function review({ to, asset, amount, memo }: Required<Payment>, direct: boolean, warning: string, signed = ""): Promise<boolean> {
+  say("#review-signed", signed);
   say("#review-title", direct ? "Send this direct note?" : "Pay this from your balance?");
   say("#review-sum", formatMoney(amount, asset));
   const meaning = direct ? " A direct note debits nothing, and most recipients take it only as a message." : "";
@@ -110,13 +125,38 @@ async function reviewAndSend(session: Session, payment: Required<Payment>, direc
   }
 }
 
+/** Is `reviewAndSend` for a shop's request, which cannot be paid twice. */
+async function reviewRequest(session: Session, request: PaymentRequest): Promise<Sent | undefined> {
+  await Promise.allSettled([session.balances.renew(), session.readStatement()]); // they only make the answers below more exact
+  await session.readActivity();
+  const paid = paymentsOf(session.activity).find(
+    ({ to, ref, outcome }) => to === request.to && isTryOf(request, ref) && outcome === "saved",
+  );
+  if (paid) throw new Error(`You have paid this request already${paid.cameBack ? ", and the shop sent it back" : ""}.`);
+  if (Date.now() > request.expires) throw new Error(`This request expired on ${when(request.expires)}. Ask the shop for a new one.`);
+  const { warning } = repeatsOf(session, request, false);
+  checkFunds(session, request);
+  if (!(await review(request, false, warning, `This address signed the request. It expires on ${when(request.expires)}.`)))
+    return undefined;
+  tell(notice, "Sending…");
+  return session.pay(() => session.wallet.payRequest(request));
+}
+
+/** Opens the request in the page's own address, if there is one. It stays in the form, for another try. */
+export function openLinkedRequest(): void {
+  if (!isRequest(location.hash) || find<HTMLFieldSetElement>("#payment fieldset").disabled) return;
+  field("to").value = location.href;
+  history.replaceState(null, "", location.pathname + location.search);
+  find<HTMLFormElement>("#payment").requestSubmit(find("#pay"));
+}
+
 function report(sent: Sent): void {
   const text = outcomeOf(sent);
   tell(notice, text, sent.outcome === "saved" ? "" : sent.outcome); // saved is not yet arrived
   if (sent.outcome === "saved") setTimeout(() => find(notice).textContent === text && tell(notice, ""), savedMs);
 }
 
-export function wirePayment(session: Session): void {
+export function wirePayment(session: Session, network: Network): void {
   let doubtful: Sent | undefined; // the last payment, until its outcome is known
   session.onActivity = () => {
     askAbout(paymentsOf(session.activity));
@@ -129,8 +169,12 @@ export function wirePayment(session: Session): void {
   };
   session.onBalances = () => find(notice).textContent?.startsWith(tooLow) && tell(notice, "");
   onSubmit("#payment", async (button) => {
-    const sent = await reviewAndSend(session, readForm(session), button === "send");
+    const to = field("to").value;
+    const sent = await (isRequest(to)
+      ? reviewRequest(session, parseRequest(network, to))
+      : reviewAndSend(session, readForm(session), button === "send"));
     if (!sent) return;
+    if (sent.outcome !== "refused" && isRequest(to)) field("to").value = "";
     if (sent.outcome !== "refused") field("amount").value = field("memo").value = "";
     doubtful = sent.outcome === "in_doubt" ? sent : undefined;
     report(sent);

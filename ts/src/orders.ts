@@ -20,6 +20,7 @@ import { enclose } from "./slips/sealing.js";
 import { answers, events, type Slip } from "./slips/slip.js";
 import { idOf, namesSource, newRef, noteIDOf, otherTreasury, sourceOf, type Source } from "./slips/source.js";
 import type { Tellers } from "./teller.js";
+import { expiryIn } from "./till.js";
 
 /** A teller refuses an order that is older, so that nobody is charged long after leaving the till. */
 const lifeMs = 5 * 60_000;
@@ -124,7 +125,8 @@ export class Orders {
     if (!teller) return { outcome: "in_doubt", reason: otherTreasury, obstacle: "other_treasury" };
     const terms = { payee: order.to, ref, asset: order.asset, amount: order.amount };
     const enclosure = await enclose(network, key, { ...terms, payer: key.address }, order.memo);
-    const slip = { type: "order", ...terms, deadline: spent ? 0n : BigInt(Date.now() + lifeMs), enclosure, answerTo: undefined } as const;
+    const deadline = BigInt(Math.min(Date.now() + lifeMs, expiryIn(ref)));
+    const slip = { type: "order", ...terms, deadline: spent ? 0n : deadline, enclosure, answerTo: undefined } as const;
 
     const noteID = noteIDOf(bytesToHex(ref));
     const parts = [{ via: formatAddress(teller), amount: order.amount, noteID }];

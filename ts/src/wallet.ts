@@ -25,6 +25,7 @@ import { Edits } from "./register.js";
 import type { Payment } from "./seal.js";
 import { within, type Store } from "./store.js";
 import { Tellers } from "./teller.js";
+import { idForRequest, type PaymentRequest } from "./till.js";
 import { holderOf } from "./token.js";
 import { Writer } from "./writer.js";
 
@@ -118,6 +119,17 @@ export class Wallet {
    */
   pay(id: string | undefined, payment: Payment, seen?: bigint): Promise<Sent> {
     return this.#outbox.post(id, payment, false, seen);
+  }
+
+  /**
+   * Pays a shop's request, from `parseRequest`. However many devices repeat it, it pays once. After a refusal, as for a low balance,
+   * a repeat is a new try. Saved does not say that this wallet was first: the shop sends any later payment back.
+   */
+  async payRequest(request: PaymentRequest): Promise<Sent> {
+    const { network, key } = this.#pool.login;
+    const [{ entries }, stored] = await Promise.all([this.#history.statement(true), this.sent()]);
+    const refused = [...entries.filter(({ kind }) => kind === "refused"), ...stored.filter(({ outcome }) => outcome === "refused")];
+    return this.pay(idForRequest(network, key, request, new Set(refused.map(({ ref }) => ref))), request);
   }
 
   /** Repeats the `send` or `pay` with this id. */

@@ -19,6 +19,7 @@ import { checkID, flawOf } from "../src/spelling.js";
 import { Replies, Requests } from "../src/wire.js";
 import { parseDirectory } from "../src/directory.js";
 import { Network } from "../src/network.js";
+import { parseRequest } from "../src/till.js";
 import { expiryOf, holderOf } from "../src/token.js";
 import { alice, bob, description, home, keyOf } from "./world.js";
 
@@ -105,6 +106,10 @@ const kinds: Record<string, (input: string) => Fields | void | Promise<Fields>> 
     checkID(id);
     const flaw = flawOf(id);
     return flaw ? { flaw } : {};
+  },
+  link(input) {
+    const { to, treasury, ref, asset, amount, reference, expires } = parseRequest(home, input);
+    return { to, treasury, ref, asset, amount: String(amount), reference, expires: String(expires) };
   },
   async record(input) {
     const { id, transition } = read(struct({ id: text(256), transition: f.Transition }), input);

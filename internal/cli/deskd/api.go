@@ -31,6 +31,7 @@ const (
 type api struct {
 	writer  *client.Writer
 	info    Info
+	till    LocalTill
 	secret  string
 	stop    func()
 	stopped context.Context
@@ -56,6 +57,9 @@ func (a *api) routes() map[string]handler {
 		"POST /v1/payments": a.limited(a.pay),
 		"POST /v1/batches":  a.limited(a.payAll),
 		"POST /v1/recalls":  a.limited(a.recall),
+		"POST /v1/requests": a.request,
+		"GET /v1/requests":  a.sale,
+		"POST /v1/refunds":  a.limited(a.refund),
 		"GET /v1/payments":  a.lookUp,
 		"GET /v1/balances":  a.balances,
 		"GET /v1/suspense":  a.suspense,

@@ -117,6 +117,7 @@ func (d *desk) run(ctx context.Context) (err error) {
 	if err := d.takeOver(ctx); err != nil {
 		return err
 	}
+	d.till = LocalTill{d.writer, d.Client.Network()}
 	d.monitor.heard()
 	return d.serve(ctx, listener)
 }

@@ -28,6 +28,7 @@ func NewSource(treasury format.Hash, now time.Time) Source {
 	s := Source{Treasury: treasury}
 	binary.BigEndian.PutUint64(s.Ref[:], uint64(slip.At(now))<<16)
 	_, _ = rand.Read(s.Ref[6:]) // documented never to fail
+	s.Ref[6] &= 0x7f            // that bit marks the payment of a request
 	return s
 }
 

@@ -62,6 +62,14 @@ const (
 
 	// What the AnswerTo of an Order is told in place of None.
 	OrderPaid
+
+	// Why the payment of a request goes back.
+	AlreadyPaid
+
+	// Why a refund is refused.
+	NoSuchSale
+	OverRefund
+	ManyRefunds
 )
 
 var reasonTexts = map[Reason]string{
@@ -95,6 +103,10 @@ var reasonTexts = map[Reason]string{
 	PayerUnproved: "it returns a payout that a desk passed on, and only its sender says that it was this wallet's",
 	Unclaimed:     "the payee has not claimed the money",
 	OrderPaid:     "the order was paid",
+	AlreadyPaid:   "the request had been paid already",
+	NoSuchSale:    "the payee has paid no such request",
+	OverRefund:    "the refunds would come to more than was paid",
+	ManyRefunds:   "the sale has had too many refunds",
 	Paced:         "too many keys that were never paid have sent orders",
 	Unproved:      "it may bring back a payment of an earlier release, and is in suspense until someone settles it",
 }

@@ -12,7 +12,9 @@ func atALimit(name, test, symptom, file, old, replacement string) breakage {
 
 const awaitsItsTicket = "TestAnAwaitGetsOnlyTheRecentOutputWithItsTicket"
 
-var moneyRules = []breakage{
+var moneyRules = append(tellerRules, retailRules...)
+
+var tellerRules = []breakage{
 	// Route
 	inEconomy("a key that has not joined is paid as a member", "wrong route", "pay.go", "listed && d.ask(Need{Question: Joined, Desk: payee}).Yes", "listed"),
 	inEconomy("a bank is paid as a wallet", "wrong route", "pay.go", "case f.Account == nil, f.Account.IsBank(payee):", "case f.Account == nil:"),

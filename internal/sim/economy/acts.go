@@ -232,12 +232,12 @@ func (e *economy) fillOrEmptyAMailbox() {
 	}
 }
 
-// archive has a teller's standby take over, with none of the lasting records.
+// archive has each member's standby take over, with none of the lasting records.
 func (e *economy) archive() {
-	for _, teller := range e.where((*party).isTeller) {
-		maps.DeleteFunc(teller.register, func(key string, value []byte) bool {
+	for _, p := range e.parties {
+		maps.DeleteFunc(p.register, func(key string, value []byte) bool {
 			if money.Lasting(key) {
-				teller.archive[key] = value
+				p.archive[key] = value
 			}
 			return money.Lasting(key)
 		})

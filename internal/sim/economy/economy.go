@@ -25,6 +25,8 @@ type Config struct {
 	Steps int
 	// OnProtocol has the real protocol carry the notes, on nodes that crash now and then.
 	OnProtocol bool
+	// Retail adds payment requests and refunds.
+	Retail bool
 	// Trace, if set, gets each transition that the rules make.
 	Trace io.Writer
 	// OnBook, if set, sees each note just before a draft books it.
@@ -93,6 +95,7 @@ func (p *party) treasuryID() (id format.Hash) {
 // An economy is one run.
 type economy struct {
 	Config
+	retail
 	rand   *rand.Rand
 	net    *format.Network
 	relay  relay
@@ -135,10 +138,14 @@ func Run(config Config) (counts map[string]int, err error) {
 		e.startProtocol()
 	}
 	e.closes = closes{rand: rand.New(rand.NewPCG(config.Seed, 3)), last: map[*party]*books.Cut{}, openings: map[*party]sums{}}
+	e.sales = map[saleName]*sale{}
 	e.found()
 	e.leaveEarlierMoney()
 	for range config.Steps {
 		e.act()
+		if config.Retail {
+			e.actInRetail()
+		}
 		e.tendClose()
 	}
 	e.settle()

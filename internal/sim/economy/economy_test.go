@@ -56,23 +56,34 @@ func report(t *testing.T, total map[string]int, reached []string) {
 	}
 }
 
-// It reports only the first seed that fails, so that a failure reads the same on any machine.
-func TestTheModelBreaksNoRule(t *testing.T) {
+func TestTheModelBreaksNoRule(t *testing.T) { report(t, runModel(t, *seeds, false), reached) }
+
+func TestRetailBreaksNoRule(t *testing.T) {
+	report(t, runModel(t, max(*seeds/3, 1), true), []string{
+		"transfer sent back: " + slip.AlreadyPaid.String(), "refund paid: ", "refund waits: ", "books closed",
+		"refund refused: " + slip.OverRefund.String(), "refund refused: " + slip.NoSuchSale.String(),
+	})
+}
+
+// runModel reports only the first seed that fails, so that a failure reads the same on any machine.
+func runModel(t *testing.T, seeds uint64, retail bool) map[string]int {
 	const atOnce = 8
 	total := map[string]int{}
-	for from, end := *first, *first+*seeds; from < end; from += atOnce {
+	for from, end := *first, *first+seeds; from < end; from += atOnce {
 		var counts [atOnce]map[string]int
 		var errs [atOnce]error
 		var group sync.WaitGroup
 		for i := range min(atOnce, end-from) {
-			group.Go(func() { counts[i], errs[i] = Run(config(from+i, false)) })
+			c := config(from+i, false)
+			c.Retail = retail
+			group.Go(func() { counts[i], errs[i] = Run(c) })
 		}
 		group.Wait()
 		for i := range counts {
 			add(t, total, counts[i], errs[i])
 		}
 	}
-	report(t, total, reached)
+	return total
 }
 
 func add(t *testing.T, total, counts map[string]int, err error) {

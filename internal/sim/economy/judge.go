@@ -70,6 +70,9 @@ func (j judge) began() {
 		if j.p.isTeller() {
 			fail("a teller trades", "%v pays out of its wallets' money", j.p)
 		}
+		if payment.Refunds != "" {
+			j.refunded(payment)
+		}
 		j.balanceOf(j.p).add(payment.Asset, -int64(payment.Amount))
 	}
 	if len(j.batch) > 0 && len(j.outputs) != len(j.batch) {
@@ -115,6 +118,7 @@ func (j judge) booked() {
 	switch s := a.slip.(type) {
 	case *slip.Transfer:
 		switch {
+		case j.sold(s):
 		case a.note.Stamp.IsBounce():
 			j.cameBack(&slip.Return{Treasury: a.stamp.Account, By: a.from.address, Payment: s.Payment}, a.to)
 		case j.p.isTeller() && j.facts.Account.EverBank(s.Payee):

@@ -145,6 +145,9 @@ func (e *economy) drain(p *party, waiting []arrival) *transition {
 		if p.treasury != nil && e.trouble(0.15) || p == e.bank && e.trouble(0.4) {
 			a.note.Refusal = slip.Why{Reason: slip.TurnedDown, Words: "sold out"}
 		}
+		if transfer, is := a.note.Slip.(*slip.Transfer); is {
+			a.note.Enclosed = transfer.Enclosure // which nobody seals here
+		}
 		e.take(p, t, step{arrival: &a}, func() money.Verdict {
 			if e.OnBook != nil {
 				e.OnBook(t.facts, p.register, t.Draft, &a.note)

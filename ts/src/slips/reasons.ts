@@ -34,6 +34,10 @@ const texts = {
   unproved: "it may bring back a payment of an earlier release, and is in suspense until someone settles it",
   unclaimed: "the payee has not claimed the money",
   orderPaid: "the order was paid",
+  alreadyPaid: "the request had been paid already",
+  noSuchSale: "the payee has paid no such request",
+  overRefund: "the refunds would come to more than was paid",
+  manyRefunds: "the sale has had too many refunds",
 };
 
 export const reasons = Object.fromEntries(Object.keys(texts).map((name, number) => [name, number])) as Record<keyof typeof texts, number>;

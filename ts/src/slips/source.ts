@@ -13,7 +13,13 @@ export interface Source {
   ref: Uint8Array;
 }
 
-export const newRef = (now = Date.now()): Uint8Array => concatBytes(numberToBytesBE(now, 6), randomBytes(10));
+/** The first bit after the time is clear, since it marks the payment of a request. */
+export const newRef = (now = Date.now()): Uint8Array =>
+  concatBytes(
+    numberToBytesBE(now, 6),
+    randomBytes(1).map((byte) => byte >> 1),
+    randomBytes(9),
+  );
 
 /** Returns what stands for a payment in place of a note's id, where several notes carry it. Both are in hexadecimal. */
 export const noteIDOf = (ref: string): string => ref.padEnd(64, "0");
