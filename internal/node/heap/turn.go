@@ -64,5 +64,7 @@ func collectNow() {
 }
 
 // due reports whether the room for garbage will run out before the next turn, given what was made since the last.
-// It allows for a quarter more. To collect a heap that is under half full would cost more than turns save.
-func due(garbage, room, lately int64) bool { return garbage+lately*5/4 >= room && garbage >= room/2 }
+// It allows for a quarter more, and for Go's starting a few percent early. To collect a heap that is under half full would cost more than turns save.
+func due(garbage, room, lately int64) bool {
+	return lately > 0 && garbage+lately+max(lately/4, room/20) >= room && garbage >= room/2
+}

@@ -29,6 +29,7 @@ func TestAHeapIsCollectedInTheLastTurnThatItHasRoomFor(t *testing.T) {
 		want            bool
 	}{
 		{garbage: 590, lately: 0, want: false},
+		{garbage: 570, lately: 10, want: true},
 		{garbage: 320, lately: 160, want: false},
 		{garbage: 480, lately: 160, want: true},
 		{garbage: 100, lately: 900, want: false},
