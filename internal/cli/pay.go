@@ -23,7 +23,7 @@ and stops any earlier one, but a desk that runs elsewhere only with --take-over.
 
 With --request, a wallet pays what a shop's link asks for.
 
-` + outcomesHelp,
+` + payFileHelp + outcomesHelp,
 		Example: `  noterelay pay --key net/desks/0.key --to "$(noterelay address --key wallet.key)" \
       --amount 25 --asset USD --id refund-17`,
 	}

@@ -10,10 +10,12 @@ import (
 type paySource struct {
 	flag, usage string
 	pay         func(*session, string) error
+	takes       string // one of those flags all the same
 }
 
 var paySources = []paySource{
-	{"request", "pay a shop's request, given its `link`; repeating it pays once", (*session).payRequest},
+	{"request", "pay a shop's request, given its `link`; repeating it pays once", (*session).payRequest, ""},
+	{"file", "pay each row of this CSV `file`, from a desk", (*session).payFile, "id"},
 }
 
 func addPaySources(cmd *cobra.Command) *cobra.Command {
@@ -28,7 +30,7 @@ func addPaySources(cmd *cobra.Command) *cobra.Command {
 			return nil
 		}
 		for _, flag := range excluded {
-			if flag != source.flag && cmd.Flags().Changed(flag) {
+			if flag != source.flag && flag != source.takes && cmd.Flags().Changed(flag) {
 				return fmt.Errorf("--%s says what to pay, so leave out --%s", source.flag, flag)
 			}
 			delete(cmd.Flag(flag).Annotations, cobra.BashCompOneRequiredFlag)

@@ -85,6 +85,15 @@ func (d *Draft) forward(t *slip.Transfer, anothers bool) slip.Reason {
 // tooLong reports a memo for which operators that are short of space would refuse the transition, and so stop this writer.
 func (d *Draft) tooLong(memo []byte) bool { return d.facts.LowDisks && len(memo) > lowDiskBytes/4 }
 
+// CheckPayee returns why no desk of an account can pay an address, or nil.
+func CheckPayee(account *format.Account, payee format.Address) error {
+	facts := Facts{Account: account, Self: payee} // as if to itself, which needs no other fact
+	if _, _, reason := (&Draft{facts: &facts}).route(payee); reason != slip.None {
+		return reason
+	}
+	return nil
+}
+
 // route says which mailbox a payment goes to, and whether it leaves the treasury.
 func (d *Draft) route(payee format.Address) (to format.Address, payout bool, refusal slip.Reason) {
 	f := d.facts

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
 	"sync/atomic"
 
 	"noterelay.example/noterelay/client"
@@ -40,6 +41,7 @@ type api struct {
 	writeStatement Statement
 
 	openBytes atomic.Int64
+	payout    sync.Mutex
 }
 
 // A handler writes its reply, or returns an error for fail.
@@ -56,6 +58,7 @@ func (a *api) routes() map[string]handler {
 		"GET /v1/desk":      a.desk,
 		"POST /v1/payments": a.limited(a.pay),
 		"POST /v1/batches":  a.limited(a.payAll),
+		"POST /v1/payouts":  a.payFile,
 		"POST /v1/recalls":  a.limited(a.recall),
 		"POST /v1/requests": a.request,
 		"GET /v1/requests":  a.sale,

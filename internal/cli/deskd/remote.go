@@ -53,12 +53,16 @@ func (r *Remote) open(ctx context.Context, method, path string, body any) (io.Re
 			return nil, err
 		}
 	}
-	request, err := http.NewRequestWithContext(ctx, method, r.URL+path, &text)
+	return r.send(ctx, method, path, "application/json", &text)
+}
+
+func (r *Remote) send(ctx context.Context, method, path, kind string, body io.Reader) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, r.URL+path, body)
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+r.Secret)
-	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Content-Type", kind)
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("the desk (process %d) did not answer: %w", r.PID, err)

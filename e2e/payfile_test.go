@@ -1,0 +1,41 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"noterelay.example/noterelay/internal/testnet/try"
+)
+
+func TestAPayoutFilePaysOnceWithAndWithoutARunningDesk(t *testing.T) {
+	n := newNetwork(t)
+	desk, other := n.desk(0), n.newWallet("other.key")
+	n.fund(desk, 100)
+	payees := strings.NewReplacer("ANN", n.address(n.wallet), "BEN", n.address(other))
+	pay := func(key, run, text string, flags ...string) result {
+		path := filepath.Join(t.TempDir(), "wages.csv")
+		try.OK(t, os.WriteFile(path, []byte(payees.Replace(text)), 0o600))
+		return n.client("pay", append(flags, "--key", key, "--file", path, "--id", run)...)
+	}
+	type counts struct {
+		Paid    int
+		Earlier int `json:"paid_earlier"`
+	}
+	const head = "to,amount,asset\nANN,20,USD\n"
+	pay(n.wallet, "own", head).exits(2, "only a desk")
+	for _, run := range []string{"stopped", "running"} {
+		pay(desk, run, head+"BEN,0.30,USD\n").exits(2, "line 3", "decimals")
+		pay(desk, run, head+"BEN,300,USD\n").exits(3, "come to 320 USD")
+		equal(t, "the first run", object[counts](pay(desk, run, head).exits(0)), counts{1, 0})
+		saved := "\ufeffAsset;To;Amount\r\nUSD;BEN;30\r\n;;\r\nUSD;ANN;20\r\n"
+		equal(t, "sorted, on another machine", object[counts](pay(desk, run, saved, "--state", t.TempDir()).exits(0)), counts{1, 1})
+		pay(desk, run, head+"BEN,31,USD\n").exits(2, "line 3", "another payee, amount or memo")
+		if run == "stopped" {
+			n.startDesk(desk)
+		}
+	}
+	n.awaitBalance(n.wallet, 40)
+	n.awaitBalance(other, 60)
+}

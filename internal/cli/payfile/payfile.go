@@ -1,0 +1,152 @@
+// Package payfile reads a payout file: a CSV, as spreadsheets save it.
+//
+// A row must have the same idempotency key however often the file is saved or sorted. So the key never comes
+// from a row's place, and an id that a spreadsheet would rewrite is refused before it can pay.
+package payfile
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format/keyed"
+)
+
+// Limits of a file.
+const (
+	MaxBytes = 512 << 20
+	MaxRows  = 2_500_000
+)
+
+// ErrTooLarge refuses a file past those.
+var ErrTooLarge = fmt.Errorf("a payout file has at most %d MiB and %d rows: split it", MaxBytes>>20, MaxRows)
+
+// Read returns a file's rows. One that cannot be read has only its Line and a Flaw.
+// The run's name begins each id. Without a column of ids it is required, and the payee and the asset name the row.
+func Read(file io.Reader, run string) ([]client.Row, error) {
+	if err := keyed.CheckSpelling(run); err != nil {
+		return nil, fmt.Errorf("the run's id %w", err)
+	}
+	text, err := decode(file)
+	if err != nil {
+		return nil, err
+	}
+	t, err := openTable(text)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.Contains(t.names, "id") && run == "" {
+		return nil, errors.New(`the file has no column "id": add one, or name this run with an id of its own, such as wages-2027-01`)
+	}
+	rows := make([]client.Row, 0, min(bytes.Count(text, []byte("\n")), MaxRows))
+	for {
+		switch cells, err := t.next(); {
+		case errors.Is(err, io.EOF) && len(rows) == 0:
+			return nil, errors.New("the file has no rows under its column names")
+		case errors.Is(err, io.EOF):
+			return rows, nil
+		case err != nil:
+			return nil, fmt.Errorf("the file is not valid CSV: %w", err)
+		case len(rows) == MaxRows:
+			return nil, ErrTooLarge
+		default:
+			row, flaw := t.row(cells, run)
+			row.Line, _ = t.FieldPos(0)
+			row.Flaw = flaw
+			rows = append(rows, row)
+		}
+	}
+}
+
+// decode returns a file's text with no byte order mark, and with LF line ends.
+func decode(file io.Reader) ([]byte, error) {
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), MaxBytes+1))
+	switch {
+	case err != nil:
+		return nil, err
+	case len(text) > MaxBytes:
+		return nil, ErrTooLarge
+	case bytes.IndexByte(text, 0) >= 0:
+		return nil, errors.New(`the file is a workbook, or text in an unknown encoding: save it as "CSV UTF-8"`)
+	case bytes.IndexByte(text, '\r') >= 0:
+		text = bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
+	}
+	return text, nil
+}
+
+// A table is a file whose column names have been read.
+type table struct {
+	*csv.Reader
+	names []string
+}
+
+// openTable takes the separator by which the first row names the columns.
+func openTable(text []byte) (*table, error) {
+	for _, separator := range ",;\t" {
+		t := &table{Reader: csv.NewReader(bytes.NewReader(text))}
+		t.Comma, t.FieldsPerRecord, t.ReuseRecord, t.TrimLeadingSpace = separator, -1, true, separator != '\t'
+		cells, err := t.next()
+		if err == nil && strings.HasPrefix(cells[0], "sep=") { // Excel's hint
+			cells, _ = t.next()
+		}
+		for _, cell := range cells {
+			name := strings.ToLower(strings.TrimSpace(cell))
+			if slices.Contains([]string{"id", "to", "amount", "asset", "memo"}, name) && slices.Contains(t.names, name) {
+				return nil, fmt.Errorf("the file has two columns named %q", name)
+			}
+			t.names = append(t.names, name)
+		}
+		if slices.Contains(t.names, "to") && slices.Contains(t.names, "amount") && slices.Contains(t.names, "asset") {
+			return t, nil
+		}
+	}
+	return nil, errors.New("the first row must name the columns to, amount and asset, and may name id and memo")
+}
+
+// next skips blank rows.
+func (t *table) next() ([]string, error) {
+	for {
+		cells, err := t.Read()
+		if err != nil || slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" }) {
+			return cells, err
+		}
+	}
+}
+
+func (t *table) row(cells []string, run string) (row client.Row, err error) {
+	if len(cells) > len(t.names) {
+		return row, fmt.Errorf("it has %d cells under %d columns: put quotes around a cell that has a %q", len(cells), len(t.names), t.Comma)
+	}
+	cell := func(name string) string {
+		if i := slices.Index(t.names, name); 0 <= i && i < len(cells) { // empty cells at a row's end may be left out
+			return strings.TrimSpace(cells[i])
+		}
+		return ""
+	}
+	var toErr, amountErr error
+	row.Asset, row.Memo = strings.Clone(cell("asset")), []byte(cell("memo"))
+	row.To, toErr = client.ParseAddress(cell("to"))
+	row.Amount, amountErr = parseAmount(cell("amount"))
+	if !utf8.Valid(row.Memo) {
+		return row, errors.New(`its memo is not UTF-8: save the file as "CSV UTF-8"`)
+	}
+	if slices.Contains(t.names, "id") {
+		row.ID, err = parseID(cell("id"))
+	} else {
+		row.ID = strings.ToLower(cell("to")) + "/" + row.Asset
+	}
+	if run != "" {
+		row.ID = run + "/" + row.ID
+	}
+	return row, cmp.Or(toErr, amountErr, err)
+}
