@@ -57,27 +57,32 @@ func (o *Opener) isUnusable(a format.Address) bool {
 }
 
 // forged returns the places of the signatures that do not hold, passing over those that are zero.
-// It checks each only once, and together if that is quicker.
+// It checks equal neighbours only once, and all together if that is quicker.
 func forged(net *format.Network, signatures []format.Signed) (places []int) {
-	distinct, holds := make([]format.Signed, 0, len(signatures)), map[format.Signed]bool{{}: true}
-	for _, s := range signatures {
-		if !holds[s] {
-			distinct, holds[s] = append(distinct, s), true
+	if len(signatures) >= leastBatch {
+		distinct := slices.Compact(slices.DeleteFunc(slices.Clone(signatures), func(s format.Signed) bool { return s == format.Signed{} }))
+		if len(distinct) >= leastBatch && net.VerifyAll(distinct) {
+			return nil
 		}
 	}
-	if len(distinct) > 2 && net.VerifyAll(distinct) {
-		return nil
-	}
-	for _, s := range distinct {
-		holds[s] = net.Verify(s.By, s.Digest, s.Signature)
-	}
+	var last format.Signed
+	var holds bool
 	for i, s := range signatures {
-		if !holds[s] {
+		if s == (format.Signed{}) {
+			continue
+		}
+		if s != last {
+			last, holds = s, net.Verify(s.By, s.Digest, s.Signature)
+		}
+		if !holds {
 			places = append(places, i)
 		}
 	}
 	return places
 }
+
+// leastBatch is how many signatures it takes for checking them together to be quicker.
+const leastBatch = 3
 
 // decryptSlip returns a note's slip, and the signature that must hold for it.
 func decryptSlip(net *format.Network, keys exporter, note *format.Note) (slip.Slip, format.Signed, error) {
