@@ -50,7 +50,10 @@ func (w host) Draft() writer.Draft {
 	w.prefetch(d)
 	if takesNotes && !w.leaving.final {
 		p.Received = slices.Grow(p.Received, min(w.maxConsumed(), w.intake.waitingCount()))
-		taken := w.intake.take(w.maxConsumed(), d.consume)
+		taken := w.intake.take(w.maxConsumed(), func(note *Incoming) money.Verdict {
+			w.sealAhead(d, &p.ahead)
+			return d.consume(note)
+		})
 		p.signed.Sources, p.sizes, p.weight = taken.sources, taken.sizes, taken.weight
 		if len(taken.asides) > 0 {
 			go w.askForNotes(w.intake.currentPass(), taken.asides)

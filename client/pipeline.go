@@ -17,6 +17,7 @@ type pending struct {
 	payments []*writer.Payment
 	weight   int   // of its notes
 	sizes    []int // that each takes at an operator; only until it is signed
+	ahead    ahead // likewise
 
 	repeated     []ledger.Edit // if it is a snapshot; only until it is signed
 	lowDisks     bool          // it was kept small

@@ -132,17 +132,23 @@ func (w *Writer) sealOutputs(p *pending) error {
 		})
 		return nil
 	}
-	unsealed := make([]seal.Unsealed, len(outputs))
+	unsealed := make([]seal.Unsealed, 0, len(outputs))
 	for i := range outputs {
-		t.Outputs[i] = format.NewNote(outputs[i].To, now, t.Stamp(i))
-		unsealed[i] = seal.Unsealed{Note: &t.Outputs[i], Slip: outputs[i].slip}
+		if !p.ahead.has(p.Event, i) {
+			t.Outputs[i] = format.NewNote(outputs[i].To, now, t.Stamp(i))
+			unsealed = append(unsealed, seal.Unsealed{Note: &t.Outputs[i], Slip: outputs[i].slip})
+		}
 	}
-	if err := sealAll(w.wallet.seals.sealer, unsealed, len(p.Paid)); err != nil {
+	if err := errors.Join(sealAll(w.wallet.seals.sealer, unsealed, len(p.Paid)), p.ahead.sealing.Wait()); err != nil {
 		return err
 	}
 	for i := range outputs {
+		if p.ahead.has(p.Event, i) {
+			t.Outputs[i] = *p.ahead.notes[i]
+		}
 		*outputs[i].id = t.Outputs[i].ID
 	}
+	p.ahead.notes = nil
 	if t.Account != (Hash{}) { // operators pass a bounce on to an heir only if its transition states a salt
 		public := t.Public()
 		_, _ = rand.Read(public.Salt[:]) // documented never to fail
