@@ -62,3 +62,30 @@ Only the last was built. The others' figures are from the count.
 - A line's secret, if it leaks from memory, opens all of that pair's notes. The key is in the same memory, and there was no forward secrecy before.
 - A thief of a wallet's key can now open its past orders. Their verdicts told the same, but for a refused order's memo.
 - A note has 8 more bytes of salt, and an advice about 64 of path. A member remembers up to 524,288 lines each way.
+
+## What each step gained
+
+The first rows are from four cores of a shared machine, with the nodes on the same cores. One program's figures moved by 10% between runs, so a small gain is that of its own function in a profile.
+
+| step | before | after | kept |
+| --- | --- | --- | --- |
+| Lines: the load's µs a payment, at 900 a second | 1,544, 1,383 | 1,061 | Yes |
+| Lines: orders a second in `BenchmarkBacklog` | 9,300 to 10,600, on another day and with more accounts | 21,300, 17,500 | Yes |
+| Advices are sealed while the draft goes on: the same, three runs in turn | 10,400, 15,100, 21,400 | 12,500, 18,400, 23,000 | Yes |
+| Single notes pass the queue of a backlog's chunks: purchases' p99 in `one-teller` with 40,000 wallets, one run each on 32 cores | 1,036 ms | 334 | Yes, but a pair of runs of `wallets-two-lost` went the other way, so the gain is not shown. |
+| Growing a visit's stacks at once: µs | 105 | 78 | No. It is 1.4%, and each waiting wallet would hold 32 KB. |
+| The benchmark uses its goroutines again: µs of growing stacks | 32 | 24 | No |
+| A wallet waits a second more before it repeats a consumed order | no repeats | no repeats | No |
+
+## Why a backlog drained slowly
+
+I guessed that late wallets repeat their orders, and so feed the backlog. After 6 s with no teller, a run had exactly as many notes with that repeat put off as without.
+The teller just had no room to spare. Its draft and its sealing take turns. They took 23 µs of one core for each order, and then about 155 spread over whatever cores were free, which in a full process are none.
+With lines the sealing is 23 µs, and half of that now runs beside the draft.
+
+## What is left
+
+With the clock slowed sevenfold, four cores see the batches of 15,000 purchases a second. A purchase then takes 770 µs, of which about 300 are the curve: a shopper's three purchases are mostly at new shops.
+The rest is flat. Sockets and TLS are 14%, allocating 70 KB 8%, drafts 4% and growing stacks 4%. On a visit, which takes 2,000 µs, the dial and the handshake are 26%, the receipt's check 6% and the token's 3%.
+
+Not built, with their shares of that profile: one signature for an order and its memo, 2%. A cipher with no key schedule, 2% and 12 KB. Memos under the two addresses' own exchange with no signature, 9%, which gives up their proof.
