@@ -50,6 +50,7 @@ import (
 const (
 	tickEvery   = 50 * time.Millisecond // while a chain has work
 	unloadAfter = time.Second           // without any: most wallets write once and leave
+	longestTurn = 15 * time.Second      // between a busy desk's transitions, on a slow disk
 
 	maxLoaded   = 200_000
 	loadedBytes = 4 << 10 // of memory, for a wallet's chain
@@ -214,6 +215,9 @@ func (cs *Chains) get(s *host.Replica, name format.Address) *chain {
 
 // recent reports whether it is too soon to unload the chain. A rest is kept only in memory.
 func (c *chain) recent() bool {
+	if !c.Plain && c.h.Now-c.used < longestTurn && c.h.Disk.Segments().Bound() { // unloading would write its spent pages again
+		return true
+	}
 	return c.h.Now-c.used < unloadAfter || c.h.Now < c.restUntil
 }
 
