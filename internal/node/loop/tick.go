@@ -24,8 +24,9 @@ const (
 	retickEvery  = 150 * time.Millisecond
 
 	// The node's own cores are filling. As they do, a longer tick keeps time free for a collection or a burst.
-	// It grows as a queue's wait does, from the shortest when they are half busy.
-	mostBusy = 0.8 // from which it is 4 ms
+	// It grows from the shortest to busyTick, between these shares of them.
+	leastBusy, mostBusy = 0.3, 0.55
+	busyTick            = 4 * time.Millisecond
 
 	// Each tick may write to every sibling.
 	tickPerSibling = 250 * time.Microsecond
@@ -49,8 +50,8 @@ type strain struct {
 }
 
 func (s strain) tick() time.Duration {
-	share := min(s.busy, mostBusy)
-	busy := time.Duration(float64(shortestTick) * share / (1 - share)).Round(time.Microsecond)
+	filling := min((s.busy-leastBusy)/(mostBusy-leastBusy), 1)
+	busy := shortestTick + time.Duration(filling*float64(busyTick-shortestTick))
 	linked := min(time.Duration(s.nodes-1)*tickPerSibling, mostLinkedTick)
 	crowded := time.Duration(s.crowding * float64(crowdedTick) / math.Sqrt(1+s.awaited/quietWrites))
 	crowded = min(crowded, time.Duration(s.nodes)*crowdingPerNode, longestTick)

@@ -15,7 +15,7 @@ func TestAFetchCostsThePeersNoReadOfAChainAtRest(t *testing.T) {
 	note := s.Save(n[0], w.Address)
 	s.Run(ages)
 	summaries := s.Hold(sim.From(n[:4]...), func(p sim.Packet) bool {
-		tip, is := p.Message.Body.(*wire.Tip)
+		tip, is := p.Body.(*wire.Tip)
 		return is && tip.Committed > 0
 	})
 	s.waiting(n[4], w, note)
