@@ -17,6 +17,8 @@ import (
 	"noterelay.example/noterelay/client/internal/crumb"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/money"
 )
 
@@ -130,11 +132,16 @@ func flawsOf(rows []Row) error {
 	return invalid(fmt.Errorf("this run paid nothing, since %d of %d rows cannot be paid:%s", count, len(rows), list.String()))
 }
 
+type need struct {
+	total   uint128.Uint128
+	largest uint64
+}
+
 // A payoutRun is one call of PayRows.
 type payoutRun struct {
 	writer *Writer
 	left   []*Row
-	needs  map[string]uint128.Uint128 // of each asset, for the rows that no transition has
+	needs  map[string]need // of each asset, for the rows that no transition has
 
 	ended atomic.Uint64
 	mu    sync.Mutex
@@ -152,7 +159,7 @@ func (r *payoutRun) plan(ctx context.Context, rows []Row, account *Account) erro
 	if err := w.await(ctx, func() bool { return w.State().Number >= min(tip, w.tip().Number) }); err != nil {
 		return err
 	}
-	r.needs = map[string]uint128.Uint128{}
+	r.needs = map[string]need{}
 	for part := range slices.Chunk(rows, rowsAtOnce) {
 		past, err := w.outcomesOf(ctx, part)
 		if err != nil {
@@ -168,7 +175,8 @@ func (r *payoutRun) plan(ctx context.Context, rows []Row, account *Account) erro
 func (r *payoutRun) sort(row *Row, past *writer.Result, account *Account) {
 	switch {
 	case past == nil:
-		r.left, r.needs[row.Asset] = append(r.left, row), r.needs[row.Asset].Add64(row.Amount)
+		sofar := r.needs[row.Asset]
+		r.left, r.needs[row.Asset] = append(r.left, row), need{sofar.total.Add64(row.Amount), max(sofar.largest, row.Amount)}
 		row.Flaw = money.CheckPayee(account, row.To)
 	case errors.Is(past.Cause, ErrKeyReused):
 		row.Flaw = fmt.Errorf("the id %q was used with another payee, amount or memo: restore the row, or delete it", row.ID)
@@ -212,13 +220,21 @@ func (w *Writer) outcomesOf(ctx context.Context, rows []Row) ([]*writer.Result, 
 
 // checkFunds comes before any payment, since a refusal would close its id for good.
 func (r *payoutRun) checkFunds() error {
-	held := r.writer.State().Balances
+	w := r.writer
+	held := w.State().Balances
+	var limits []Limit
+	w.inLoop(func() { limits = w.duties.limits }) // a closed writer pays nothing
+	trial := money.NewDraft(&money.Facts{Limits: limits, Now: slip.At(w.client.now()), Recovered: wasRecovered(w.key)}, w.book.register, nil)
 	for _, asset := range slices.Sorted(maps.Keys(r.needs)) {
-		if need := r.needs[asset]; held.Of(asset).Cmp(need) < 0 {
-			return fmt.Errorf("%w: the unpaid rows come to %v %s, and the desk has %v. This run paid nothing, and can be repeated", ErrOverdraft, need, asset, held.Of(asset))
+		need := r.needs[asset]
+		if held.Of(asset).Cmp(need.total) < 0 {
+			return fmt.Errorf("%w: the unpaid rows come to %v %s, and the desk has %v. This run paid nothing, and can be repeated", ErrOverdraft, need.total, asset, held.Of(asset))
+		}
+		if reason := trial.Spend(asset, need.largest, ledger.Sum(need.total)); reason != slip.None {
+			return fmt.Errorf("%w: the unpaid rows come to %v %s, and the largest is %d. This run paid nothing, and can be repeated", reason, need.total, asset, need.largest)
 		}
 	}
-	return nil
+	return trial.Err()
 }
 
 // pay goes on past rows that were too long in the writer's queue, with a shorter one, for as long as others are paid.

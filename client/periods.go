@@ -65,6 +65,8 @@ type AccountState struct {
 	Number   uint64
 	Time     time.Time
 	Balances Balances
+
+	record []byte
 }
 
 // AccountStates yields a wallet's account as it was after one transition of its teller, with no Time,
@@ -74,7 +76,10 @@ func (c *Client) AccountStates(ctx context.Context, teller Key, wallet Address, 
 		record := money.AccountKey(slip.WalletOf(wallet))
 		first, err := AccountState{Number: after}, c.checkIsHome(ctx, teller, wallet)
 		if err == nil {
-			first.Balances, err = c.accountAfter(ctx, teller, record, after)
+			first.record, err = c.recordAfter(ctx, teller, record, after)
+		}
+		if err == nil {
+			first.Balances, err = balancesIn(first.record)
 		}
 		if yield(first, err) && err == nil {
 			c.accountEdits(ctx, teller, record, after, upTo)(yield)
@@ -96,8 +101,8 @@ func (c *Client) checkIsHome(ctx context.Context, teller Key, wallet Address) er
 	return nil
 }
 
-// accountAfter reads on from the last archive before a transition.
-func (c *Client) accountAfter(ctx context.Context, teller Key, record string, number uint64) (Balances, error) {
+// recordAfter reads on from the last archive before a transition.
+func (c *Client) recordAfter(ctx context.Context, teller Key, record string, number uint64) ([]byte, error) {
 	s := shelf{c, teller}
 	var value []byte
 	m, err := s.upTo(ctx, number)
@@ -110,14 +115,13 @@ func (c *Client) accountAfter(ctx context.Context, teller Key, record string, nu
 		}
 		m = new(archive.Manifest)
 	}
-	balances, err := balancesIn(value)
 	for state, err := range c.accountEdits(ctx, teller, record, m.Number, number) {
 		if err != nil {
 			return nil, err
 		}
-		balances = state.Balances
+		value = state.record
 	}
-	return balances, err
+	return value, nil
 }
 
 func (c *Client) accountEdits(ctx context.Context, teller Key, record string, after, upTo uint64) iter.Seq2[AccountState, error] {
@@ -134,7 +138,7 @@ func (c *Client) accountEdits(ctx context.Context, teller Key, record string, af
 			}
 			if i := slices.IndexFunc(past.Edits, func(e ledger.Edit) bool { return e.Key == record }); i >= 0 {
 				balances, err := balancesIn(past.Edits[i].Value)
-				if !yield(AccountState{past.header.Number, movement.TimeOf(past.Movements), balances}, err) || err != nil {
+				if !yield(AccountState{past.header.Number, movement.TimeOf(past.Movements), balances, past.Edits[i].Value}, err) || err != nil {
 					return
 				}
 			}

@@ -35,6 +35,7 @@ const (
 	KindSweep                // a desk's debts to wallets, on their way to a teller
 	KindEstate               // what a desk that leaves hands to its heir
 	KindQuestion             // it asks a teller whether a payment is unclaimed
+	KindControl              // it has a teller set a wallet's Controls
 )
 
 // Silent reports a teller's answer that tells of no movement. It matters only to the call that asked.
@@ -93,6 +94,8 @@ func (n *Incoming) describe(s slip.Slip, to Address) {
 		n.Kind, n.Ref = KindInquiry, s.Ref
 	case *slip.Recall:
 		n.Kind, n.Ref, n.Payee = KindRecall, s.Ref, s.Payee
+	case *slip.Control:
+		n.Kind, n.Ref = KindControl, s.Ref
 	case *slip.Question:
 		n.Kind, n.Ref, n.Payee = KindQuestion, s.Ref, s.Payee
 	case *slip.Denial:

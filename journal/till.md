@@ -1,4 +1,4 @@
-# A till
+# A till, payout files and controls
 
 A shop could not ask for a payment, tell it from another, or refund it. The options below were weighed by reading. Only the chosen ones were built.
 
@@ -27,9 +27,39 @@ An archive took any lasting record of the rules as the sign of a teller's chain,
 
 A writer that crashes rebuilds its open payments from stored events. A flag in memory would be lost there, and the refund would not be counted. So its id and memo mark it.
 
+## Payout files
+
+A row's id cannot come from its line or from a hash of the file, since sorting changes both. Nor from its amount: a corrected row would pay again. So it is the run's name with the
+payee and the asset, or a column. A spreadsheet saves `007` as `7` and `march-1` as a date, so such ids are refused before they first pay. `1250.00` is refused too: it could mean 125,000 cents.
+
+A refusal closes an id, so the balance and the limits are checked for all unpaid rows first. The desk takes the whole file in one call, since a request for each row would cost more than its payment.
+
+The first version stopped at any row in doubt. With memos, on four shared cores, 12,462 of 250,000 rows were left when some had waited too long in the writer's own queue. Now it halves that queue and goes on.
+
+Each figure is one run, on four cores of a machine whose load was about 70, with a new wallet in every row. So trust the CPU time more than the wall time.
+
+| rows | memos | on the same cores | wall | the desk's CPU |
+| --- | --- | --- | --- | --- |
+| 250,000 | no | five operators, eight tellers | 19 s | 19 s |
+| 1,000,000 | no | one operator, tellers stopped | 34 s | 73 s |
+| the same again, all paid | no | the same | 8 s | 13 s |
+| 1,000,000, through the API | yes | the same | 109 s; 133 s beside a build | 191 s |
+
+So a million rows with memos missed the minute here. A memo costs about 120 µs more, since it is signed and sealed to its own wallet. That work is spread over all cores, and was not timed on a larger machine.
+
+## Controls
+
+- **In the account's own record,** and not beside it. So an ordinary order reads and writes no more than before.
+- **Set by a note,** since a command that wrote the teller's chain would fence it, and a port would reach only one host. A slip has no countersignature, so its signer could be a replaced key.
+  A tag under the present signer's seed shuts that out.
+- **By version, and not by time.** Notes come in any order, and a thaw that waited must not undo a later freeze. The price is that the command first reads the chain since its last archive.
+- **A desk's limits are a rule of money,** and not a counter in the API. A counter would forget the day at a restart, and count repeats.
+
 ## Limits
 
 - Only a desk asks, and only a wallet's account pays.
 - A desk that leaves does not hand its sales to its heir, which can pay back only by an ordinary payment.
 - A refund that comes back still counts.
 - A link opens one operator's page. A wallet that lives at another's pastes it under **To**.
+- A file that is run again under another `--id` pays again. Months' names are known in seven languages. A paid row whose memo a spreadsheet has changed stops the file until it is restored or deleted.
+- Limits count what was paid while they were set, and not what came back. A desk's do not bind whoever has its key, nor the settling of an earlier release's unproved return.

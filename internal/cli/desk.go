@@ -42,6 +42,8 @@ idempotency key that the earlier one paid is not paid again.
 	listen := cmd.Flags().String("listen", "127.0.0.1:0", "the API's loopback `host:port`; port 0 picks a free one")
 	admin := cmd.Flags().String("admin", "", "a `host:port` on which other machines may read /healthz and /metrics, and nothing else, such as 0.0.0.0:7502")
 	secret := cmd.Flags().String("secret", "", "the `file` of the API's bearer secret, made if it is missing (default one in --state)")
+	readSecret := cmd.Flags().String("read-secret", "", "the `file` of a second secret, which can only read; made if it is missing")
+	addLimitFlags(cmd)
 	history := cmd.Flags().Uint32("max-history-mib", 0, "delete the oldest handled events, and so their memos, to keep about this many `MiB` (default: keep all)")
 	noBookmark := cmd.Flags().Bool("no-bookmark", false, "the software never moves the bookmark: go on consuming past 128 MiB of unhandled notes, though a standby then lacks the oldest")
 	cmd.Flags().Bool(yieldFlag, false, "exit with 5 if the desk was last started elsewhere, or once it is fenced; for a service that restarts")
@@ -62,6 +64,11 @@ idempotency key that the earlier one paid is not paid again.
 			progress(cmd, "%s", describePolicy(stated.chosen))
 		}
 		cfg.Writer, err = s.writerOptions()
+		if err != nil {
+			return err
+		}
+		cfg.ReadSecretFile = *readSecret
+		cfg.Limits, err = withLimitFlags(cmd, nil)
 		if err != nil {
 			return err
 		}

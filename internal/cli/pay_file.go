@@ -37,7 +37,9 @@ func (s *session) payFile(path string) error {
 		return flagError("file", payfile.ErrTooLarge)
 	}
 	told, err := s.payRows(file, run.Value.String())
-	if err != nil {
+	if client.IsOverLimit(err) || errors.Is(err, deskd.ErrOverLimit) {
+		return exitWith(statusRefused, err)
+	} else if err != nil {
 		return err
 	}
 	var text strings.Builder

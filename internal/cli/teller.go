@@ -26,7 +26,7 @@ func tellerCommand() *cobra.Command {
   noterelay account found --name treasury --out treasury.toml *.card
   noterelay teller run --account treasury.toml --key tellers`,
 	}
-	cmd.AddCommand(tellerRunCommand(), tellerRecoverCommand())
+	cmd.AddCommand(tellerRunCommand(), tellerControlCommand(), tellerRecoverCommand())
 	return cmd
 }
 

@@ -81,6 +81,8 @@ func (d *Draft) book(note *Note) Verdict {
 		return d.order(note.From, s)
 	case *slip.Inquiry:
 		return d.inquiry(note.From, s)
+	case *slip.Control:
+		return d.control(note.From, s)
 	case *slip.Transfer:
 		return d.transfer(note, s)
 	case *slip.Return:

@@ -23,6 +23,10 @@ type Facts struct {
 	Policy    ledger.Policy   // with its senders in order
 	// Trusted has the treasuries that a lone key trusts, each with its tellers.
 	Trusted map[format.Hash][]format.Address
+	// ControlKey is the seed of the key that signs the chain, so one that was replaced can set no controls.
+	ControlKey [32]byte
+	// Limits bound what this writer pays.
+	Limits []slip.Limit
 
 	Now      slip.Time
 	LowDisks bool

@@ -2,6 +2,7 @@ package money
 
 import (
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/slip"
 )
 
@@ -28,6 +29,8 @@ func (d *Draft) Pay(batch ...Payment) Verdict {
 				return reason
 			} else if d.facts.isTeller() || !d.debit(p.Asset, amountOf(&t.Payment)) { // all that a teller has is its wallets'
 				return slip.LowBalance
+			} else if reason := d.Spend(p.Asset, p.Amount, ledger.Sum{Lo: p.Amount}); reason != slip.None {
+				return reason
 			} else if reason := d.forward(t, false); reason != slip.None {
 				return reason
 			}

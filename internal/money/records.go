@@ -45,6 +45,10 @@ type Account struct {
 	// These are kept only until it is open.
 	Swept ledger.Balances // the part of Balances that sweeps brought
 	Desk  deskKind        // if its key has turned out to be one's
+
+	// These take no bytes until controls are set, and no read of their own.
+	Controls slip.Controls
+	spent    spending
 }
 
 // AccountKey holds a wallet's Account.
@@ -67,6 +71,10 @@ func (a *Account) Code(c *codec.Coder) {
 	if !open {
 		a.Swept.Code(c)
 		codec.Uint(c, &a.Desk)
+	}
+	if a.Controls.Version > 0 || c.More() {
+		a.Controls.Code(c)
+		a.spent.Code(c)
 	}
 	if c.Decoding() && len(a.Balances) > slip.MaxAccountAssets {
 		c.Fail(errors.New("an account has too many assets"))

@@ -38,6 +38,9 @@ func (d *Draft) Settle(key string, s Settlement) Verdict {
 		case d.facts.Account != nil: // all that a lone key has is its own
 			d.put(settledKey(s.Ref), &held.Owner)
 		}
+		if reason := d.Spend(p.Asset, p.Amount, ledger.Sum{Lo: p.Amount}); reason != slip.None {
+			return reason
+		}
 		return d.forward(&slip.Transfer{Payment: p}, false)
 	})
 }

@@ -164,6 +164,9 @@ func (d *Draft) decide(a *account, from format.Address, o *slip.Order) Verdict {
 		case !d.debitAccount(payer, o.Asset, amountOf(&t.Payment)):
 			return slip.LowBalance
 		}
+		if barred := payer.allow(o, d.facts.Now); barred != slip.None {
+			return barred
+		}
 		conclude(payer, advice)
 		return d.forward(t, true)
 	})

@@ -12,6 +12,7 @@ export const obstacles: Partial<Record<Obstacle, string>> = {
   no_answer: "Too few operators answered in time.",
   teller_silent: "The teller that keeps your money has not answered.",
   expired: "The order reached your teller too late. If that happens again, check this device's clock.",
+  frozen: "Your account is frozen. Its money stays there. Ask your treasury to release it.",
   claimed: "The recipient has collected it meanwhile.",
   too_soon: "The recipient still has time to collect it.",
   paid_since: "It was not repeated, because this wallet had made another payment by then.",

@@ -32,6 +32,10 @@ const obstacles: Record<number, Obstacle> = {
   [reasons.payeeLeft]: "recipient_left",
   [reasons.payeeFull]: "recipient_full",
   [reasons.longMemo]: "disks_full",
+  [reasons.frozen]: "frozen",
+  [reasons.overPaymentLimit]: "over_limit",
+  [reasons.overDailyLimit]: "over_limit",
+  [reasons.barredAsset]: "over_limit",
 };
 
 export const refusalFor = (reason: number): Verdict => ({

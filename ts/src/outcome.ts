@@ -21,6 +21,8 @@ export type Obstacle =
   | "expired"
   | "claimed"
   | "too_soon"
+  | "frozen"
+  | "over_limit"
   | "rival"
   | "interrupted"
   | FailureClass;

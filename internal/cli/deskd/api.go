@@ -39,6 +39,7 @@ type api struct {
 	monitor *monitor
 
 	writeStatement Statement
+	readSecret     string // empty if there is none
 
 	openBytes atomic.Int64
 	payout    sync.Mutex
@@ -100,8 +101,12 @@ func (a *api) admit(r *http.Request) error {
 		return errForbidden
 	case unguarded[r.Pattern] || localapi.Shows(r, a.secret):
 		return nil
+	case a.readSecret == "" || !localapi.Shows(r, a.readSecret):
+		return errUnauthorized
+	case r.Method != http.MethodGet:
+		return errReadOnly
 	}
-	return errUnauthorized
+	return nil
 }
 
 func reply(w http.ResponseWriter, value any) error {
@@ -111,7 +116,7 @@ func reply(w http.ResponseWriter, value any) error {
 
 func fail(w http.ResponseWriter, body answer, err error) {
 	for _, kind := range failures {
-		if errors.Is(err, kind.is) || kind.is == errInternal {
+		if errors.Is(err, kind.is) || kind.is == ErrOverLimit && client.IsOverLimit(err) || kind.is == errInternal {
 			body.Code, body.Error = kind.code, err.Error()
 			if kind.is == errUnauthorized {
 				w.Header().Set("WWW-Authenticate", "Bearer")

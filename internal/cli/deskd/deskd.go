@@ -47,6 +47,9 @@ type Config struct {
 	Log        *slog.Logger
 	Statement  Statement            // serves GET /v1/statement
 	Ready      func(Endpoint, Info) // called once the desk is the writer, and serves
+	// ReadSecretFile, if set, has a second secret, which allows only GET.
+	ReadSecretFile string
+	Limits         []client.Limit
 	// Announce, if set, is called just before Ready. With confirm it can learn whether the desk is still the writer.
 	Announce func(confirm func(context.Context) error)
 	// MaxHistory bounds the stored events that are handled, in bytes, so that the state folder stops growing with them.
@@ -162,6 +165,9 @@ func (d *desk) openWriter(ctx context.Context) (err error) {
 
 // claim fails if the desk would not know whom to credit.
 func (d *desk) claim(ctx context.Context, stated func() bool) error {
+	if err := d.writer.SetLimits(d.Limits); err != nil {
+		return err
+	}
 	if err := d.writer.Claim(ctx); err != nil {
 		return err
 	}
@@ -193,6 +199,12 @@ func (d *desk) check(ctx context.Context) (err error) {
 		return err
 	}
 	d.secret, err = localapi.LoadSecret(d.SecretFile)
+	if err == nil && d.ReadSecretFile != "" {
+		d.readSecret, err = localapi.LoadSecret(d.ReadSecretFile)
+	}
+	if err == nil && d.readSecret == d.secret {
+		err = errors.New("the secret that only reads is the one that pays: name a new file for it")
+	}
 	if err != nil {
 		return invalid(err)
 	}

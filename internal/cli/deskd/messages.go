@@ -77,11 +77,15 @@ type answer struct {
 var (
 	errUnauthorized = errors.New("send the header 'Authorization: Bearer SECRET', with the contents of the desk's secret file")
 	errForbidden    = errors.New("the API serves programs on this machine, not web pages: use a loopback address, and send no Origin")
+	errReadOnly     = errors.New("this secret can only read")
 	errNotFound     = errors.New("there is no such operation: GET /openapi.json lists them")
 	errCutOff       = errors.New("the desk has not heard from a majority of the operators lately: see 'noterelay status'")
 	errFull         = errors.New("the desk has too many requests open, and has not taken this one: repeat it in a moment")
 	errInternal     = errors.New("the desk failed")
 )
+
+// ErrOverLimit is what a Remote says where client.IsOverLimit holds at the desk.
+var ErrOverLimit = errors.New("the payment is over a limit")
 
 // failures gives errors their codes. The first that matches wins.
 var failures = []struct {
@@ -91,6 +95,7 @@ var failures = []struct {
 }{
 	{errUnauthorized, "unauthorized", http.StatusUnauthorized},
 	{errForbidden, "forbidden", http.StatusForbidden},
+	{errReadOnly, "read_only", http.StatusForbidden},
 	{errNotFound, "not_found", http.StatusNotFound},
 	{client.ErrUnknownKey, "unknown_id", http.StatusNotFound},
 	{client.ErrNotPaid, "not_paid", http.StatusNotFound},
@@ -99,6 +104,7 @@ var failures = []struct {
 	{client.ErrInvalid, "invalid", http.StatusBadRequest},
 	{client.ErrOverdraft, "overdraft", http.StatusUnprocessableEntity},
 	{client.ErrOverRefund, "over_refund", http.StatusUnprocessableEntity},
+	{ErrOverLimit, "over_limit", http.StatusUnprocessableEntity},
 	{client.ErrClaimed, "claimed", http.StatusUnprocessableEntity},
 	{client.ErrTooSoon, "too_soon", http.StatusUnprocessableEntity},
 	{client.ErrRefused, "refused", http.StatusUnprocessableEntity},

@@ -70,45 +70,61 @@ const (
 	NoSuchSale
 	OverRefund
 	ManyRefunds
+
+	// Why controls refuse a payment.
+	Frozen
+	OverPaymentLimit
+	OverDailyLimit
+	BarredAsset
+
+	// The answers to a Control.
+	ControlsSet
+	ControlsChanged
 )
 
 var reasonTexts = map[Reason]string{
-	None:          "",
-	LowBalance:    "the balance is too low",
-	Expired:       "the order's deadline had passed",
-	OtherTerms:    "the id was used for a different payment",
-	PayeeLeft:     "the desk to pay has left its treasury",
-	PayeeFull:     "the mailbox of the address to pay is full",
-	PayeeIsTeller: "the address to pay is a teller's, and tellers do not trade",
-	FormerBank:    "the address to pay is no longer a bank of the treasury",
-	FromBank:      "a bank of the treasury cannot spend a wallet's account",
-	NoTellers:     "the treasury has no tellers, so it cannot pay a wallet: propose a change of members that adds them",
-	LongMemo:      "the operators' disks are too full for so long a memo",
-	Untrusted:     "the recipient does not credit this sender",
-	TurnedDown:    "the application turned it down",
-	DeskDirect:    "a direct note from a desk debits nothing, so it is only a message",
-	ReplacedKey:   "the sender has replaced the key that signed it",
-	ManyAssets:    "the recipient cannot hold more assets, or more of this one",
-	Misrouted:     "it was sent to a key that has no part in it",
-	Unreadable:    "it cannot be read",
-	NeverPaid:     "it returns more than its sender was paid",
-	NotOwed:       "the desk does not owe the sender that much",
-	AtHome:        "its money is in the payee's account at a teller",
-	Recalled:      "its payer recalled it",
-	PayeeIsDesk:   "the address is a desk's, and was paid as a wallet",
-	Claimed:       "the payee has claimed the money",
-	TooSoon:       "the treasury's period for claiming has not passed",
-	NoSuchCredit:  "the payee's teller knows of no such unclaimed payment",
-	NoHeir:        "it belongs to a desk that has left with no heir",
-	PayerUnproved: "it returns a payout that a desk passed on, and only its sender says that it was this wallet's",
-	Unclaimed:     "the payee has not claimed the money",
-	OrderPaid:     "the order was paid",
-	AlreadyPaid:   "the request had been paid already",
-	NoSuchSale:    "the payee has paid no such request",
-	OverRefund:    "the refunds would come to more than was paid",
-	ManyRefunds:   "the sale has had too many refunds",
-	Paced:         "too many keys that were never paid have sent orders",
-	Unproved:      "it may bring back a payment of an earlier release, and is in suspense until someone settles it",
+	None:             "",
+	LowBalance:       "the balance is too low",
+	Expired:          "the order's deadline had passed",
+	OtherTerms:       "the id was used for a different payment",
+	PayeeLeft:        "the desk to pay has left its treasury",
+	PayeeFull:        "the mailbox of the address to pay is full",
+	PayeeIsTeller:    "the address to pay is a teller's, and tellers do not trade",
+	FormerBank:       "the address to pay is no longer a bank of the treasury",
+	FromBank:         "a bank of the treasury cannot spend a wallet's account",
+	NoTellers:        "the treasury has no tellers, so it cannot pay a wallet: propose a change of members that adds them",
+	LongMemo:         "the operators' disks are too full for so long a memo",
+	Untrusted:        "the recipient does not credit this sender",
+	TurnedDown:       "the application turned it down",
+	DeskDirect:       "a direct note from a desk debits nothing, so it is only a message",
+	ReplacedKey:      "the sender has replaced the key that signed it",
+	ManyAssets:       "the recipient cannot hold more assets, or more of this one",
+	Misrouted:        "it was sent to a key that has no part in it",
+	Unreadable:       "it cannot be read",
+	NeverPaid:        "it returns more than its sender was paid",
+	NotOwed:          "the desk does not owe the sender that much",
+	AtHome:           "its money is in the payee's account at a teller",
+	Recalled:         "its payer recalled it",
+	PayeeIsDesk:      "the address is a desk's, and was paid as a wallet",
+	Claimed:          "the payee has claimed the money",
+	TooSoon:          "the treasury's period for claiming has not passed",
+	NoSuchCredit:     "the payee's teller knows of no such unclaimed payment",
+	NoHeir:           "it belongs to a desk that has left with no heir",
+	PayerUnproved:    "it returns a payout that a desk passed on, and only its sender says that it was this wallet's",
+	Unclaimed:        "the payee has not claimed the money",
+	OrderPaid:        "the order was paid",
+	AlreadyPaid:      "the request had been paid already",
+	NoSuchSale:       "the payee has paid no such request",
+	OverRefund:       "the refunds would come to more than was paid",
+	ManyRefunds:      "the sale has had too many refunds",
+	Frozen:           "the account is frozen",
+	OverPaymentLimit: "it is over the limit for one payment",
+	OverDailyLimit:   "it would pass the limit for one day",
+	BarredAsset:      "the payer's limits allow no payment of this asset",
+	ControlsSet:      "the controls are set",
+	ControlsChanged:  "another change of the controls came first",
+	Paced:            "too many keys that were never paid have sent orders",
+	Unproved:         "it may bring back a payment of an earlier release, and is in suspense until someone settles it",
 }
 
 // Code implements codec.Value.

@@ -1,6 +1,6 @@
 package breaks
 
-// inRetail is inEconomy for the runs that have tills.
+// inRetail is inEconomy for the runs that have tills and controls.
 func inRetail(name, symptom, file, old, replacement string) breakage {
 	return broken(name, "economy.TestRetailBreaksNoRule", symptom, edit{"money/" + file, old, replacement})
 }
@@ -12,4 +12,13 @@ var retailRules = []breakage{
 	inRetail("a refund ignores the earlier ones", "false refund", "sales.go", "p.Amount > sale.Amount-sale.Refunded", "p.Amount > sale.Amount"),
 	inRetail("a refund's total forgets the earlier ones", "false refund", "sales.go", "sale.Refunded + p.Amount", "p.Amount"),
 	inRetail("anybody can be refunded", "false refund", "sales.go", "|| p.To != sale.Payer ", ""),
+
+	inRetail("a frozen wallet pays", "controls broken", "controls.go", "if a.Controls.Frozen {", "if false {"),
+	inRetail("a payment has no limit", "controls broken", "controls.go", "largest > limits[i].Payment", "false"),
+	inRetail("a day's payments are not added up", "controls broken", "controls.go", "total = total.AddWrap(s.sums.Of(asset))", ""),
+	inRetail("a day never ends", "controls broken", "controls.go", "today > s.day", "s.day == 0"),
+	inRetail("a slow clock begins a day again", "controls broken", "controls.go", "today > s.day", "today != s.day"),
+	inRetail("anybody can set controls", "controls broken", "controls.go", "!hmac.Equal(c.Tag[:], tag[:])", "len(tag) == 0"),
+	inRetail("a late control undoes a newer one", "controls broken", "controls.go", "c.Version == now.Version+1", "c.Version > 0"),
+	inRetail("a desk's day is not recorded", "controls broken", "controls.go", "d.put(spendingKey, &spent)", ""),
 }

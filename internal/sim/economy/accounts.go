@@ -28,6 +28,8 @@ type account struct {
 	latest   slip.Time
 	verdicts map[slip.Ref]verdict
 	credits  map[slip.Recall]*credit // from before it was open
+
+	allowance allowance
 }
 
 type verdict struct {
@@ -118,6 +120,8 @@ func (j judge) bookedAtTeller() {
 		}
 	case *slip.Recall:
 		j.recall(s)
+	case *slip.Control:
+		j.control(s)
 	case *slip.Question:
 		j.question(s)
 	case *slip.Sweep:
@@ -243,6 +247,7 @@ func (j judge) newOrder(a *account, o *slip.Order, paid bool) {
 	case !paid && j.verdict.Outcome != money.Refused, v.reason == slip.Expired && !late, v.reason == slip.LowBalance && !poor:
 		fail("false verdict", "%v's new order gets %+v", a.holder, j.verdict)
 	}
+	j.checkControls(a, o, paid)
 	a.open, a.verdicts[o.Ref], a.latest = true, v, max(a.latest, o.Ref.Time())
 	event, debit := slip.Refused, int64(0)
 	if paid {

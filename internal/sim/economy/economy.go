@@ -25,7 +25,7 @@ type Config struct {
 	Steps int
 	// OnProtocol has the real protocol carry the notes, on nodes that crash now and then.
 	OnProtocol bool
-	// Retail adds payment requests and refunds.
+	// Retail adds payment requests, refunds and controls.
 	Retail bool
 	// Trace, if set, gets each transition that the rules make.
 	Trace io.Writer
@@ -138,7 +138,9 @@ func Run(config Config) (counts map[string]int, err error) {
 		e.startProtocol()
 	}
 	e.closes = closes{rand: rand.New(rand.NewPCG(config.Seed, 3)), last: map[*party]*books.Cut{}, openings: map[*party]sums{}}
-	e.sales = map[saleName]*sale{}
+	if config.Retail {
+		e.now, e.sales, e.limited.Limits = retailStart, map[saleName]*sale{}, deskLimits
+	}
 	e.found()
 	e.leaveEarlierMoney()
 	for range config.Steps {

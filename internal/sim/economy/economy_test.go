@@ -62,6 +62,8 @@ func TestRetailBreaksNoRule(t *testing.T) {
 	report(t, runModel(t, max(*seeds/3, 1), true), []string{
 		"transfer sent back: " + slip.AlreadyPaid.String(), "refund paid: ", "refund waits: ", "books closed",
 		"refund refused: " + slip.OverRefund.String(), "refund refused: " + slip.NoSuchSale.String(),
+		"order refused: " + slip.Frozen.String(), "order refused: " + slip.OverPaymentLimit.String(), "order refused: " + slip.OverDailyLimit.String(),
+		"order refused: " + slip.BarredAsset.String(), "control read: " + slip.ControlsChanged.String(), "control read: " + slip.Misrouted.String(),
 	})
 }
 

@@ -70,6 +70,7 @@ func (j judge) began() {
 		if j.p.isTeller() {
 			fail("a teller trades", "%v pays out of its wallets' money", j.p)
 		}
+		j.checkLimits(payment.Asset, payment.Amount)
 		if payment.Refunds != "" {
 			j.refunded(payment)
 		}
@@ -96,6 +97,7 @@ func (j judge) began() {
 		return
 	}
 	j.settlements[j.settled.Ref] = j.p
+	j.checkLimits(j.settled.Asset, j.settled.Amount)
 	if !j.transfers() {
 		j.creditWallet(j.p, *j.settled)
 	}

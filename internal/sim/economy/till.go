@@ -26,11 +26,12 @@ type sale struct {
 type retail struct {
 	requests []*till.Request
 	sales    map[saleName]*sale
+	limited  allowance // the first desk's
 }
 
 func (e *economy) actInRetail() {
 	if len(e.home.Tellers.Addresses) > 0 && e.chance(0.3) {
-		pick(e, []func(){e.payRequest, e.payRequest, e.refund})()
+		pick(e, []func(){e.payRequest, e.payRequest, e.payRequest, e.payRequest, e.refund, e.refund, e.control})()
 	}
 }
 

@@ -59,6 +59,10 @@ func (e *economy) draft(p *party) *transition {
 		Full:      func(a format.Address) bool { return e.byAddress[a].full },
 		MayReturn: func(format.Address, bool) bool { return !paced },
 	}
+	facts.ControlKey = p.key.Seed()
+	if p == e.home.members[0] {
+		facts.Limits = e.limited.Limits
+	}
 	if paced {
 		facts.Strangers = e.rand.IntN(2)
 	}

@@ -38,6 +38,12 @@ const texts = {
   noSuchSale: "the payee has paid no such request",
   overRefund: "the refunds would come to more than was paid",
   manyRefunds: "the sale has had too many refunds",
+  frozen: "the account is frozen",
+  overPaymentLimit: "it is over the limit for one payment",
+  overDailyLimit: "it would pass the limit for one day",
+  barredAsset: "the payer's limits allow no payment of this asset",
+  controlsSet: "the controls are set",
+  controlsChanged: "another change of the controls came first",
 };
 
 export const reasons = Object.fromEntries(Object.keys(texts).map((name, number) => [name, number])) as Record<keyof typeof texts, number>;

@@ -106,6 +106,14 @@ export const Slip = union({
     version: u64,
   }),
   question: struct({ ...recall, asked: Ref }),
+  control: struct({
+    ref: Ref,
+    wallet: Address,
+    version: u64,
+    frozen: bool,
+    limits: list(struct({ asset: bytes(32), payment: u64, day: u64 }), 64),
+    tag: Hash,
+  }),
 });
 export type Slip = Of<typeof Slip>;
 export type SlipOf<T extends Slip["type"]> = Extract<Slip, { type: T }>;
@@ -137,4 +145,4 @@ function named(slip: Slip): Uint8Array[] {
 
 /** Reports whether an output, or else a direct note, may hold a slip. Only an output carries value. */
 export const fits = (slip: Slip, output: boolean): boolean =>
-  (slip.type === "recall" || output !== ["order", "inquiry", "question"].includes(slip.type)) && named(slip).every(usable);
+  (slip.type === "recall" || output !== ["order", "inquiry", "question", "control"].includes(slip.type)) && named(slip).every(usable);

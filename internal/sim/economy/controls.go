@@ -1,0 +1,76 @@
+package economy
+
+import (
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/money"
+)
+
+// retailStart puts a midnight in the middle of a run.
+const retailStart = 22*time.Hour + 11*time.Minute
+
+// deskLimits are those of the first desk.
+var deskLimits = []slip.Limit{{Asset: "USD", Payment: 200, Day: 600}, {Asset: "EUR", Payment: 150, Day: slip.Unlimited}}
+
+// An allowance is the oracle's record of what a payer may still pay.
+type allowance struct {
+	slip.Controls
+	day   time.Time
+	spent sums
+}
+
+// take reports whether a payment is allowed, and counts it if it was made.
+func (a *allowance) take(now slip.Time, asset string, amount uint64, made bool) bool {
+	day, spent := time.UnixMilli(int64(now)).Truncate(24*time.Hour), sums{}
+	if !day.After(a.day) {
+		day, spent = a.day, a.spent
+	}
+	fits := len(a.Limits) == 0 || slices.ContainsFunc(a.Limits, func(l slip.Limit) bool {
+		return l.Asset == asset && amount <= l.Payment && uint64(spent[asset])+amount <= l.Day
+	})
+	if made && len(a.Limits) > 0 {
+		spent.add(asset, int64(amount))
+		a.day, a.spent = day, spent
+	}
+	return fits && !a.Frozen
+}
+
+// control sets a wallet's controls, as its teller's keeper or as a forger. Several may be on their way.
+func (e *economy) control() {
+	wallet := pick(e, e.wallets[:3])
+	home := e.homeOf(e.home, wallet.address)
+	c := &slip.Control{Ref: e.newRef(home), Wallet: wallet.address}
+	c.Version, c.Frozen = e.oracle.account(home, wallet.address).allowance.Version+1, e.chance(0.2)
+	for _, asset := range assets {
+		if e.chance(0.8) {
+			c.Limits = append(c.Limits, slip.Limit{Asset: asset, Payment: 30 + e.rand.Uint64N(40), Day: 40 + e.rand.Uint64N(100)})
+		}
+	}
+	c.Tag = money.ControlTag(pick(e, []*party{home, home, home, wallet}).key.Seed(), e.agent.address, *c)
+	e.post(&letter{from: e.agent, to: home, slip: c})
+}
+
+func (j judge) control(c *slip.Control) {
+	a := &j.account(j.p, c.Wallet).allowance
+	if c.Tag == money.ControlTag(j.p.key.Seed(), j.arrival.from.address, *c) && c.Version == a.Version+1 {
+		a.Controls = c.Controls
+	}
+}
+
+// checkControls judges the verdict on a new order.
+func (j judge) checkControls(a *account, o *slip.Order, paid bool) {
+	allowed := a.allowance.take(j.facts.Now, o.Asset, o.Amount, paid)
+	barred := slices.Contains([]slip.Reason{slip.Frozen, slip.BarredAsset, slip.OverPaymentLimit, slip.OverDailyLimit}, j.verdict.Reason)
+	if paid && !allowed || barred && allowed {
+		fail("controls broken", "%v's order %+v gets %+v under %+v", a.holder, o, j.verdict, a.allowance)
+	}
+}
+
+// checkLimits judges a desk's payment.
+func (j judge) checkLimits(asset string, amount uint64) {
+	if len(j.facts.Limits) > 0 && !j.e.limited.take(j.facts.Now, asset, amount, true) {
+		fail("controls broken", "%v pays %d %s under %+v", j.p, amount, asset, j.e.limited)
+	}
+}
