@@ -73,7 +73,24 @@ The load process cannot offer the workload's 25,000 notes a second from two core
 **The p99 is not shown to be flat.** The load process was near the limit of its cores, and more so with a backlog to remember and 25 notes in each poll. It needs a quiet machine and more cores for the load.
 
 `BenchmarkAdvices`, with 800,000 waiting, follows a note through its life: 3.6 µs of the loop to add it, 7.0 to read and clear it, and 14 µs of CPU in all.
-A trial, which is not in the program, cleaned a segment at half garbage while its notes still go, in place of a third. That took the bytes written from 995 to 876 a note. The segments then held 1.49 times what waits, against 1.45.
+Cleaning a segment at half garbage while its notes still go, in place of a third, took the bytes written from 995 to 876 a note. The segments then held 1.49 times what waits, against 1.45.
+Wallets' advices always still go, only slowly, and there room matters more than writes. So that now holds only for a segment that loses a 256th in 2 s, which was not timed again.
+
+## At full size
+
+`many-waiting.json` at `facd6039`, cut to 30 s, on a quiet machine with 2 cores a node. Three runs each, in turn, with no violation:
+
+| waiting | µs a note, of all five nodes | ack p99, ms | polls' p99, ms | largest node, MiB |
+| --- | --- | --- | --- | --- |
+| none | 203, 198, 195 | 25.0, 23.5, 23.3 | 29 to 32 | 937 to 941 |
+| 12 million | 225, 217, 223 | 26.1, 25.4, 25.9 | 39 to 44 | 937 to 1,035 |
+
+So the p99 is within 20%, and the CPU is 13% higher, which misses 10%.
+
+A profile of one operator with 6 million waiting shows where that goes. Reading the polls' notes took 6% of the node, at about 7 µs each. Finding their mailboxes took 4%, at 40 µs each. Merges took 4%, and those most likely were left over from the fill.
+Half of a note's read is its one system call. Only sorting the notes themselves by mailbox could save much more, so nothing was changed.
+
+The page cache was not confined. In its place, that run was repeated with the cache of all segments and sheets emptied every 8 s. A note then cost 110 µs against 96, and the ack p99 was 141 ms against 156, which was mostly the load's own.
 
 ## Wrong guesses
 
@@ -84,11 +101,11 @@ A trial, which is not in the program, cleaned a segment at half garbage while it
   The trial also drew every simulated schedule anew, and `TestPeersThatAreAllSlowAreSentEverything` then failed. Without the trial, its load fetches pages on 4 of 30 other schedules. That is open.
 - Dead rows seemed harmless. But a shard that moves away and back gets its positions again, and a merge that took a lane's rows sheet by sheet wrote them out of order. Reading the code found that, and no seed had.
 
-## Writing each byte once: not built
+## Writing each byte once
 
-A note that waits is still written to the log and then to a segment. To skip the log, a round would have to sync the segment too. A trial wrote 48 KiB to a log, against 32 to it and 16 to a growing file at the same time.
+On a fast disk, a note that waits is written to the log and then to a segment. To skip the log, a round would have to sync the segment too. A trial wrote 48 KiB to a log, against 32 to it and 16 to a growing file at the same time.
 In three runs the median sync went from 0.15 to 0.18 ms to 0.35, and the p99 from about 3 ms to 4.7 to 5.8. Every acknowledgment would pay that, to save at most the third of the bytes that segments took in `disk-bound.json`.
-It might pay on a slow disk alone, which was not tried.
+So it is done [only on a slow disk](slow-disks.md).
 
 ## An ageing store, measured again
 
@@ -96,8 +113,7 @@ It might pay on a slow disk alone, which was not tried.
 The tables grew for two minutes, and then stayed between 134 and 206 MiB. Of the 89 MiB that were live at the end, 82 were transitions. Passes took 6 s of the loop's 57. The p99 was the load's own, from 0.3 to 3.4 s with no upward trend.
 Nothing that [still grows](tiers.md#the-exact-state) was changed.
 
-The archive took 980 bytes a note there, with 3.3 notes to a transition. A trial, which is not in the program, coded an id's time as a step, and the hash of no outputs once. That took the packs' test from 119 bytes a note to 112, and was not timed on processes.
-The rest is in the transitions' changes, and in how few notes share one.
+The archive took 980 bytes a note there, with 3.3 notes to a transition. [Later work](ageing.md) counted those bytes.
 
 ## What is left
 
@@ -105,4 +121,3 @@ The rest is in the transitions' changes, and in how few notes share one.
 - A fetch reads the whole mailbox, though a wallet mostly wants its newest note.
 - A fetch loads the wallet's chain, so the next note that is filed for it brings on a sweep, which reads up to 16 notes again.
 - The list of the fullest mailboxes can miss one with under 256 runs in each sheet.
-- No run had less memory for the page cache than its store took.
