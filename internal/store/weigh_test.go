@@ -12,7 +12,7 @@ import (
 
 func TestAPrefixWeighsAboutWhatItHolds(t *testing.T) {
 	s := mustOpen(t, vfs.NewMem(), busy)
-	defer s.Close()
+	defer func() { try.OK(t, s.Close()) }()
 	held := map[string]struct{ keys, size int }{"aa": {3, 50_000}, "ab": {5000, 100}, "b\xff": {5000, 2000}}
 	for prefix, h := range held {
 		for i := range uint64(h.keys) {

@@ -61,10 +61,6 @@ func (p *Pins) Homes(shards int, nodes []uint32) []uint32 {
 	return homes
 }
 
-func (p *Pins) pinsTo(shard format.Shard, node uint32) bool {
-	return slices.ContainsFunc(p.List, func(pin Pin) bool { return pin.Shard == shard && pin.To == node })
-}
-
 // Next returns the next pins, which give these homes.
 func (p *Pins) Next(nodes, homes []uint32) Pins {
 	next := Pins{Nodes: nodes}
