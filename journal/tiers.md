@@ -96,7 +96,7 @@ Built and on by default: the folder and the bucket, packs, dropping and pruning,
 
 These limits remain.
 
-- **The store still grows with chains.** A chain keeps its record, its last transition, up to 15 that are not archived, and up to 1,024 since its checkpoint or snapshot. Side chains have one transition, so an id of a wallet's own and the pages of a desk's archives stay hot.
+- **The store still grows with chains.** A chain keeps its record, its last transition, up to 15 that are not archived, and up to 1,024 since its checkpoint or snapshot. Most wallets now keep [one or two](ageing.md). Side chains have one transition, so an id of a wallet's own and the pages of a desk's archives stay hot.
   The list of packs takes about 50 bytes for each.
 - A note that waits for ever at the front of a mailbox holds that horizon still. The chain's ids then stay, at 32 bytes each.
 - While no archive answers, a mailbox with an old note in it gives its fresh ones, and then an error in place of its end. A desk then cannot start on a new folder, if it must read further back than the store reaches.
