@@ -52,7 +52,7 @@ groups:
       - alert: NoterelayDisksMayBeOld
         expr: time() - noterelay_unproven_resume_timestamp_seconds < 3600
         labels: {severity: ticket}
-        annotations: {summary: "Writes resumed from a majority of disks that nothing could vouch for. Ask whether those were restored."}
+        annotations: {summary: "Writes resumed from disks that too few other operators could vouch for. Ask whether those were restored."}
 
       - alert: NoterelayDiskFull
         # A node that keeps running into a quota may be up again at every scrape.

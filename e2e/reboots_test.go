@@ -195,10 +195,12 @@ func TestADurableCounterOutlastsAPowerCutAndRevealsARestore(t *testing.T) {
 	image := m.image(0)
 	m.boot(0, 1, 2)
 	m.receive(m.desk(0), before, m.pay())
+	m.ask(0, "status").prints("together with its durable counter")
 
 	m.kill(0, 1, 2)
 	try.OK(t, m.local.Node(0, 0).Rollback(image))
 	m.boot(0, 3, 4)
 	m.awaitWait(0, "Its disk is empty or old")
 	m.awaitVoters(3, 4)
+	m.run("status", "--json", "--network", m.networkFile(), "--token", "net/token").prints(`"majority_resumes_after_power_cut":false`)
 }

@@ -20,17 +20,23 @@ import (
 
 func nodeInitCommand(path *string) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "init --config FILE [--nodes N]",
+		Use:   "init --config FILE [--nodes N] [--durable-counter FOLDER --never-restored]",
 		Short: "Create a node's first disk, once, when the network is founded",
 		Long: `Create a node's first disk, which claims to have missed nothing. Run it for each of the
 operator's first nodes when the network is founded. It leaves a mark beside the
 configuration, and refuses to run twice. If the other operators show that the network
 has begun, it makes no disk, and the node catches up from them.
-After losing a disk, just run the node.`,
+After losing a disk, just run the node.
+
+After a power cut of all, writes wait for every operator. With durable counters, a
+majority resumes alone. But a counter that is restored with its data can lose
+acknowledged notes, so choose one only if no backup or snapshot includes its volume.`,
 		Example: "  noterelay node init --config node.toml",
 	}
 	nodes := cmd.Flags().Int("nodes", 1, "how many nodes the operator starts with; the same for each of them")
 	ifNew := cmd.Flags().Bool("if-new", false, "do nothing if the mark is there; for a step that runs before every start")
+	counter := cmd.Flags().String("durable-counter", "", "keep the write counter in this `folder`, on a volume of its own; it is saved in the configuration")
+	neverRestored := cmd.Flags().Bool("never-restored", false, "state that no backup, snapshot or restore will ever include that folder")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		_, config, err := loadNode(cmd, *path)
 		if err != nil {
@@ -38,6 +44,10 @@ After losing a disk, just run the node.`,
 		}
 		if err := checkSettings(*path, node.Config{Data: config.Data, Runtime: config.Runtime, DurableCounter: config.DurableCounter}); err != nil {
 			return err
+		}
+		configured := config.DurableCounter
+		if err := chooseCounter(&config, *counter, *neverRestored); err != nil {
+			return flagError("durable-counter", err)
 		}
 		if *nodes <= int(config.Index) || *nodes > devnet.MaxNodesPerOperator {
 			return flagError("nodes", fmt.Errorf("give a count above this node's index, %d, and at most %d, the same for each of the first nodes", config.Index, devnet.MaxNodesPerOperator))
@@ -56,6 +66,11 @@ After losing a disk, just run the node.`,
 		} else if err != nil {
 			return err
 		}
+		if config.DurableCounter != configured {
+			if err := files.PutSetting(*path, "durable_counter", config.DurableCounter); err != nil {
+				return errors.Join(fmt.Errorf("%w: set durable_counter in %s yourself", err, *path), os.Remove(mark))
+			}
+		}
 		text := "Created " + config.Data
 		if begun {
 			text = "The network has begun, so this node needs no first disk. Run it, and it catches up."
@@ -68,6 +83,26 @@ After losing a disk, just run the node.`,
 		return emit(cmd, map[string]any{"data_dir": config.Data, "created": !begun}, text)
 	}
 	return cmd
+}
+
+// chooseCounter gives a configuration the durable counter that the flags name, if they name one.
+func chooseCounter(config *node.Config, folder string, neverRestored bool) (err error) {
+	switch {
+	case folder == "" && neverRestored && config.DurableCounter == "":
+		return errors.New("name the folder that is never restored")
+	case folder == "":
+		return nil
+	case !neverRestored:
+		return errors.New("a restored counter can lose acknowledged notes: add --never-restored, if no backup, snapshot or restore will ever include this folder")
+	}
+	if _, err := os.Stat(folder); err != nil {
+		return fmt.Errorf("mount its volume, and make the folder first: %w", err)
+	}
+	config.DurableCounter, err = filepath.Abs(folder)
+	if err == nil {
+		_, err = node.Config{Data: config.Data, DurableCounter: config.DurableCounter}.Check()
+	}
+	return err
 }
 
 const keepTheData = `If this node has run in this network, keep the folder and start it: it catches up once a majority votes.

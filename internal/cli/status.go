@@ -161,13 +161,14 @@ func (r networkReport) verdict() string {
 	return fmt.Sprintf("There is NO majority: %s, and writes need %d.", tally, needed)
 }
 
-// afterPowerCut says whether a majority of those that answer could resume alone, if all lost power at once.
+// afterPowerCut says whether a majority could resume alone, if all lost power at once.
+// A counter does nothing for a disk that is still catching up, or for the shards of a node that is down.
 func (r networkReport) afterPowerCut() (resumes bool, text string) {
-	durable, needed := r.count(func(o operatorReport) bool { return o.Durable }), r.network.Majority()
+	durable, needed := r.count(func(o operatorReport) bool { return o.Durable && o.Voting }), r.network.Majority()
 	if durable >= needed {
 		return true, fmt.Sprintf("After a joint power cut, any %d of the %d operators with durable counters would resume.", needed, durable)
 	}
-	return false, fmt.Sprintf("After a joint power cut, writes could wait for all %d operators: %d are known to have durable counters.", len(r.operators), durable)
+	return false, fmt.Sprintf("After a joint power cut, writes could wait for all %d operators: %d vote and have durable counters.", len(r.operators), durable)
 }
 
 // describe gives the answers first, and then a table. The remarks' column may have no title.

@@ -68,6 +68,7 @@ type Config struct {
 	RevokedFile func() ([]byte, error) // reads the file in which an earlier release kept them
 
 	WriteCounter  *wire.DiskStamp // the last stamp given to the write counter, or nil if that is gone
+	Rebooted      bool            // that counter is durable, and has been through a reboot since
 	DiskIsCurrent bool            // the administrator says so
 	Memory        int             // bytes that the node may use; 0 for no limit
 	OwnMemory     int             // bytes that it plans with, and fits its caches to; 0 for plenty
@@ -124,6 +125,9 @@ func Start(cfg Config) (*Core, error) {
 	}
 	if !ended.Import(counts, cfg.RevokedFile) {
 		verdict = h.DoubtFiles(verdict)
+	}
+	if cfg.Rebooted && verdict == wire.Current {
+		h.Withhold()
 	}
 	h.Memory, h.OwnMemory, h.Tiers = cfg.Memory, cfg.OwnMemory, cfg.Tiers
 	limits := mailbox.LimitsFor(cfg.OwnMemory)

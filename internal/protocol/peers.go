@@ -31,10 +31,10 @@ func (c *Core) Receive(from wire.NodeID, e *wire.Envelope) {
 // freezeIfAsked acts on a sibling's ticket. A late one must not get here: the disk
 // that held it may be long lost. A target that lives shows its ticket again.
 // Nor does a replica freeze between the start of a clean stop and the spending of its mark, which the heir would lack.
-// It would lack the administrator's statement too.
+// It would lack the administrator's statement too, and the word of a durable counter.
 func (c *Core) freezeIfAsked(from wire.NodeID, m *wire.Message) {
 	if ask, ok := m.Body.(*wire.AskFeed); ok && ask.Ticket != 0 && len(m.Epochs) > 0 {
-		if s := c.h.Shard(m.Shard); s != nil && !c.catchUp.Trusts(s) && ask.After.Epoch == s.Mine() && !s.Marked() {
+		if s := c.h.Shard(m.Shard); s != nil && !c.catchUp.Trusts(s) && ask.After.Epoch == s.Mine() && !s.Returning() {
 			s.FreezeFor(ask.Ticket)
 			c.h.TellHeir(from, s.ID)
 		}

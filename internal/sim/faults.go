@@ -26,6 +26,7 @@ func (n *Node) end() {
 func (n *Node) PowerCut() {
 	n.Crash()
 	n.note("power cut")
+	n.rebooted = n.DurableCounter
 	if !n.DurableCounter {
 		n.counter = nil
 	}

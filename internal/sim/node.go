@@ -35,6 +35,7 @@ type Node struct {
 	imaged   map[*disk.Image]format.Handovers // those that each snapshot of its data folder holds
 	disk     disk.Disk
 	counter  *wire.DiskStamp
+	rebooted bool // since its durable counter last heard
 	swapped  bool // the disk was wiped or rolled back since the write counter last heard
 	orders   []catchup.Order
 	homes    [][]uint32
@@ -132,7 +133,7 @@ func (n *Node) start(trusted bool) {
 	n.w.Guard(func() {
 		n.disk.BindWhile(n.diskIsBound)
 		cfg := n.config()
-		cfg.DiskIsCurrent = trusted
+		cfg.DiskIsCurrent, cfg.Rebooted = trusted, n.rebooted
 		core, err := protocol.Start(cfg)
 		if err != nil {
 			panic(err)
@@ -144,7 +145,7 @@ func (n *Node) start(trusted bool) {
 			oracle.Fail("false alarm", "node %v distrusts a disk that lost nothing", n)
 		}
 		core.SetSpace(n.space)
-		if core.Verdict == wire.Current {
+		if core.Verdict == wire.Current && !n.rebooted {
 			n.Durable.Believed()
 		}
 		for operator, homes := range n.homes {
@@ -284,7 +285,7 @@ func (n *Node) save(round host.Round, saved func()) {
 	sealed := n.seal(round.Mail)
 	finish := func() {
 		if round.Wrote {
-			n.counter, n.swapped = &round.Stamp, false
+			n.counter, n.swapped, n.rebooted = &round.Stamp, false, false
 			if n.trips(AfterCounter) {
 				return
 			}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -94,7 +95,7 @@ func (d *disk) shutDown() error {
 func (r *rig) slow(victims []int, perSecond int) step {
 	return func() error {
 		return each(victims, func(host int) error {
-			device := r.disks[host].device
+			device := r.disks[host][0].device
 			rule := fmt.Appendf(nil, "%d:%d %d", unix.Major(device), unix.Minor(device), perSecond)
 			return errors.Join(os.WriteFile(r.cgroup+"/blkio.throttle.read_iops_device", rule, 0),
 				os.WriteFile(r.cgroup+"/blkio.throttle.write_iops_device", rule, 0))
@@ -115,12 +116,13 @@ func (d *disk) writeProbe(text string, flags int) error {
 // testPowerCut shows on every host that a cut keeps a synced write, and drops a later one.
 func (r *rig) testPowerCut() error {
 	const kept, lost = "synced", "not synced"
-	err := each(r.disks[:], func(d *disk) error { return errors.Join(d.writeProbe(kept, os.O_SYNC), d.writeProbe(lost, 0)) })
+	disks := slices.Concat(r.disks[:]...)
+	err := each(disks, func(d *disk) error { return errors.Join(d.writeProbe(kept, os.O_SYNC), d.writeProbe(lost, 0)) })
 	err = errors.Join(err, r.power(everyHost...)())
 	if err != nil {
 		return err
 	}
-	for _, d := range r.disks {
+	for _, d := range disks {
 		if text, err := os.ReadFile(d.probe()); err != nil || string(text) != kept {
 			return errors.Join(fmt.Errorf("after a power cut %s holds %q, not %q", d.probe(), text, kept), err)
 		}
@@ -134,7 +136,7 @@ func (r *rig) testThrottle() error {
 	const perSecond = 30
 	err, begun := r.slow(two, perSecond)(), time.Now()
 	for range perSecond {
-		err = errors.Join(err, r.disks[0].writeProbe("slow", os.O_SYNC))
+		err = errors.Join(err, r.disks[0][0].writeProbe("slow", os.O_SYNC))
 	}
 	took := time.Since(begun)
 	log.Printf("at %d writes a second, %[1]d synced writes took %v", perSecond, took.Round(time.Millisecond))

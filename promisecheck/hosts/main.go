@@ -29,7 +29,8 @@ const insideSetting = "PROMISECHECK_HOSTS_CGROUP"
 type rig struct {
 	dir, bin, cgroup string
 	rate             int
-	disks            [hosts]*disk
+	durable          bool
+	disks            [hosts][]*disk // for the data, and for any durable counters
 	nodes            []*node
 }
 
@@ -40,6 +41,7 @@ func main() {
 	flag.StringVar(&r.dir, "dir", "", "a new `folder` for the disks, the logs and the record (required)")
 	flag.StringVar(&r.bin, "bin", "bin", "the `folder` that holds noterelay and promisecheck")
 	flag.IntVar(&r.rate, "rate", 1000, "notes a second")
+	flag.BoolVar(&r.durable, "durable-counters", false, "give the nodes durable counters, and play the short plan for those")
 	flag.Parse()
 	run := r.outside
 	if cgroup, ok := os.LookupEnv(insideSetting); ok && os.Getpid() == 1 {
@@ -102,14 +104,21 @@ func (r *rig) isolate() error {
 		syscall.Mount("tmpfs", "/run", "tmpfs", 0, ""), syscall.Mount("tmpfs", "/dev/shm", "tmpfs", 0, ""))
 }
 
-func (r *rig) makeHosts() (err error) {
+func (r *rig) makeHosts() error {
 	if err := makeSwitch(); err != nil {
 		return err
 	}
 	for host := range hosts {
-		r.disks[host], err = newDisk(fmt.Sprint("disks/", host))
-		if err != nil {
-			return err
+		paths := []string{fmt.Sprint("disks/", host)}
+		if r.durable {
+			paths = append(paths, paths[0]+"-counters")
+		}
+		for _, path := range paths {
+			d, err := newDisk(path)
+			if err != nil {
+				return err
+			}
+			r.disks[host] = append(r.disks[host], d)
 		}
 	}
 	return each(everyHost, plug)
@@ -118,7 +127,12 @@ func (r *rig) makeHosts() (err error) {
 // underLoad plays the plan once the load has begun, and waits for the verdict.
 func (r *rig) underLoad() error {
 	load := exec.Command(r.bin+"/promisecheck", "remote", "--dir", "load", "--network", "op0/network.toml", "--token", "token",
-		"--noterelay", r.bin+"/noterelay", "--outages", outagesFile, "--for", length.String(), "--rate", fmt.Sprint(r.rate))
+		"--noterelay", r.bin+"/noterelay", "--outages", outagesFile, "--rate", fmt.Sprint(r.rate))
+	plan, leavers, flags := r.plan(), spares, []string{"--for", length.String()}
+	if r.durable {
+		plan, leavers, flags = r.countersPlan(), "", []string{"--for", countersLength.String(), "--burst", "0"}
+	}
+	load.Args = append(load.Args, flags...)
 	load.Env, load.Stdout = append(os.Environ(), "GOMAXPROCS=4"), os.Stdout
 	pipe, err := load.StderrPipe()
 	if err != nil {
@@ -132,13 +146,13 @@ func (r *rig) underLoad() error {
 		return fmt.Errorf("the load did not begin: %s", line)
 	}
 	played := make(chan error)
-	go func() { played <- play(r.plan()) }()
+	go func() { played <- play(plan) }()
 	_, err = io.Copy(os.Stdout, progress)
 	err = errors.Join(err, load.Wait())
 	if err != nil {
 		log.Print("FAILED: the check: ", err)
 	}
-	return errors.Join(err, <-played, r.do(all, running)(), r.do(spares, retired)())
+	return errors.Join(err, <-played, r.do(all, running)(), r.do(leavers, retired)())
 }
 
 // command runs a program to its end, with input.

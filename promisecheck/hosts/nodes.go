@@ -20,6 +20,7 @@ import (
 type node struct {
 	operator, index, host int
 	name, home, program   string
+	counters              string // the folder of its durable counter, or empty
 
 	process    *os.Process
 	ended      chan struct{}
@@ -54,7 +55,10 @@ func (r *rig) found() error {
 		args := []string{program, "operator", "new", "--dir", name, "--name", name}
 		for index := range 4 {
 			n := &node{operator: operator, index: index, host: 2*operator + index/2, name: fmt.Sprint(operator, ".", index), program: program}
-			n.home = r.disks[n.host].path + "/" + n.name
+			n.home = r.disks[n.host][0].path + "/" + n.name
+			if r.durable {
+				n.counters = r.disks[n.host][1].path
+			}
 			r.nodes = append(r.nodes, n)
 			if index < 3 {
 				args = append(args, "--seed", n.at(index, listen))
@@ -68,7 +72,7 @@ func (r *rig) found() error {
 	err := r.do("..0", func(n *node) error {
 		return command("", append([]string{program, "network", "found", "--name", "coop", "--out", n.operatorFile("network.toml")}, cards...)...)
 	})()
-	return errors.Join(err, os.Mkdir("logs", 0o700),
+	return errors.Join(err, os.Mkdir("logs", 0o700), command("", program, "keygen", "--out", probeKey),
 		command("", program, "token", "issue", "--config", "op0/node.toml", "--out", "token", "--rate", "1000000"))
 }
 
@@ -97,9 +101,13 @@ func initialise(n *node) error {
 	settings := fmt.Appendf(nil, "network = 'network.toml'\nkey = 'operator.key'\ndata = 'data'\nindex = %d\n"+
 		"listen = %q\ngossip = %q\nadmin = %q\njoin = [%q, %q]\nruntime = %q\n", n.index,
 		n.at(n.index, listen), n.at(n.index, gossip), n.at(n.index, admin), n.at((n.index+1)%3, gossip), n.at((n.index+2)%3, gossip), n.runtime())
+	flags := []string{"--nodes", "3"}
+	if n.counters != "" {
+		flags = append(flags, "--durable-counter", n.counters, "--never-restored")
+	}
 	return errors.Join(os.Mkdir(n.home, 0o700), os.WriteFile(n.home+"/node.toml", settings, 0o600),
 		command("", "cp", n.operatorFile("operator.key"), n.operatorFile("network.toml"), n.home), n.sync(),
-		command("", n.commandLine("init", "--nodes", "3")...))
+		command("", n.commandLine("init", flags...)...))
 }
 
 func (n *node) launch(args []string) error {

@@ -18,6 +18,7 @@ const (
 	all         = "..[012]" // nodes are chosen by a pattern over their names
 	spares      = "[123].3"
 	length      = 720 * time.Second
+	probeKey    = "probe.key"
 	outagesFile = "outages.txt"
 )
 
@@ -35,8 +36,9 @@ type event struct {
 	steps  []step
 }
 
+func at(second int, what string, steps ...step) event { return event{second, what, steps} }
+
 func (r *rig) plan() []event {
-	at := func(second int, what string, steps ...step) event { return event{second, what, steps} }
 	settled := r.do(all, ready) // so that two faults do not add up
 	heal := cut()
 	return []event{
@@ -138,10 +140,10 @@ func (r *rig) power(victims ...int) step {
 	return func() error {
 		nodes := slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return !slices.Contains(victims, n.host) || !n.wanted.Load() })
 		begun := time.Now()
-		err := errors.Join(each(nodes, pause), each(victims, func(host int) error { return r.disks[host].shutDown() }))
+		err := errors.Join(each(nodes, pause), each(victims, func(host int) error { return each(r.disks[host], (*disk).shutDown) }))
 		log.Printf("       hosts %v lost power within %v", victims, time.Since(begun).Round(time.Millisecond))
 		return errors.Join(err, r.slow(victims, 0)(), // replaying a journal on a slow disk would outlast the outage
 			each(victims, unplug), each(victims, plug), each(nodes, kill),
-			each(victims, func(host int) error { return r.disks[host].remount() }))
+			each(victims, func(host int) error { return each(r.disks[host], (*disk).remount) }))
 	}
 }

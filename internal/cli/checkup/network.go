@@ -31,7 +31,7 @@ func (r *Report) Operators(network *client.Network, status client.Status) {
 		func(o client.OperatorStatus) bool { return !o.Voting })
 	each("disks", `See "Full disk" in docs/runbook.md.`, "These operators' disks are full",
 		func(o client.OperatorStatus) bool { return o.Health.DiskFull })
-	each("counters", `Have each follow "A durable counter" in docs/runbook.md.`, "These operators have no durable counter, so after a joint power cut they wait for all the others",
+	each("counters", `Have each follow "A durable counter" in docs/runbook.md.`, "These operators have no durable counter, so after a joint power cut they wait for a majority that has them, or for all the others",
 		func(o client.OperatorStatus) bool { return o.Health.VolatileCounter })
 	each("archives", "Have each set archive in node.toml to a bucket, or to a folder on another volume.", "These operators' archives grow inside their data folders",
 		func(o client.OperatorStatus) bool { return o.Health.ArchiveInData })

@@ -29,9 +29,7 @@ type Record struct {
 	Mark MarkState
 
 	SpentByRival bool // another machine has begun to spend the asker's mark here
-
-	// MergesBlindly is never set or heeded. Some releases of this version take it for consent to a merge that reads one node of each operator.
-	MergesBlindly bool
+	Counted      bool // the sender is unproven, but its durable counter matched
 }
 
 // A MarkState is how far a replica is with the mark of its clean stop. It is zero if there is no mark.
@@ -46,7 +44,7 @@ func (m *Record) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Mark.Referees)
 	codec.Uint(c, &m.Mark.Recorders)
 	c.Bool(&m.SpentByRival)
-	c.Bool(&m.MergesBlindly)
+	c.Bool(&m.Counted)
 }
 
 // An OperatorSet has a bit for each operator.

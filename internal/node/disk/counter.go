@@ -22,7 +22,7 @@ import (
 //
 // By default it is never synced, so it is good only until the machine stops, and
 // its file is named after this boot. A durable one is synced after each round, and
-// so also proves the disk after a power cut, with no help from any peer. That costs a
+// so also vouches for the disk after a power cut, if too few peers can. That costs a
 // second fsync before any vote leaves, and it is sound only on a volume that is never
 // restored, which the node cannot check. So it is off unless the operator names such
 // a folder. Turn it on where operators may lose power together. See journal/reboots.md.
@@ -32,6 +32,7 @@ type writeCounter struct {
 	file    *os.File
 	owner   string
 	durable bool
+	witness string // of a durable one: a file that exists once this boot has saved a round
 
 	mu      sync.Mutex
 	spoiled bool
@@ -55,6 +56,7 @@ func openWriteCounter(cfg Config) (*writeCounter, error) {
 	kind, subject := "counter", string(boot)+data
 	if w.durable {
 		kind, subject, err = "durable-counter", data, checkDurableFolder(cfg, folder, data)
+		w.witness = fileFor(cmp.Or(cfg.Runtime, machine), "booted", w.owner+string(boot)+data)
 	} else {
 		err = os.MkdirAll(folder, 0o700)
 	}
@@ -76,6 +78,20 @@ func openWriteCounter(cfg Config) (*writeCounter, error) {
 		return nil, errors.Join(err, w.close())
 	}
 	return w, nil
+}
+
+// rebooted reports whether a durable counter was last advanced before this boot.
+func (w *writeCounter) rebooted() bool {
+	_, err := os.Stat(w.witness)
+	return w.durable && err != nil
+}
+
+// noteBoot must wait for a start's first round, which saves what that made of a reboot.
+// If it fails, the next start only asks the peers again.
+func (w *writeCounter) noteBoot() {
+	if w.durable && os.MkdirAll(filepath.Dir(w.witness), 0o700) == nil {
+		_ = os.WriteFile(w.witness, nil, 0o600)
+	}
 }
 
 // close unlocks first, since a child that another goroutine is starting shares the file for a moment.

@@ -234,3 +234,26 @@ func BenchmarkCounter(b *testing.B) {
 		})
 	}
 }
+
+func TestARebootCountsUntilARoundHasBeenSavedSince(t *testing.T) {
+	data := t.TempDir()
+	cfg := Config{FS: vfs.Default, Data: data, Runtime: t.TempDir(), DurableCounter: t.TempDir(), Identity: data, Log: slog.New(slog.DiscardHandler)}
+	start := func(saves, rebooted bool) {
+		t.Helper()
+		d, err := Open(cfg)
+		try.OK(t, err)
+		if d.Rebooted() != rebooted {
+			t.Errorf("Rebooted is %v", !rebooted)
+		}
+		if saves {
+			try.OK(t, d.Save(d.Store.Seal(), wire.DiskStamp{Disk: 1, Counter: 1}))
+		}
+		try.OK(t, d.Close(nil))
+	}
+	start(true, true)
+	start(false, false)
+	try.OK(t, os.RemoveAll(cfg.Runtime))
+	start(false, true)
+	start(true, true)
+	start(true, false)
+}

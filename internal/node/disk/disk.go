@@ -50,6 +50,7 @@ type Disk struct {
 	Store   *store.Store
 	counter *writeCounter
 	watch   *watch
+	saved   sync.Once
 }
 
 // Open opens the folder, and creates it if it is missing.
@@ -82,11 +83,14 @@ func Open(cfg Config) (*Disk, error) {
 	case counterErr != nil:
 		return nil, errors.Join(counterErr, s.Close())
 	}
-	return &Disk{cfg, s, counter, w}, nil
+	return &Disk{Config: cfg, Store: s, counter: counter, watch: w}, nil
 }
 
 // LastStamp returns the stamp of the last round that this machine saved, or nil if the write counter is gone.
 func (d *Disk) LastStamp() (*wire.DiskStamp, error) { return d.counter.read() }
+
+// Rebooted reports whether that stamp is from an earlier boot, so that it may have been restored with the data.
+func (d *Disk) Rebooted() bool { return d.counter.rebooted() }
 
 // Close closes the folder. It takes the error that stopped the node, if one did.
 func (d *Disk) Close(cause error) error {
@@ -98,6 +102,7 @@ func (d *Disk) Save(round store.Round, stamp wire.DiskStamp) error {
 	if err := round.Sync(); err != nil {
 		return errors.Join(fmt.Errorf("the disk failed: %w", err), d.spoilIfFailing(err))
 	}
+	d.saved.Do(d.counter.noteBoot)
 	return d.counter.write(stamp)
 }
 

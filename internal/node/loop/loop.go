@@ -46,7 +46,7 @@ type closedRound struct {
 // New starts the protocol from what the disk holds.
 func New(cfg protocol.Config, d *disk.Disk, m *meter.Meter) (*Loop, error) {
 	l := &Loop{disk: d, meter: m, wake: pause.NewSignal()}
-	cfg.Tiers.Beside = l.runBeside
+	cfg.Tiers.Beside, cfg.Rebooted = l.runBeside, d.Rebooted()
 	err := disk.Guard(func() (err error) {
 		cfg.WriteCounter, err = d.LastStamp()
 		if err == nil {
@@ -61,6 +61,8 @@ func New(cfg protocol.Config, d *disk.Disk, m *meter.Meter) (*Loop, error) {
 		d.Log.Warn("the data folder is empty, or older than what this machine saved; catching up before voting")
 	case l.core.Verdict == wire.Unproven && !cfg.DiskIsCurrent:
 		d.Log.Warn("the write counter is gone, or an earlier release may have lost revocations, so the data folder may be old; checking with the other operators before voting")
+	case l.core.Verdict == wire.Current && cfg.Rebooted:
+		d.Log.Info("the durable counter matches after a reboot; asking the other operators before voting")
 	}
 	room, err := d.Room()
 	if err != nil {

@@ -72,7 +72,7 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	if u := s.unvouched(s.life); u != nil {
 		resumed = float64(u.At.Unix())
 	}
-	gauge("unproven_resume_timestamp_seconds", "When writes last resumed from a majority of disks that may be old, or 0 if not since this start.", resumed, nil)
+	gauge("unproven_resume_timestamp_seconds", "When writes last resumed from a majority of disks that may be old, or on the word of a durable counter, or 0 if not since this start.", resumed, nil)
 	gauge("operators_needed", "How many operators make a majority.", float64(s.Network.Majority()), nil)
 	others := s.gatherOperators(s.life, s.Cluster.Contacts(), peer.TopicHealth, &wish{})
 	var voting float64

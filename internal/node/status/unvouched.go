@@ -10,7 +10,7 @@ import (
 	"noterelay.example/noterelay/internal/protocol"
 )
 
-// unvouched tells of the shards that have resumed from too many disks that may be old, or returns nil.
+// unvouched tells of the shards that have resumed from disks that may be old, or returns nil.
 func (n *Node) unvouched(ctx context.Context) *web.Unvouched {
 	u := loop.Get(ctx, n.Loop, (*protocol.Core).Unvouched)
 	if u == nil {
@@ -19,7 +19,7 @@ func (n *Node) unvouched(ctx context.Context) *web.Unvouched {
 	return &web.Unvouched{
 		At: time.Now().Add(-u.Ago).UTC().Truncate(time.Second), Shards: u.Shards.Len(),
 		Text: fmt.Sprintf("Writes resumed from the disks of %s, and nothing could prove that those are the latest. "+
-			"After a plain power cut or reboot, nothing is lost. If %d of them were restored or replaced, acknowledged writes may be gone.",
+			"After a plain power cut or reboot, nothing is lost. If %d of them were restored or replaced, or one together with its durable counter, acknowledged writes may be gone.",
 			names(n.Network, u.Operators), len(n.Network.Operators)-n.Network.Majority()+1),
 		Advice: `Ask those operators. If they were, or nobody is sure, run 'noterelay audit', and have senders repeat their latest notes, also those that 'noterelay fate' calls waiting: see "Too many old disks" in docs/runbook.md.`,
 	}

@@ -19,6 +19,8 @@ type peerState struct {
 	mark   wire.MarkState
 	rival  bool // has spent this replica's mark there
 	agrees bool // to a merge of too many old disks, and its page has all its operator's copies
+
+	counted bool // it is unproven, but its durable counter matched
 }
 
 // askAround asks, now and then, the operators whose answer is missing or could be better.
@@ -77,7 +79,8 @@ const (
 	byVoters        // any n - majority + 1 of the other current replicas include one that has it
 	byTrust         // the administrator has vouched for this disk, and a majority is not bad
 	byAll           // a disk that is not current may be old, but all are heard, and at most a minority are bad
-	byConsent       // they may not: all are heard, and every administrator must accept what more may have lost
+	byCounter       // this disk's durable counter matched, too few peers vote, and a majority is not bad
+	byConsent       // all are heard, and every administrator must accept what more may have lost
 )
 
 func (u *CatchUp) coverOf(r *shard, of func(operator uint8) *peerState) cover {
@@ -95,6 +98,8 @@ func (u *CatchUp) coverOf(r *shard, of func(operator uint8) *peerState) cover {
 		return byVoters
 	case r.trusted && r.Kind() == wire.Unproven && notBad >= u.h.Net.Majority():
 		return byTrust
+	case u.restsOnCounter(r) && notBad >= u.h.Net.Majority():
+		return byCounter
 	case notBad+heard[wire.Bad] < all:
 		return uncovered
 	case heard[wire.Bad] <= minority:
@@ -115,7 +120,7 @@ func (u *CatchUp) enough(r *shard) bool {
 	switch u.coverOf(r, func(operator uint8) *peerState { return u.merged(r, operator) }) {
 	case byVoters:
 		return true
-	case byTrust, byAll:
+	case byTrust, byCounter, byAll:
 		return u.gather(r) != notYet
 	case byConsent:
 		for operator := range u.h.Operators() {
@@ -134,7 +139,9 @@ func (u *CatchUp) caughtUp(r *shard) {
 		v, _ := r.vouched.Get(r.Replica, operator)
 		return v
 	}
-	if by := u.coverOf(r, vouched); by == byAll || by == byConsent {
+	if by := u.coverOf(r, vouched); u.restsOnCounter(r) {
+		u.takeCountersWord(r)
+	} else if by == byAll || by == byConsent {
 		var unproven wire.OperatorSet
 		for operator := range u.h.Operators() {
 			if u.h.Others(operator) && vouched(operator).kind != wire.Current {
@@ -143,6 +150,11 @@ func (u *CatchUp) caughtUp(r *shard) {
 		}
 		u.doubt(r, unproven)
 	}
+	u.vote(r)
+}
+
+// vote makes a replica current.
+func (u *CatchUp) vote(r *shard) {
 	r.trusted = false
 	r.CaughtUp()
 	r.forgetNamed()

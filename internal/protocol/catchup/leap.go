@@ -43,7 +43,7 @@ func (u *CatchUp) OnAskRecord(from host.Source, m *wire.AskRecord) {
 		u.gather(r) // the asker will want its last page next
 	}
 	u.h.SendShard(r.Replica, from.NodeID, &wire.Record{
-		Kind: r.Kind(), Mark: r.markState(), SpentByRival: u.spentByRival(r, from, m),
+		Kind: r.Kind(), Mark: r.markState(), SpentByRival: u.spentByRival(r, from, m), Counted: r.Counted(),
 	})
 }
 
@@ -55,7 +55,7 @@ func (u *CatchUp) OnRecord(from host.Source, m *wire.Record) {
 		if !r.Current() { // the last peer may answer after it has begun to vote
 			r.company = sortedSet(r.company, u.listedBy(from.NodeID))
 		}
-		r.recorded.Add(from, &peerState{node: from.NodeID, kind: m.Kind, epochs: from.Epochs, mark: m.Mark, rival: m.SpentByRival})
+		r.recorded.Add(from, &peerState{node: from.NodeID, kind: m.Kind, epochs: from.Epochs, mark: m.Mark, rival: m.SpentByRival, counted: m.Counted})
 		if r.Marked() && !r.Proven() {
 			u.doubt(r, r.recorders(func(v *peerState) bool { return v.mark.Referees != 0 }))
 		}

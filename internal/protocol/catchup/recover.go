@@ -71,6 +71,10 @@ func (u *CatchUp) recover(r *shard, order Order) {
 		}
 		u.enter(r, 0)
 	}
+	if r.Withholds() {
+		u.confirm(r)
+		return
+	}
 	if order.From != nil {
 		u.inherit(r, wire.NodeID{Operator: u.h.Self.Operator, Index: *order.From})
 		return

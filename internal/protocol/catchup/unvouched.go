@@ -9,6 +9,7 @@ import (
 // If more than a minority of the disks were put back to one moment, and no other has seen anything later, nothing
 // can tell that from a power cut or a reboot at that moment. Only the administrators know. So whenever a shard
 // resumes from so many disks that nothing vouches for, all its nodes say so. journal/old-disks.md has the argument.
+// They also say so when one disk votes on the word of its durable counter alone.
 
 // Unvouched describes such resumptions since the process started.
 type Unvouched struct {

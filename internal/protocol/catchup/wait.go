@@ -35,7 +35,7 @@ func (u *CatchUp) Waiting() *Wait {
 		if order.Stuck {
 			return u.describeTakeover(format.Shard(id), sortedSet(u.siblings.known, u.Company(format.Shard(id)).Siblings))
 		}
-		if !order.Hold || order.From != nil || s == nil || s.Current() || s.Mine() == 0 {
+		if !order.Hold || order.From != nil || s == nil || s.Current() || s.Mine() == 0 || s.Withholds() {
 			continue
 		}
 		r := u.of(s)

@@ -87,6 +87,17 @@ func (h *Host) Start(counter *wire.DiskStamp) (wire.Kind, error) {
 	return verdict, nil
 }
 
+// Withhold stops the current replicas' votes until their peers have been asked. The disk
+// may have been restored with its counter, so peers may also hold more of its lanes than it does.
+func (h *Host) Withhold() {
+	for s := range h.Shards {
+		if s.Current() {
+			s.Withhold()
+		}
+	}
+	h.takeNewLanes()
+}
+
 func (h *Host) loadShards() {
 	h.Disk.Scan(tableShard.Key(0), (tableShard + 1).Key(0), func(key, value []byte) bool {
 		s := replica.Blank(h.holder(), format.Shard(key[1])<<8|format.Shard(key[2]))

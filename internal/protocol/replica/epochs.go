@@ -98,7 +98,7 @@ func (r *Replica) LearnEpoch(operator uint8, epoch format.Epoch) {
 	r.epochs[operator] = epoch
 	if operator == r.node.Operator {
 		r.kind, r.mine = wire.Bad, 0
-		r.mark = stopMark{}
+		r.mark, r.counted = stopMark{}, 0
 	}
 	r.save()
 	r.node.OnEpoch(r, operator)

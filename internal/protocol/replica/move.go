@@ -51,7 +51,7 @@ func (r *Replica) Inherit(frozen format.Epoch, kind wire.Kind) {
 	default:
 		r.Claim()
 	}
-	r.kind, r.inherited, r.mark = kind, frozen, stopMark{}
+	r.kind, r.inherited, r.mark, r.counted = kind, frozen, stopMark{}, 0
 	r.renewed = r.drewTicket
 	r.save()
 }

@@ -5,7 +5,7 @@
 // A replica has a kind. Only a current one votes and answers clients.
 //
 //	       Found, Inherit
-//	             |
+//	             |       Withhold: a reboot, after which a durable counter matches.
 //	             |       MarkStop: a clean stop, which leaves a mark.
 //	             v       Distrust: the write counter is gone. LearnEpoch: a mere claim.
 //	   +---> CURRENT ------------------------------------> UNPROVEN
@@ -40,7 +40,7 @@
 //
 //	Mine is 0, or it is both Last and the operator's entry in Epochs.
 //	A replica with no epoch is bad.
-//	A replica with a mark is unproven.
+//	A replica that has a mark, or is counted, is unproven.
 //	A replica that is frozen for an heir has no epoch, and no ticket of its own.
 package replica
 
@@ -80,6 +80,7 @@ type Replica struct {
 	inherited format.Epoch // that the source of the last move here froze in
 	erased    bool
 	mark      stopMark
+	counted   format.Epoch // that it had when its durable counter matched after a reboot, or 0
 
 	claimedSinceStart bool         // by this process, so a catch-up in that epoch owes nothing to the disk's past
 	drewTicket        bool         // in this process, so a move for that ticket owes nothing to it either
@@ -100,7 +101,7 @@ func New(node *Node, id format.Shard, operators int) *Replica {
 // One with a nil node can only be read.
 func Blank(node *Node, id format.Shard) *Replica { return &Replica{ID: id, node: node, kind: wire.Bad} }
 
-// Code implements codec.Value.
+// Code implements codec.Value. A record ends early if the rest is zero, as those of earlier releases do.
 func (r *Replica) Code(c *codec.Coder) {
 	codec.Uint(c, &r.kind)
 	codec.Uint(c, &r.mine)
@@ -111,7 +112,12 @@ func (r *Replica) Code(c *codec.Coder) {
 	codec.Uint(c, &r.heirKind)
 	codec.Uint(c, &r.inherited)
 	c.Bool(&r.erased)
-	r.mark.code(c)
+	if r.Returning() || c.More() {
+		r.mark.code(c)
+	}
+	if r.Counted() || c.More() {
+		codec.Uint(c, &r.counted)
+	}
 }
 
 // Current reports whether the replica may vote and answer. r may be nil.
@@ -144,7 +150,7 @@ func (r *Replica) Found() {
 
 // CaughtUp lets a replica vote, once it has merged all that it may have vouched for in earlier lives.
 func (r *Replica) CaughtUp() {
-	r.kind, r.contests = wire.Current, 0
+	r.kind, r.contests, r.counted = wire.Current, 0, 0
 	r.renewed = r.renewed || r.claimedSinceStart
 	r.save()
 }
@@ -160,6 +166,7 @@ func (r *Replica) Distrust(kind wire.Kind) {
 	if (r.ticket == 0 || !r.drewTicket) && !frozenWhole { // the source may be frozen for a new ticket already, and has all that this disk lacks
 		r.heirKind = max(r.heirKind, kind)
 	}
+	r.counted = 0
 	r.doubtMark()
 	r.save()
 	if r.mine != 0 {
@@ -170,7 +177,7 @@ func (r *Replica) Distrust(kind wire.Kind) {
 // Erase gives the replica up for good.
 func (r *Replica) Erase() {
 	r.kind, r.mine, r.ticket, r.heir, r.erased = wire.Bad, 0, 0, 0, true
-	r.mark = stopMark{}
+	r.mark, r.counted = stopMark{}, 0
 	r.save()
 }
 
@@ -178,7 +185,7 @@ func (r *Replica) save() {
 	r.assert(r.mine == 0 || r.mine == r.last && r.mine == r.epochs[r.node.Operator], "its epoch is its operator's newest")
 	r.assert(r.mine != 0 || r.kind == wire.Bad, "with no epoch it is bad")
 	r.assert(r.heir == 0 || r.mine == 0 && r.ticket == 0, "once frozen it has no epoch and no ticket")
-	r.assert(!r.Marked() || r.kind == wire.Unproven, "with a mark it is unproven")
+	r.assert(!r.Returning() || r.kind == wire.Unproven, "marked or counted, it is unproven")
 	record := *r
 	if r.mine != 0 && r.leap != 0 {
 		record.become(r.leap)

@@ -38,13 +38,10 @@ const (
 	resumeLeap = 192
 )
 
-// code keeps a record with no mark as it was before there were marks.
 func (m *stopMark) code(c *codec.Coder) {
-	if m.referees != 0 || c.More() {
-		codec.Uint(c, &m.epoch)
-		codec.Uint(c, &m.referees)
-		c.Bool(&m.proven)
-	}
+	codec.Uint(c, &m.epoch)
+	codec.Uint(c, &m.referees)
+	c.Bool(&m.proven)
 }
 
 // MarkStop ends a current replica's voting, and leaves a mark that names some other operators.

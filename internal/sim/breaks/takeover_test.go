@@ -35,5 +35,5 @@ var takeovers = []breakage{
 	broken("a reboot casts doubt on a frozen source", "TestAFrozenSourceThatRebootsStillLeavesACurrentShard", neverMoves,
 		edit{"protocol/replica/replica.go", "r.heir != 0 && kind == wire.Unproven", "false"}),
 	broken("a marked source freezes", "TestACleanRebootAtAnyStepOfAMoveNeedsNoOtherOperator", neverMoves,
-		edit{"protocol/peers.go", " && !s.Marked()", ""}),
+		edit{"protocol/peers.go", " && !s.Returning()", ""}),
 }

@@ -184,6 +184,7 @@ func (r *Replica) checkRank(shard format.Shard, old *host.Replica) {
 	switch s := &r.shards[shard]; {
 	case old.Mine() == 0 || old.Current() || s.rolledBack:
 		s.lostBefore = r.o.lost[r.id.Operator][shard]
+	case old.Withholds(): // it goes on in its old life, as if it had only been down
 	case s.Current() && s.Mine() != s.Inherited()+1 && s.Mine() < s.lostBefore: // an heir has not caught up
 		Fail("outranked by a lost disk", "node %v caught up in shard %d in epoch %d, below %d", r.id, shard, s.Mine(), s.lostBefore)
 	}

@@ -55,7 +55,7 @@ func (r *run) startOperators() {
 		o.archives = map[*sim.Node]*sim.Archive{}
 		for _, n := range o.nodes {
 			o.archives[n] = n.Archive
-			n.DurableCounter = r.Chance(0.1)
+			n.DurableCounter = r.Chance(0.1) || r.Seed%7 == 3
 		}
 		for shard := range r.Shards {
 			home := o.nodes[shard%r.Nodes]
@@ -203,7 +203,7 @@ func (o *operator) tend() {
 			p.source = nil
 			p.home.Place(p.shard, catchup.Order{Hold: true})
 		}
-		if p.source != nil && p.source.Replica(p.shard) != nil && p.source.Replica(p.shard).Marked() { // a planner has it resume first
+		if p.source != nil && p.source.Replica(p.shard) != nil && p.source.Replica(p.shard).Returning() { // a planner has it resume first
 			p.source.Steer(func(core *protocol.Core) { core.Place(p.shard, catchup.Order{Hold: true, Once: true}) })
 		}
 		if p.source == nil && p.zombie == nil && !o.storm {

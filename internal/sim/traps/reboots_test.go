@@ -427,11 +427,13 @@ func TestADurableCounterProvesADiskAfterAnyStop(t *testing.T) {
 	s.stop(n...)
 	image := n[2].Snapshot()
 	each(boot, n[:3]...)
+	s.untilVoting(n[:3]...)
 	owner := s.Writer()
 	note := s.Save(n[0], owner.Address)
 
 	each(powerCut, n...)
 	each(start, n[2:]...)
+	s.untilVoting(n[2:]...)
 	s.waiting(n[4], owner, note)
 	replay(n[2], image)
 	s.neverVotes(n[2])

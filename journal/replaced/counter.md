@@ -1,0 +1,7 @@
+# Tests that changed with the durable counter
+
+| test | what it pinned | what guards its promise now |
+| --- | --- | --- |
+| `TestADurableCounterProvesADiskAfterAnyStop` | A matching counter serves in the instant of its boot. | It waits for the votes, and asserts the rest as before. `TestAnyThreeDurableCountersResumeAndSaySo` bounds that wait for every choice of three. |
+
+One seed in seven now gives all its nodes durable counters. The other seeds draw them as before.
