@@ -109,3 +109,13 @@ func TestADeskIsRemovedOnLowDisks(t *testing.T) {
 	fill()
 	tr.abandon(tr.desks[0])
 }
+
+func TestADeskJoinsOnLowDisks(t *testing.T) {
+	var disks testnet.FillingDisks
+	d := &keepingDesk{world: newWorld(t, disks.Fit), key: client.GenerateKey()}
+	disks.Fill(t.Context(), d.client)
+	try.OK(t, d.claim(client.WriterOptions{Account: &client.Account{Partitions: []client.Address{d.key.Address()}}, Accept: client.AcceptAll}).Close())
+	if head := try.Value(d.client.Head(t.Context(), d.key, d.key.Address())); head.Account == (client.Hash{}) {
+		t.Error("its chain names no account")
+	}
+}

@@ -237,7 +237,7 @@ func (w *Writer) load(s statestore.Store) error {
 	mayJoin := w.options.Account != nil && w.State().Number == 0 // then its orders may have used ids that no chain shows
 	config := writer.Config{
 		Network: w.client.net, Key: w.key, Timeout: w.client.pool.Timeout, Began: w.options.Began,
-		MaxPayments: w.options.MaxNotes, PrivateIDs: w.options.PrivateIDs, Unchecked: w.recheck.due || mayJoin,
+		MaxPayments: w.options.MaxNotes, PrivateIDs: w.options.PrivateIDs, Unchecked: w.recheck.due || mayJoin, Joins: mayJoin,
 	}
 	w.core = writer.New(config, host{w}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), pipeline)
 	return errors.Join(err, w.openKeeper())

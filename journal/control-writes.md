@@ -22,6 +22,9 @@ balance, up to 1 MiB. So may `desk protect`, and a step of a conversion has 16 K
 | No limit on a control write's size | 32 tokens could spend a node's ration, and a conversion would still end at 256 KiB. |
 | Charge the rest to the allowance for consuming | Chosen, for marked writes of a desk's chain or a roster. They are what consuming waits for, and a token's bound stays 4 MiB. |
 
+**Joining.** A new desk's first transition was marked, but the claim before it was declined. To let every claim draw on the ration would let 32,000 new wallets spend it.
+So a claim has the mark too, and only a joining writer sets it. `TestADeskJoinsOnLowDisks` failed without that.
+
 Revocations and the closing of a chain ask for no room.
 
 **Tests.** Both scripts passed afterwards. The simulator catches a ration with no end, and a payment that passes for a control write.

@@ -197,7 +197,7 @@ func (c *Core) route(s *host.Replica, name [32]byte, caller host.Caller, call *w
 	case *wire.ReadKept:
 		c.reads.Kept(s, caller, call.Sender, name, custody, m)
 	case *wire.Claim:
-		c.chains.Write(s, caller, name, chain.Writer{Token: call.Sender, Custody: custody, Claim: m.Claim}, nil)
+		c.chains.Write(s, caller, name, chain.Writer{Token: call.Sender, Custody: custody, Claim: m.Claim, Control: m.Control}, nil)
 	case *wire.Submit:
 		writer := chain.Writer{Token: call.Sender, Custody: custody, Claim: m.Claim, Control: m.Control}
 		c.reads.Approved(s, caller, call.Sender, m.Transition, func() { c.chains.Write(s, caller, name, writer, m.Transition) })

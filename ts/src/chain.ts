@@ -85,7 +85,7 @@ export class Chain {
     for (let outbids = 0; ; outbids++) {
       const claim = this.#raise(above);
       try {
-        const number = await ask(this.pool, { type: "claim", claim }, "claimed", (reply) => this.#checkClaimed(reply));
+        const number = await ask(this.pool, { type: "claim", claim, control: false }, "claimed", (reply) => this.#checkClaimed(reply));
         return number === 0n ? emptyHead() : await this.head(number);
       } catch (error) {
         if (!(error instanceof Unanswered) || error.problem?.reason !== Reason.fenced || outbids === maxOutbids) throw error;

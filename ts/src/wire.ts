@@ -19,7 +19,7 @@ const Request = union({
   ping: struct({}),
   send: struct({ notes: list(f.Note, 4096) }),
   fetch: struct({ cursor: Cursor, maxBytes: u32, wait: bool }),
-  claim: struct({ claim: f.Claim }),
+  claim: struct({ claim: f.Claim, control: bool }),
   submit: struct({ claim: f.Claim, transition: f.Transition, control: bool }),
   readChain: struct({ partition: f.Address, from: u64, changes: bool }),
   readRoot: struct({ account: f.Account }),

@@ -162,7 +162,7 @@ func (m *Machine) sendClaim() (wait time.Duration) {
 			return
 		}
 		claim := c.Claim
-		c.attempt = p.Send(r.operator, &m.Key, &wire.Claim{Claim: claim}, func(a *pool.Attempt, answer pool.Answer) {
+		c.attempt = p.Send(r.operator, &m.Key, &wire.Claim{Claim: claim, Control: m.Joins}, func(a *pool.Attempt, answer pool.Answer) {
 			m.host.Later(func() { m.claimAnswered(claim, a, answer) })
 		})
 		wait = p.LookEvery()

@@ -81,6 +81,7 @@ type Config struct {
 	MaxPayments int           // in one transition
 	PrivateIDs  bool          // no other writer is given the same idempotency keys
 	Unchecked   bool          // the host may have lost some keys, and finds them only when it has Read
+	Joins       bool          // it may begin a desk's chain, for which low disks keep room
 	Began       time.Time     // from when its claim ranks; zero means from when it first claims
 }
 

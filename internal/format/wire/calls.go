@@ -112,10 +112,16 @@ func (m *Page) Code(c *codec.Coder) {
 
 // Claim makes the caller the only writer of the chain of the request's Key.
 // It is answered by Claimed, or by Fenced with the claim to outrank. Repeating it is safe.
-type Claim struct{ Claim format.Claim }
+type Claim struct {
+	Claim   format.Claim
+	Control bool // as in a Submit, so that a desk can begin its chain
+}
 
 // Code implements codec.Value.
-func (m *Claim) Code(c *codec.Coder) { m.Claim.Code(c) }
+func (m *Claim) Code(c *codec.Coder) {
+	m.Claim.Code(c)
+	c.Bool(&m.Control)
+}
 
 // Claimed says that a majority holds the claim, and that nothing an earlier
 // writer proposed can commit past Head.

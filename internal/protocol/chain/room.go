@@ -36,7 +36,9 @@ type ration struct {
 	all     int
 }
 
-func (q *call) isControl() bool { return q.Control && len(q.t.Consumed)+len(q.t.Outputs) == 0 }
+func (q *call) isControl() bool {
+	return q.Control && q.t != nil && len(q.t.Consumed)+len(q.t.Outputs) == 0
+}
 
 // clearsTheWay reports a control write of a desk or a roster. A recovery or a conversion comes before any consuming, and can
 // be large. So what the ration does not take of these is charged to the allowance, at every level.
@@ -44,9 +46,10 @@ func (q *call) clearsTheWay() bool {
 	return q.isControl() && (q.t.Account != format.Hash{} || q.t.Amends())
 }
 
-// rationed reports whether a call is a control write for which the ration has room.
+// rationed reports whether a call is a control write or a marked claim, for which the ration has room.
 func (c *chain) rationed(q *call) bool {
-	return q.isControl() && q.t.Adds() <= controlBytes && c.lanes.Space < lane.Exhausted && c.ration.byToken[q.Token] < tokenRation && c.ration.all < allRations
+	small := q.Control && q.t == nil || q.isControl() && q.t.Adds() <= controlBytes
+	return small && c.lanes.Space < lane.Exhausted && c.ration.byToken[q.Token] < tokenRation && c.ration.all < allRations
 }
 
 func (c *chain) drawRation(token format.TokenID, bytes int) {

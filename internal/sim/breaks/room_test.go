@@ -1,6 +1,8 @@
 package breaks
 
 var room = []breakage{
+	broken("every claim draws on the ration", "TestOnLowDisksOnlyAMarkedClaimBeginsAChain", "is marked",
+		edit{"protocol/chain/room.go", "q.Control && q.t == nil", "q.t == nil"}),
 	broken("a low disk starts any chain", "TestFullDisksStartNoChainThatHasNothingToConsume", "not a *wire.Problem",
 		edit{"protocol/chain/room.go", "c.boxes.Usage(c.name).Notes == 0", "false"}),
 	broken("a low disk gives no end of allowance", "TestOnFullDisksATokenCannotAddMuchMoreThanItFrees", "only up to the allowance",

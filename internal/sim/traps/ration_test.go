@@ -67,3 +67,15 @@ func TestARevocationNeedsNoRoom(t *testing.T) {
 	s.Run(moment)
 	s.want(s.revoke(n[0]).spread.Safe, "it is confirmed on full disks")
 }
+
+func TestOnLowDisksOnlyAMarkedClaimBeginsAChain(t *testing.T) {
+	s, n := five(t)
+	claim := func(space lane.Space, control bool) (granted bool) {
+		each(func(n *sim.Node) { n.SetSpace(space) }, n...)
+		_, granted = s.Await(s.Writer().Call(n[0], &wire.Claim{Claim: format.Claim{Counter: 1}, Control: control})).(*wire.Claimed)
+		return granted
+	}
+	s.want(!claim(lane.Low, false), "a control write is marked")
+	s.want(claim(lane.Low, true) && claim(lane.Critical, true), "a desk can begin to join")
+	s.want(!claim(lane.Exhausted, true), "the last of the reserve is for consuming")
+}
