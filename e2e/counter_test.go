@@ -12,32 +12,34 @@ import (
 )
 
 func TestInitTakesADurableCounterOnlyWithTheOperatorsStatement(t *testing.T) {
-	for _, line := range []string{"durable_counter = ''", ""} {
-		u := newUser(t)
-		u.run("operator", "new", "--dir", "a", "--name", "a", "--seed", "127.0.0.1:1").exits(0)
-		u.run("network", "found", "--name", "trial", "--out", "a/network.toml", "a/card.toml").exits(0)
-		config, folder := filepath.Join(u.home, "a/node.toml"), filepath.Join(u.home, "counters")
-		before := regexp.MustCompile(`(?m)^durable_counter = .*`).ReplaceAllString(readText(t, config), line) + "# my remark"
-		try.OK(t, os.WriteFile(config, []byte(before), 0o600))
-		initWith := func(flags ...string) result {
-			return u.run(append([]string{"node", "init", "--config", "a/node.toml"}, flags...)...)
-		}
+	for name, line := range map[string]string{"an empty setting": "durable_counter = ''", "no setting": ""} {
+		t.Run(name, func(t *testing.T) {
+			u := newUser(t)
+			u.run("operator", "new", "--dir", "a", "--name", "a", "--seed", "127.0.0.1:1").exits(0)
+			u.run("network", "found", "--name", "trial", "--out", "a/network.toml", "a/card.toml").exits(0)
+			config, folder := filepath.Join(u.home, "a/node.toml"), filepath.Join(u.home, "counters")
+			before := regexp.MustCompile(`(?m)^durable_counter = .*`).ReplaceAllString(readText(t, config), line) + "# my remark"
+			try.OK(t, os.WriteFile(config, []byte(before), 0o600))
+			initWith := func(flags ...string) result {
+				return u.run(append([]string{"node", "init", "--config", "a/node.toml"}, flags...)...)
+			}
 
-		initWith("--never-restored").exits(2, "name the folder")
-		initWith("--durable-counter", "counters", "--never-restored").exits(2, "mount its volume")
-		try.OK(t, os.Mkdir(folder, 0o700))
-		try.OK(t, os.MkdirAll(filepath.Join(u.home, "a/data"), 0o700))
-		initWith("--durable-counter", "counters").exits(2, "add --never-restored")
-		initWith("--durable-counter", "a/data", "--never-restored").exits(2, "inside the data folder")
-		equal(t, "the configuration after those refusals", readText(t, config), before)
+			initWith("--never-restored").exits(2, "name the folder")
+			initWith("--durable-counter", "counters", "--never-restored").exits(2, "mount its volume")
+			try.OK(t, os.Mkdir(folder, 0o700))
+			try.OK(t, os.MkdirAll(filepath.Join(u.home, "a/data"), 0o700))
+			initWith("--durable-counter", "counters").exits(2, "add --never-restored")
+			initWith("--durable-counter", "a/data", "--never-restored").exits(2, "inside the data folder")
+			equal(t, "the configuration after those refusals", readText(t, config), before)
 
-		initWith("--durable-counter", "counters", "--never-restored").exits(0)
-		settings, err := nodeconf.Load(config)
-		try.OK(t, err)
-		equal(t, "the setting", settings.DurableCounter, folder)
-		equal(t, "the remark is kept", strings.Contains(readText(t, config), "# my remark"), true)
-		counters, err := filepath.Glob(filepath.Join(folder, "durable-counter-*"))
-		try.OK(t, err)
-		equal(t, "the counters in the folder", len(counters), 1)
+			initWith("--durable-counter", "counters", "--never-restored").exits(0)
+			settings, err := nodeconf.Load(config)
+			try.OK(t, err)
+			equal(t, "the setting", settings.DurableCounter, folder)
+			equal(t, "the remark is kept", strings.Contains(readText(t, config), "# my remark"), true)
+			counters, err := filepath.Glob(filepath.Join(folder, "durable-counter-*"))
+			try.OK(t, err)
+			equal(t, "the counters in the folder", len(counters), 1)
+		})
 	}
 }

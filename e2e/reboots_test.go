@@ -37,9 +37,7 @@ func (m machines) stop(operators ...int) {
 // boot starts operators that are down, without their write counters.
 func (m machines) boot(operators ...int) {
 	m.Helper()
-	for _, node := range m.local.Operators(operators...) {
-		try.OK(m.T, node.Reboot())
-	}
+	m.reboot(operators...)
 	m.restart(operators...)
 }
 

@@ -26,7 +26,17 @@ These were argued, and only the last was built.
 
 A reboot among fewer than three other voters now pauses that node for 2 s, and raises `DisksMayBeOld`. Among three, it takes a catch-up, as it does without the counter.
 
-RESULTS
+`hosts --durable-counters --rate 100` cuts the power of all ten hosts three times. These are the seconds from the boot until every shard has a majority and a note is saved. The limit is 5.
+All fifteen nodes and the load shared four cores with the other work named.
+
+| beside | three operators | four, less a node | a fourth, beside a restored one |
+| --- | ---: | ---: | ---: |
+| the long plan | 2.8 | 3.9 | 3.8 |
+| that, compilers and seeds | 5.6 | 7.4 | 9.9 |
+| the same | 5.2 | 5.3 | 6.0 |
+| compilers and seeds | 6.5 | 4.7 | 3.0 |
+
+So the three crowded runs failed, and lost nothing. One of them also left nine writes in doubt that an outage should refuse, as slow machines are known to.
 
 ## What remains
 

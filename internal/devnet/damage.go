@@ -46,6 +46,9 @@ func (n Node) Reboot() error {
 	if err != nil {
 		return err
 	}
+	if config.Runtime == "" {
+		return errors.New("only a node with a runtime folder of its own can be rebooted")
+	}
 	return os.RemoveAll(config.Resolve(config.Runtime))
 }
 

@@ -67,7 +67,7 @@ func (r *rig) resumeWith(pattern string) step {
 func waitsOnOldDisk(n *node) error {
 	text, err := os.ReadFile("logs/" + n.name + ".log")
 	if _, since, found := bytes.Cut(text, []byte("older than what this machine saved")); !found || bytes.Contains(since, []byte(`"msg":"voting"`)) {
-		return errors.Join(errors.New("it has taken a restored data folder for the latest"), err)
+		return errors.Join(errors.New("it has voted on a restored data folder, or has yet to judge that"), err)
 	}
 	return nil
 }

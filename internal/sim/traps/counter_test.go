@@ -183,5 +183,7 @@ func TestAReplicaThatWithholdsItsVoteDoesNotContestItsHeir(t *testing.T) {
 	s.Hold(sim.Is[*wire.Stale])
 	restoreMachine(n[0], machine)
 	n[0].Place(0, catchup.Order{Hold: true, Once: true})
+	s.Run(time.Second)
+	s.Offer(spare[0], s.NewNote(s.Writer().Address, 0)) // the answers would tell it of a claim
 	s.want(!s.RunUntil(ages, func() bool { return !votes(spare[0]) || votes(n[0]) }), "the heir alone votes")
 }
