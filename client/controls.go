@@ -9,6 +9,7 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/money"
 )
@@ -79,7 +80,7 @@ func (c *Client) SetControls(ctx context.Context, teller Key, wallet Address, co
 	}
 	sender, order := GenerateKey(), &slip.Control{Ref: keyed.NewSource(Hash{}, c.now()).Ref, Wallet: wallet, Controls: controls}
 	order.Version++
-	order.Tag = money.ControlTag(teller.Signer().Seed(), sender.Address(), *order)
+	order.Tag = money.ControlTag(seal.DeskOutputKey(c.net, teller.Signer()), sender.Address(), *order)
 	reply := c.ask(ctx, &request{
 		key: sender, teller: teller.Address(), kind: KindControl, ref: order.Ref,
 		slip: func() slip.Slip { return order }, isDone: func(n *Incoming) bool { return n.Kind == KindDenial },

@@ -154,7 +154,7 @@ func (w *Writer) facts(d *draft) *money.Facts {
 	filled, end := w.book.gap.bounds()
 	return &money.Facts{
 		Self: w.key.Address(), OutputKey: seal.DeskOutputKey(d.net, w.key), Account: d.account, Treasury: d.accountID,
-		Policy: *cmp.Or(w.duties.policy, &Policy{}), Trusted: trustedTellers(d.net), ControlKey: w.key.Signer().Seed(), Limits: w.duties.limits,
+		Policy: *cmp.Or(w.duties.policy, &Policy{}), Trusted: trustedTellers(d.net), SignerKey: seal.DeskOutputKey(d.net, w.key.Signer()), Limits: w.duties.limits,
 		Now: slip.At(w.client.now()), LowDisks: d.lowDisks, Recovered: wasRecovered(w.key), Unread: filled < end,
 		MayReturn: d.returns.spend, Strangers: int(w.strangers().TokensAt(w.core.Now)), Horizon: w.book.gap.since(), Answers: w.asking.forever,
 		Full: func(a Address) bool {

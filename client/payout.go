@@ -56,7 +56,8 @@ type RefusedRow struct {
 // PayRows has a desk pay each row as Pay does, so it is safe to repeat, with the rows in any order. It first checks them all,
 // and pays none if any is ErrInvalid or has an id that was used for another payment, or if those that are left come to an ErrOverdraft.
 // It stops at a payment that fails, and returns ErrInDoubt with the counts if any are left. Progress is told of the rows that are left to pay.
-func (w *Writer) PayRows(ctx context.Context, rows []Row, progress func(done, total uint64)) (Payout, error) {
+// If begin is not nil, it is called after the checks, and its error stops the payout.
+func (w *Writer) PayRows(ctx context.Context, rows []Row, begin func() error, progress func(done, total uint64)) (Payout, error) {
 	if err := checkRows(rows); err != nil {
 		return Payout{}, err
 	}
@@ -77,10 +78,25 @@ func (w *Writer) PayRows(ctx context.Context, rows []Row, progress func(done, to
 	if err := run.checkFunds(); err != nil {
 		return Payout{}, err
 	}
+	if begin != nil {
+		if err := begin(); err != nil {
+			return Payout{Open: len(rows)}, err
+		}
+	}
 	err = run.pay(ctx, progress)
 	run.Open = len(rows) - run.Paid - run.Earlier - len(run.Refused)
 	slices.SortFunc(run.Refused, func(a, b RefusedRow) int { return a.Line - b.Line })
 	return run.Payout, err
+}
+
+// BindRun records, for good and on every machine, which of two ways a payout of that name has of naming its rows. It reports whether that is this one.
+func (w *Writer) BindRun(ctx context.Context, name string, way bool) (bool, error) {
+	side := keyed.SideKey(w.client.net, firstKey(w.key), "payout "+name)
+	first, err := w.client.putRecord(ctx, side, &keyed.Record{Paid: way})
+	if err != nil {
+		return false, fmt.Errorf("%w: %w", ErrInDoubt, idUnchecked(err))
+	}
+	return first.Paid == way, nil
 }
 
 // checkRows finds the flaws that need no chain.

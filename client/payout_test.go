@@ -29,7 +29,7 @@ func TestAPayoutGoesOnAfterACrashInAnyOrderAndAnyFolder(t *testing.T) {
 	desk := w.desk(count)
 	first := w.open(w.client, desk, client.WriterOptions{State: state})
 	calls := 0
-	_, err := first.PayRows(t.Context(), rowsFor(payee, count), func(_, _ uint64) {
+	_, err := first.PayRows(t.Context(), rowsFor(payee, count), nil, func(_, _ uint64) {
 		calls++
 		if calls == 2 {
 			w.eventually("some are paid", func() bool { return !first.State().Balances.Of("USD").Equals64(count) })
@@ -42,11 +42,11 @@ func TestAPayoutGoesOnAfterACrashInAnyOrderAndAnyFolder(t *testing.T) {
 	rows := rowsFor(payee, count)
 	slices.Reverse(rows)
 	second := w.open(w.client, desk, client.WriterOptions{State: state})
-	if got := try.Value(second.PayRows(t.Context(), rows, unwatched)); got.Paid == 0 || got.Earlier == 0 || got.Paid+got.Earlier != count {
+	if got := try.Value(second.PayRows(t.Context(), rows, nil, unwatched)); got.Paid == 0 || got.Earlier == 0 || got.Paid+got.Earlier != count {
 		t.Errorf("got %+v", got)
 	}
 	try.OK(t, errors.Join(second.Close(), w.client.Archive(t.Context(), desk)))
-	if got := try.Value(w.skipper(desk, "").PayRows(t.Context(), rowsFor(payee, count), unwatched)); got.Earlier != count {
+	if got := try.Value(w.skipper(desk, "").PayRows(t.Context(), rowsFor(payee, count), nil, unwatched)); got.Earlier != count {
 		t.Errorf("from the key alone, got %+v", got)
 	}
 	w.expectBalance(desk, 0)
@@ -65,11 +65,11 @@ func TestOneBadRowKeepsAllFromBeingPaid(t *testing.T) {
 	} {
 		rows := rowsFor(payee, 3)
 		spoil(&rows[2])
-		if _, err := desk.PayRows(t.Context(), rows, unwatched); err == nil || !strings.Contains(err.Error(), cause) {
+		if _, err := desk.PayRows(t.Context(), rows, nil, unwatched); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("got %v, which lacks %q", err, cause)
 		}
 	}
-	if got := try.Value(desk.PayRows(t.Context(), rowsFor(payee, 3), unwatched)); got.Paid != 3 {
+	if got := try.Value(desk.PayRows(t.Context(), rowsFor(payee, 3), nil, unwatched)); got.Paid != 3 {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -79,7 +79,7 @@ func TestAPayoutOutlastsRowsThatWaitTooLong(t *testing.T) {
 	w := newWorld(t)
 	slowly := client.WriterOptions{MaxNotes: 1, OnSign: func(*client.Event) { time.Sleep(40 * time.Millisecond) }}
 	desk := w.open(w.connect(client.Options{Timeout: 3 * time.Second}), w.desk(count), slowly)
-	if got, err := desk.PayRows(t.Context(), rowsFor(client.GenerateKey(), count), unwatched); got.Paid != count {
+	if got, err := desk.PayRows(t.Context(), rowsFor(client.GenerateKey(), count), nil, unwatched); got.Paid != count {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }

@@ -12,7 +12,7 @@ import (
 func TestAPayoutFilePaysOnceWithAndWithoutARunningDesk(t *testing.T) {
 	n := newNetwork(t)
 	desk, other := n.desk(0), n.newWallet("other.key")
-	n.fund(desk, 100)
+	n.fund(desk, 120)
 	payees := strings.NewReplacer("ANN", n.address(n.wallet), "BEN", n.address(other))
 	pay := func(key, run, text string, flags ...string) result {
 		path := filepath.Join(t.TempDir(), "wages.csv")
@@ -32,6 +32,7 @@ func TestAPayoutFilePaysOnceWithAndWithoutARunningDesk(t *testing.T) {
 		saved := "\ufeffAsset;To;Amount\r\nUSD;BEN;30\r\n;;\r\nUSD;ANN;20\r\n"
 		equal(t, "sorted, on another machine", object[counts](pay(desk, run, saved, "--state", t.TempDir()).exits(0)), counts{1, 1})
 		pay(desk, run, head+"BEN,31,USD\n").exits(2, "line 3", "another payee, amount or memo")
+		pay(desk, run, "id,to,amount,asset\nann,ANN,20,USD\n").exits(2, "would pay again")
 		if run == "stopped" {
 			n.startDesk(desk)
 		}

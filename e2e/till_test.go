@@ -81,6 +81,21 @@ func TestATillWorksWithAndWithoutARunningDesk(t *testing.T) {
 	}
 }
 
+func TestAReplacedKeysRequestMakesNoSale(t *testing.T) {
+	n := newNetwork(t)
+	n.payWallet(0, 100)
+	thiefs, shop := n.request("lamp", "1"), filepath.Join(t.TempDir(), "new.key")
+	n.sub("desk", "recover", "--recovery", strings.TrimSuffix(n.desk(1), "key")+"recovery", "--out", shop).exits(0)
+	asked := object[struct{ Link string }](n.client("request", "--key", shop, "--reference", "lamp", "--amount", "90", "--asset", "USD").exits(0))
+	for _, link := range []string{thiefs, asked.Link} {
+		n.client("pay", "--key", n.wallet, "--request", link).exits(0)
+		eventually(t, "it has arrived", func() bool { return len(n.inbox(shop)) > 0 })
+		n.client("receive", "--key", shop, "--credit-from", "none").exits(0)
+	}
+	equal(t, "the sale", object[struct{ Amount string }](n.client("sale", "--key", shop, "--reference", "lamp").exits(0)).Amount, "90")
+	n.awaitBalance(n.wallet, 10)
+}
+
 func TestTheWalletPagePaysARequestOnceOnAPhone(t *testing.T) {
 	n, b := fundedPage(t)
 	b.click("#address-code summary")

@@ -13,6 +13,9 @@ A shop could not ask for a payment, tell it from another, or refund it. The opti
 The request fixes the `Ref`, so the teller's rule of one verdict makes two devices pay once, with no record on a side chain. But a refusal closes a `Ref` too, and a
 customer who tops up must be able to pay the same link. Hence the count. A device takes the next only after the teller has refused the last.
 
+The tag's key first came from the seed, which a recovery keeps, so a thief could mark any reference paid at its own price. It now comes from the present signer.
+A payment of the first key's request goes back. One of a key in between is credited as an ordinary payment.
+
 ## Who holds to the expiry
 
 The shop may consume a payment hours later, and a transfer carries no time. So the wallet ends its order's deadline at the expiry, and the teller's clock decides.
@@ -31,6 +34,8 @@ A writer that crashes rebuilds its open payments from stored events. A flag in m
 
 A row's id cannot come from its line or from a hash of the file, since sorting changes both. Nor from its amount: a corrected row would pay again. So it is the run's name with the
 payee and the asset, or a column. A spreadsheet saves `007` as `7` and `march-1` as a date, so such ids are refused before they first pay. `1250.00` is refused too: it could mean 125,000 cents.
+
+A file that gained a column of ids under the same run at first paid every row again. So a run now records on a side chain which way it names its rows, just before it first pays.
 
 A refusal closes an id, so the balance and the limits are checked for all unpaid rows first. The desk takes the whole file in one call, since a request for each row would cost more than its payment.
 

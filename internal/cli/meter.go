@@ -52,6 +52,9 @@ func isTerminal(stream any) bool {
 	if output, ok := stream.(*interruptible); ok {
 		stream = output.Writer
 	}
+	if output, ok := stream.(patientWriter); ok {
+		stream = output.Writer
+	}
 	file, isFile := stream.(*os.File)
 	return isFile && term.IsTerminal(int(file.Fd()))
 }

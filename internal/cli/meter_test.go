@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"os"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -25,4 +27,15 @@ func TestOnlyLongWorkShowsProgress(t *testing.T) {
 			t.Errorf("got %q", shown.String())
 		}
 	})
+}
+
+func TestATerminalIsRecognisedBehindACommandsOutput(t *testing.T) {
+	terminal, err := os.OpenFile("/dev/ptmx", os.O_RDWR, 0)
+	if err != nil || runtime.GOOS != "linux" {
+		t.Skip("there is no terminal to open:", err)
+	}
+	defer func() { _ = terminal.Close() }()
+	if !isTerminal(interruptibleBy(t.Context(), terminal)) {
+		t.Error("it would get no bar, and no QR code")
+	}
 }

@@ -70,7 +70,7 @@ func (a *Account) allow(o *slip.Order, now slip.Time) slip.Reason {
 	return a.spent.add(a.Controls.Limits, now, o.Asset, o.Amount, amount{Lo: o.Amount})
 }
 
-// ControlTag proves that a sender has the teller's Facts.ControlKey.
+// ControlTag proves that a sender has the teller's Facts.SignerKey.
 func ControlTag(key [32]byte, from format.Address, c slip.Control) format.Hash {
 	c.Tag = format.Hash(from)
 	mac := hmac.New(sha256.New, key[:])
@@ -80,7 +80,7 @@ func ControlTag(key [32]byte, from format.Address, c slip.Control) format.Hash {
 
 // control sets a wallet's controls. Notes come in any order, so each names the version that it makes: a late thaw cannot undo a freeze.
 func (d *Draft) control(from format.Address, c *slip.Control) Verdict {
-	tag := ControlTag(d.facts.ControlKey, from, *c)
+	tag := ControlTag(d.facts.SignerKey, from, *c)
 	if !d.facts.keeps(slip.WalletOf(c.Wallet)) || !hmac.Equal(c.Tag[:], tag[:]) {
 		return because(Read, slip.Misrouted)
 	}

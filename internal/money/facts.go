@@ -23,8 +23,8 @@ type Facts struct {
 	Policy    ledger.Policy   // with its senders in order
 	// Trusted has the treasuries that a lone key trusts, each with its tellers.
 	Trusted map[format.Hash][]format.Address
-	// ControlKey is the seed of the key that signs the chain, so one that was replaced can set no controls.
-	ControlKey [32]byte
+	// SignerKey is the output key of the chain's present signer. A key that was replaced lacks it, so it can make no request and set no controls.
+	SignerKey seal.OutputKey
 	// Limits bound what this writer pays.
 	Limits []slip.Limit
 

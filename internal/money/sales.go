@@ -43,7 +43,10 @@ func saleKey(reference string, refunds int) string {
 
 // acceptTransfer is accept for a payment, which may be that of a request. Each reference is credited once.
 func (d *Draft) acceptTransfer(note *Note, t *slip.Transfer) slip.Why {
-	if !d.facts.isColleague(note.Stamp) || !till.Answers(d.facts.OutputKey, &t.Payment, note.Enclosed) {
+	switch f := d.facts; {
+	case f.Recovered && f.OutputKey != f.SignerKey && till.Answers(f.OutputKey, &t.Payment, note.Enclosed):
+		return slip.Why{Reason: slip.TurnedDown, Words: "the shop has replaced the key that made the request: ask for a new one"}
+	case !f.isColleague(note.Stamp) || !till.Answers(f.SignerKey, &t.Payment, note.Enclosed):
 		return d.accept(note, t.Asset, t.Amount)
 	}
 	key := saleKey(string(note.Enclosed), 0)

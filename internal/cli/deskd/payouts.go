@@ -41,7 +41,18 @@ func PayFile(ctx context.Context, writer *client.Writer, file io.Reader, run str
 	if err != nil {
 		return Payout{}, invalid(err)
 	}
-	counts, err := writer.PayRows(ctx, rows, progress)
+	keepNames := func() error {
+		if run == "" {
+			return nil
+		}
+		same, err := writer.BindRun(ctx, run, payfile.NamedByPayee(&rows[0], run))
+		if err == nil && !same {
+			return invalid(fmt.Errorf(`the file has gained or lost its column "id" since the run %q began, so every row would pay again. `+
+				"Undo that, and put any further payments in a file and a run of their own", run))
+		}
+		return err
+	}
+	counts, err := writer.PayRows(ctx, rows, keepNames, progress)
 	told := Payout{client.Saved.String(), counts.Paid, counts.Earlier, counts.Open, append([]client.RefusedRow{}, counts.Refused...), ""}
 	switch {
 	case errors.Is(err, client.ErrInDoubt):

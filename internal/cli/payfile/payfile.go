@@ -68,6 +68,11 @@ func Read(file io.Reader, run string) ([]client.Row, error) {
 	}
 }
 
+// NamedByPayee reports a row of a file that has no column of ids.
+func NamedByPayee(row *client.Row, run string) bool {
+	return row.ID == run+"/"+row.To.String()+"/"+row.Asset
+}
+
 // decode returns a file's text with no byte order mark, and with LF line ends.
 func decode(file io.Reader) ([]byte, error) {
 	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), MaxBytes+1))

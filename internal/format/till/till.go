@@ -127,7 +127,7 @@ func New(net *format.Network, shop format.Key, treasury format.Hash, terms Terms
 	if err := terms.check(); err != nil {
 		return nil, err
 	}
-	r := &Request{Shop: shop.Address(), Treasury: treasury, Ref: NewRef(seal.DeskOutputKey(net, shop), terms, slip.At(now), life), Terms: terms}
+	r := &Request{Shop: shop.Address(), Treasury: treasury, Ref: NewRef(seal.DeskOutputKey(net, shop.Signer()), terms, slip.At(now), life), Terms: terms}
 	r.Signature = net.Sign(format.KeyFromSeed(shop.Seed()), r.digest(net)) // the first key, which needs no chain to check
 	return r, nil
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/money"
 )
@@ -48,13 +49,13 @@ func (e *economy) control() {
 			c.Limits = append(c.Limits, slip.Limit{Asset: asset, Payment: 30 + e.rand.Uint64N(40), Day: 40 + e.rand.Uint64N(100)})
 		}
 	}
-	c.Tag = money.ControlTag(pick(e, []*party{home, home, home, wallet}).key.Seed(), e.agent.address, *c)
+	c.Tag = money.ControlTag(seal.DeskOutputKey(e.net, pick(e, []*party{home, home, home, wallet}).key), e.agent.address, *c)
 	e.post(&letter{from: e.agent, to: home, slip: c})
 }
 
 func (j judge) control(c *slip.Control) {
 	a := &j.account(j.p, c.Wallet).allowance
-	if c.Tag == money.ControlTag(j.p.key.Seed(), j.arrival.from.address, *c) && c.Version == a.Version+1 {
+	if c.Tag == money.ControlTag(j.facts.OutputKey, j.arrival.from.address, *c) && c.Version == a.Version+1 {
 		a.Controls = c.Controls
 	}
 }
