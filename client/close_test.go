@@ -200,3 +200,49 @@ func TestAnAnswerMayHaveManyAssetsAndSenders(t *testing.T) {
 	a.receiveWith(a.desks[0], client.WriterOptions{Credit: &client.Policy{Anyone: true}}, count)
 	a.closes(strings.Repeat("no_bank 0 ", count)+"2000 = 2000 + 0", client.CloseOptions{}, a.desks...)
 }
+
+func TestBooksCloseOnceUnnamedSendersArePaidBack(t *testing.T) {
+	a, listed := newAudited(t, 2), new(client.Policy)
+	for range 20 {
+		sender := client.GenerateKey()
+		a.sendFrom(sender, usd(a.desks[0], 5))
+		listed.Senders = append(listed.Senders, sender.Address())
+	}
+	a.receiveWith(a.desks[0], client.WriterOptions{Credit: &client.Policy{Anyone: true}}, len(listed.Senders))
+	payBack := func(amount uint64) {
+		writer := a.open(a.client, a.desks[0], client.WriterOptions{Credit: listed})
+		for _, sender := range listed.Senders {
+			expect(t, result(writer.Pay(t.Context(), "", client.Payment{To: sender, Asset: "USD", Amount: amount})), client.Saved)
+		}
+		try.OK(t, writer.Close())
+	}
+	payBack(4)
+	a.closes(strings.Repeat("no_bank 0 ", 17)+"2020 = 2020 + 0", client.CloseOptions{}, a.desks...)
+	payBack(1)
+	a.closes("2000 = 2000 + 0", client.CloseOptions{}, a.desks...)
+}
+
+func TestBooksCloseAfterAPayoutToAKeyThatThenJoins(t *testing.T) {
+	for _, then := range []string{"it is credited", "it is turned down", "its payer has left"} {
+		t.Run(then, func(t *testing.T) {
+			a, newcomer := newAudited(t, 3), client.GenerateKey()
+			payer := a.open(a.client, a.desks[2], client.WriterOptions{Credit: &client.Policy{Senders: []client.Address{newcomer.Address()}}})
+			expect(t, result(payer.Pay(t.Context(), "", usd(newcomer, 100))), client.Saved)
+			try.OK(t, payer.Close())
+			if then == "its payer has left" {
+				try.OK(t, a.handOver(a.desks[2], a.desks[0]))
+				a.eventually("the desk leaves", func() bool {
+					a.answer(a.desks[0])
+					return a.leave(a.desks[2], a.desks...) == nil
+				})
+				a.desks = a.desks[:2]
+			}
+			joining := client.WriterOptions{Account: a.add(newcomer), Recovery: recoveryOf(newcomer).Secret.Address(), Credit: new(client.Policy)}
+			if then == "it is turned down" {
+				joining.Credit, joining.Accept = nil, func(*client.Incoming) bool { return false }
+			}
+			a.receiveWith(newcomer, joining, 1)
+			a.closes("3000 = 3000 + 0", client.CloseOptions{}, append(a.desks, newcomer)...)
+		})
+	}
+}

@@ -56,6 +56,11 @@ func TestTheMoneyOfEveryReleaseAddsUpAfterTheUpgrade(t *testing.T) {
 			}
 			for _, key := range wallets {
 				c.refusesACent(key, "one more")
+				for _, row := range objects[map[string]any](t, c.client("statement", "--key", key, "--balances").exits(0).stdout) {
+					if row["kind"] == "closing" {
+						equal(t, "the closing balance of "+key, row["amount"], "0")
+					}
+				}
 			}
 			for _, desk := range c.desks() {
 				c.client("desk", "suspense", "--key", desk).exits(0, "Nothing is in suspense")

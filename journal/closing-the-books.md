@@ -21,7 +21,7 @@ It gives its lines lᵢ and what it owes wallets wᵢ in the clear. The auditor 
 5. Nothing wraps. There are at most 2¹⁰ members, each sᵢ is below 2¹²⁸, and each has at most 2¹⁷ amounts in the clear, below 2¹⁶⁰. An opening that was accepted on trust is the exception, and shows in the total.
 
 An honest member's commitments are true, since it counts what it really paid and consumed. So the same sum over any set of cheats shows that together they paid the honest
-no more than they had from them, from their openings, and from the deposits that they state. A false deposit is therefore the one way left, and it is in the clear, under a bank's name.
+no more than they had from them, from their openings, and from the deposits that they state. A false deposit is therefore the one way left, and it is in the clear, under the name of a bank, or of a sender that has had as much in payouts.
 Cheats can move money among themselves on paper, as they could by paying.
 
 The auditor cannot tell which of two members lies about their pair. The payee could show the payer's signed notes, but keeps none for long. So both are named.

@@ -119,6 +119,9 @@ func (c *Cut) Figures() (map[string]*Figures, []Count) {
 		} else if toItself { // what it has not consumed bounces to its heir
 			channel.Party = format.Address{}
 		}
+		if channel.Way == money.PaidOut && c.call.hasJoined(channel.Party) {
+			channel.Way = money.ToMember
+		}
 		f, party, gain := of(channel.Asset), channel.Party, t.sum
 		if channel.Way == money.ToMember || channel.Way == money.PaidOut || channel.Way == money.OpeningOut {
 			gain = Amount{}.minus(t.sum)
@@ -136,6 +139,9 @@ func (c *Cut) Figures() (map[string]*Figures, []Count) {
 	}
 	return all, slices.SortedFunc(maps.Values(counts), func(a, b Count) int { return a.Party.Compare(b.Party) })
 }
+
+// hasJoined reports a key that has taken all its payouts as a member, even those from before, since joining is a key's first write.
+func (k *Call) hasJoined(key format.Address) bool { return k.Leaf(key).Number > 0 }
 
 func (n Count) with(channel money.Channel, more uint64) Count {
 	if channel.Way == money.ToMember {

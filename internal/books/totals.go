@@ -78,6 +78,9 @@ func (j *judging) judgeSenders() {
 	sources := j.sources()
 	for _, asset := range slices.Sorted(maps.Keys(sources)) {
 		for _, s := range sources[asset] {
+			if s.Party == (format.Address{}) {
+				s.Payouts = s.Payouts.plus(overpaid(sources[asset]))
+			}
 			if s.Kind != Sender || s.net().Sign() <= 0 || len(j.call.Account.AllBanks()) == 0 {
 				continue
 			}
@@ -90,6 +93,16 @@ func (j *judging) judgeSenders() {
 			}
 		}
 	}
+}
+
+// overpaid is what senders have got beyond what they are known to have put in. It pays back those that no desk names.
+func overpaid(sources []Source) (sum Amount) {
+	for _, s := range sources {
+		if s.Kind == Sender && s.net().Sign() < 0 {
+			sum = sum.minus(s.net())
+		}
+	}
+	return sum
 }
 
 func (j *judging) total() {

@@ -253,6 +253,12 @@ func (j *judging) lines(yield func(entry) bool) {
 	for _, a := range j.sound {
 		for _, p := range a.Positions {
 			for _, l := range p.Lines {
+				if !l.Member && !j.members[a.Member] && j.call.hasJoined(l.Party) { // as a last answer could not know
+					if !yield(entry{a.Member, p.Asset, Line{Party: l.Party, Member: true, In: Amount{}.minus(l.Out)}}) {
+						return
+					}
+					l.Out = Amount{}
+				}
 				if !yield(entry{a.Member, p.Asset, l}) {
 					return
 				}

@@ -62,6 +62,7 @@ type statement struct {
 	next      func() (*client.Posting, error, bool)
 	stop      func()
 	found     *client.Posting // the last one that was asked for
+	whole     bool            // it reads a wallet's chain from the start, which alone tells what its accounts held before
 	read      uint64          // the last posting that next gave
 	unreached error           // why the chain is not asked any more
 }
@@ -77,6 +78,7 @@ func (l *ledger) writeStatement(after, upTo uint64, write func(entry) error) err
 	defer func() { st.stop() }()
 	st.head, st.unreached = l.headUnlessDown() // first, so that a running writer's events reach it
 	waiting := st.waitingAdvices()
+	st.whole = after == 0 && st.mayHaveAccounts()
 	for event, err := range l.history(after, st.compare) {
 		if err == nil && (event.Number > upTo || st.isLost(event)) {
 			break
@@ -255,10 +257,13 @@ func (st *statement) posting(number uint64) *client.Posting {
 		return st.found
 	}
 	for fresh := false; st.unreached == nil; {
-		if st.next == nil || number <= st.read || number > st.read+nearPostings {
-			st.stop()
-			st.next, st.stop = iter.Pull2(st.Postings(st.ctx, st.key, number-1, 0))
+		if st.next == nil || number <= st.read || number > st.read+nearPostings && !st.whole {
 			st.read, fresh = number-1, true
+			if st.whole {
+				st.read = 0
+			}
+			st.stop()
+			st.next, st.stop = iter.Pull2(st.Postings(st.ctx, st.key, st.read, 0))
 		}
 		posting, err, more := st.next()
 		switch {
