@@ -20,6 +20,7 @@ const lookPerLane = 100 * time.Millisecond
 type deadLanes struct {
 	deadCount int
 	dead      []format.Position // in the order of their names; read from the disk when needed, and otherwise nil
+	nextDead  int               // in those, after the last that length found
 	lookAt    time.Duration
 }
 
@@ -51,10 +52,16 @@ func (sl *shardLanes) length(name format.Lane) (length uint64, isDead bool) {
 	if i, found := sl.find(name); found {
 		return sl.lanes[i].length, false
 	}
-	if i, found := slices.BinarySearchFunc(sl.readDead(), name, byLane); found {
-		return sl.dead[i].Seq, true
+	dead := sl.readDead()
+	i, found := sl.nextDead, sl.nextDead < len(dead) && dead[sl.nextDead].Lane == name // peers list them in order
+	if !found {
+		i, found = slices.BinarySearchFunc(dead, name, byLane)
 	}
-	return 0, false
+	if !found {
+		return 0, false
+	}
+	sl.nextDead = i + 1
+	return dead[i].Seq, true
 }
 
 // revive takes a lane that is not in memory off the dead, and returns its length, or 0 if it is new.
