@@ -86,7 +86,7 @@ func (d *Draft) control(from format.Address, c *slip.Control) Verdict {
 	}
 	a, answer := d.account(slip.WalletOf(c.Wallet)), slip.ControlsSet
 	switch now := a.Controls; {
-	case c.Version == now.Version+1:
+	case c.Version == now.Version+1, c.Version == now.Version && c.Frozen && !now.Frozen: // of two rivals, the freeze stands
 		a.Controls = c.Controls
 		d.put(AccountKey(a.wallet), &a.Account)
 	case c.Version != now.Version || c.Frozen != now.Frozen || !slices.Equal(c.Limits, now.Limits):
