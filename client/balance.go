@@ -45,9 +45,9 @@ func (c *Client) Balance(ctx context.Context, key Key) (State, error) {
 		return State{Number: e.Number, Balances: e.Balances}, nil
 	}
 	w := wallet{client: c, key: key, seals: lazyOpener(c.net, key), purse: newPurse()}
-	state, advices, err := w.survey(ctx, skimBytes, e.Number)
-	for i := range advices {
-		if a := advices[i].Advice; a != nil && (a.Event == slip.Paid || a.Event == slip.TakenBack) {
+	state, g, err := w.survey(ctx, skimBytes, e.Number)
+	for i := range g.fresh {
+		if a := g.fresh[i].Advice; a != nil && (a.Event == slip.Paid || a.Event == slip.TakenBack) {
 			_ = state.Balances.Credit(a.Asset, 0) // to list what was just spent, if there is room
 		}
 	}

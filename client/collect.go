@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -68,6 +69,7 @@ type glance struct {
 	fresh   []Incoming // from tellers, and not yet seen
 	earlier []Hash     // treasuries whose payments from before there were tellers wait
 	partial bool       // it did not read all
+	whole   *wire.Page // the mailbox, if one page held it
 }
 
 // look reads about so many bytes of the mailbox, or for 0 all, and the chain if that has moved. The caller holds w.reading.
@@ -75,6 +77,7 @@ func (w *wallet) look(ctx context.Context, limit int, atLeast uint64) (g glance,
 	c, before, waiting := w.client, w.copy(), map[mark]bool{}
 	var notes, fromDesks []*Note
 	last, err := c.skim(ctx, w.key, limit, func(page *wire.Page) {
+		g.whole = cmp.Or(g.whole, page)
 		for _, n := range notesOf(page, func(n *Note) bool { return n.Stamp != nil }) {
 			if isFromTeller(c.net, n) && !waiting[markOf(n.ID)] {
 				notes, waiting[markOf(n.ID)] = append(notes, n), true
@@ -88,6 +91,9 @@ func (w *wallet) look(ctx context.Context, limit int, atLeast uint64) (g glance,
 	})
 	if err != nil {
 		return g, err
+	}
+	if g.whole != last || last.More {
+		g.whole = nil
 	}
 	isSeen := func(id NoteID) bool { _, seen := before.seen[markOf(id)]; return seen }
 	g.partial, atLeast = last.More, max(atLeast, last.Number) // an advice moves from the mailbox into the chain, so they are read in that order
@@ -123,16 +129,16 @@ func (w *wallet) look(ctx context.Context, limit int, atLeast uint64) (g glance,
 }
 
 // survey is look, and then an inquiry at each teller that can tell more.
-func (w *wallet) survey(ctx context.Context, limit int, atLeast uint64) (State, []Incoming, error) {
+func (w *wallet) survey(ctx context.Context, limit int, atLeast uint64) (State, glance, error) {
 	g, err := w.look(ctx, limit, atLeast)
 	if err != nil {
-		return State{}, nil, err
+		return State{}, g, err
 	}
 	p := w.copy()
 	state, err := p.state(ctx, w.client, w.key)
 	unsure := w.unsure(&p, &state, &g)
 	if err != nil || len(unsure) == 0 {
-		return state, g.fresh, err
+		return state, g, err
 	}
 	var inquiries sync.WaitGroup
 	for _, treasury := range unsure {
@@ -141,7 +147,7 @@ func (w *wallet) survey(ctx context.Context, limit int, atLeast uint64) (State, 
 	inquiries.Wait()
 	p = w.copy()
 	state, err = p.state(ctx, w.client, w.key)
-	return state, g.fresh, err
+	return state, g, err
 }
 
 // unsure returns the treasuries in which an account must be opened or stated. A key with no sign of money opens none, since it may be no wallet's.
@@ -204,28 +210,34 @@ type Collected struct {
 func (w *Writer) Collect(ctx context.Context) (Collected, error) {
 	w.wallet.reading.Lock()
 	defer w.wallet.reading.Unlock()
-	state, fresh, err := w.wallet.survey(ctx, 0, 0)
+	state, g, err := w.wallet.survey(ctx, 0, 0)
 	if err != nil {
 		return Collected{}, err
 	}
+	fresh := g.fresh
 	w.wallet.with(func(p *purse) {
 		for i := range fresh {
 			p.see(&fresh[i])
 		}
 	})
-	w.clear(ctx)
+	w.clear(ctx, g.whole)
 	return Collected{state, slices.DeleteFunc(fresh, func(n Incoming) bool { return n.Advice == nil || n.Silent() })}, nil
 }
 
 // clear consumes the advices that the application has had, if there are enough. The caller holds w.wallet.reading.
-func (w *Writer) clear(ctx context.Context) {
+func (w *Writer) clear(ctx context.Context, fetched *wire.Page) {
 	if !w.isClearingDue() {
 		return
 	}
-	seen := w.wallet.copy().seen
-	clears := func(m mark, _ gist) bool { return len(seen[m]) > 0 }
-	if w.receiveOnly(ctx, func(n *Note) bool { return isFromTeller(w.client.net, n) && clears(markOf(n.ID), nil) }) == nil { // or else they wait for the next time
-		w.wallet.with(func(p *purse) { maps.DeleteFunc(p.seen, clears) })
+	seen, taken := w.wallet.copy().seen, map[mark]bool{}
+	keep := func(n *Note) bool {
+		m := markOf(n.ID)
+		clears := isFromTeller(w.client.net, n) && len(seen[m]) > 0
+		taken[m] = taken[m] || clears
+		return clears
+	}
+	if w.receiveOnly(ctx, selection{keep, fetched}) == nil { // or else they wait for the next time
+		w.wallet.with(func(p *purse) { maps.DeleteFunc(p.seen, func(m mark, _ gist) bool { return taken[m] }) })
 	}
 }
 
@@ -245,8 +257,8 @@ func (w *Writer) clearIfDue(ctx context.Context) {
 		return
 	}
 	defer w.wallet.reading.Unlock()
-	if _, err := w.wallet.look(ctx, 0, 0); err == nil {
-		w.clear(ctx)
+	if g, err := w.wallet.look(ctx, 0, 0); err == nil {
+		w.clear(ctx, g.whole)
 	}
 }
 

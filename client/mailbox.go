@@ -29,11 +29,23 @@ type mailbox struct {
 	restarted time.Time // when it first started again from the front, since it last found a new note
 	setback   error     // why it last left an operator, since then
 
-	filter func(*wire.Page) // set for a desk that is leaving its account
+	fetched *wire.Page       // serves as the first page, unless the chain has moved on since
+	filter  func(*wire.Page) // set for a desk that is leaving its account
 }
 
 // next returns a page that knows of all that the chain consumed up to floor.
-func (m *mailbox) next(ctx context.Context, wait bool, floor uint64) (*wire.Page, error) {
+func (m *mailbox) next(ctx context.Context, wait bool, floor uint64) (page *wire.Page, err error) {
+	page, m.fetched = m.fetched, nil
+	if page == nil || page.Number < floor {
+		page, err = m.fetch(ctx, wait, floor)
+	}
+	if err == nil && m.filter != nil {
+		m.filter(page)
+	}
+	return page, err
+}
+
+func (m *mailbox) fetch(ctx context.Context, wait bool, floor uint64) (*wire.Page, error) {
 	pool := m.pool
 	if m.drain != nil {
 		pool = m.drain
@@ -54,9 +66,6 @@ func (m *mailbox) next(ctx context.Context, wait bool, floor uint64) (*wire.Page
 	m.size.Observe(size, time.Since(began))
 	if page.More && size >= wire.MaxPageBytes/4 && m.drain == nil {
 		m.drain = m.pool.Aside(m.pool.Operators...)
-	}
-	if m.filter != nil {
-		m.filter(page)
 	}
 	return page, nil
 }

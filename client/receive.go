@@ -40,16 +40,22 @@ func (w *Writer) Follow(ctx context.Context) error {
 	return w.turns.follow(ctx, func(ctx context.Context) error { return w.receive(ctx, true) })
 }
 
-// receiveOnly is Receive that leaves in the mailbox the notes which keep does not hold for.
-func (w *Writer) receiveOnly(ctx context.Context, keep func(*Note) bool) error {
-	return w.turns.take(ctx, func() error { return w.receiveSome(ctx, false, keep) })
+// A selection is the notes to receive. The zero value is all of them.
+type selection struct {
+	keep    func(*Note) bool
+	fetched *wire.Page // the whole mailbox, if the caller has just read it
+}
+
+// receiveOnly is Receive that leaves the other notes in the mailbox.
+func (w *Writer) receiveOnly(ctx context.Context, some selection) error {
+	return w.turns.take(ctx, func() error { return w.receiveSome(ctx, false, some) })
 }
 
 func (w *Writer) receive(ctx context.Context, follow bool) error {
-	return w.receiveSome(ctx, follow, nil)
+	return w.receiveSome(ctx, follow, selection{})
 }
 
-func (w *Writer) receiveSome(ctx context.Context, follow bool, keep func(*Note) bool) error {
+func (w *Writer) receiveSome(ctx context.Context, follow bool, some selection) error {
 	if follow {
 		w.post(w.core.Claim)
 	} else {
@@ -58,8 +64,8 @@ func (w *Writer) receiveSome(ctx context.Context, follow bool, keep func(*Note) 
 		defer release()
 	}
 	w.inLoop(w.retryPostponed)
-	for number, since := uint64(0), time.Now(); ; {
-		finished, err := w.receivePass(ctx, follow, keep)
+	for number, since := uint64(0), time.Now(); ; some.fetched = nil {
+		finished, err := w.receivePass(ctx, follow, some)
 		if finished {
 			return nil
 		}
@@ -78,13 +84,13 @@ func (w *Writer) receiveSome(ctx context.Context, follow bool, keep func(*Note) 
 }
 
 // receivePass reads the mailbox from the front. It ends with neither result if it must start again.
-func (w *Writer) receivePass(ctx context.Context, follow bool, keep func(*Note) bool) (finished bool, err error) {
-	box := mailbox{pool: w.client.pool, key: w.key}
+func (w *Writer) receivePass(ctx context.Context, follow bool, some selection) (finished bool, err error) {
+	box := mailbox{pool: w.client.pool, key: w.key, fetched: some.fetched}
 	defer box.close()
-	if keep != nil {
+	if some.keep != nil {
 		box.filter = func(page *wire.Page) {
 			for i := range page.Runs {
-				page.Runs[i].Notes = slices.DeleteFunc(page.Runs[i].Notes, func(n Note) bool { return !keep(&n) })
+				page.Runs[i].Notes = slices.DeleteFunc(slices.Clone(page.Runs[i].Notes), func(n Note) bool { return !some.keep(&n) })
 			}
 		}
 	}
