@@ -125,9 +125,28 @@ Every note was acknowledged, with no violation. The first pair ran while the hos
 
 So the CPU fell by only 7%, since wallets' transitions cost far more than their connections. The dials did not fall.
 
+## With tellers
+
+Once a purchase was an order, its connection was about half of what it cost a node, and two fifths of what it cost the load. These counts are by reading.
+
+| for a purchase | before | after | the least |
+| --- | --- | --- | --- |
+| Handshakes; round trips to the receipt | 1; 3 | 1; 3 | 1; 3 |
+| The client's writes | 4 | 2 | 2 |
+| The node's writes | 4 | 3 | 3 |
+| Goroutines that the node starts | 2 | 0 | 0 |
+
+The client's last handshake message, its hello and its requests now share a packet, and the welcome goes with the receipt. These were not timed apart from [the other changes](cheap-payments.md).
+The handshake is still a third of a node's CPU, and half of that is P-256 and the signature. A connection leaves about 24 KB of garbage in the client.
+
+| tried | finding |
+| --- | --- |
+| `Dialer.DialTCP`, to skip the resolver | It binds a port before it connects, so no port is used again for a minute. `bind` became 75% of the load's CPU. |
+| Checking a receipt's three signatures together | 154 µs against 163 to 188, which is under 1% of the load. |
+
 ## Not built
 
 - **Session tickets.** Go resumes only with a new key exchange, which saved a fifth (400 µs against 496), and a newcomer has no ticket. TLS 1.2's tickets cost 118 µs, but give up forward secrecy.
 - **TLS early data** would save a round trip, but can be replayed, and a call must arrive at most once.
 - **Dialling two operators at once** passes a frozen one for nothing, and doubles everybody's handshakes.
-- **A shorter head start in browsers.** A WebSocket does not show when the machine was reached, so 35 ms would double the handshakes of most. They still wait 250 ms, and miss the target if their first operator is frozen.
+- **A head start of 35 ms in browsers** would double the handshakes of most. They [learn theirs](frozen-nodes.md#browsers) instead.
