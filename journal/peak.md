@@ -30,6 +30,9 @@ During a collection a timer of the kernel's now beats twice a millisecond. It is
 | With the beat | 4.4 ms | 9.5 ms |
 | No collection, on that busy machine | 4.5 ms | 7.7 ms |
 
+In a real node at 17,000 notes a second, with the beat in every other collection, a timer of 1 ms took at worst 1 to 3 ms with it, and 3 to 6 without.
+Only a collection that the node starts has the beat. So it now starts one out of turn if the heap would not last, and keeps further ahead of Go at low rates.
+
 ## The roofline
 
 One of three nodes spends about 36 µs on each note offered, at 40,000 a second.
@@ -46,7 +49,7 @@ One of three nodes spends about 36 µs on each note offered, at 40,000 a second.
 | Go's scheduler and collector, and the rest | 14% | 2% |
 
 So the floor is about 18 µs, or 110,000 notes a second on two full cores, and 80,000 with the slack that a tail needs. No step of the loop is over 1.5% of the node.
-The loop would fill one core as the node fills four, so **loops by shard were not built**: they gain nothing up to there.
+The loop would fill one core as the node fills four, so **loops by shard were not built**: they gain nothing up to there. A payday on more cores would need them.
 
 ## Each step by itself
 
@@ -81,3 +84,28 @@ The rest ran on three nodes at 50,000 opaque notes a second for 14 s. The host w
 | A third processor | 2.0: 23, 101. 3.2: 30, 148. 4.5: 45, 130. |
 
 Only the wider spacing showed a gain. The other trials are too noisy to rule out a small one.
+
+## Where it stands
+
+These ran `88d86f8` with the counters, and with the rest between pages as it is now. That commit also has a longer tick and wider spacing of transitions on a busy node.
+Every note was acknowledged, with no violation. Times are in ms.
+
+| workload | worst window | longest stall | ack p50 |
+| --- | --- | --- | --- |
+| `peak-two-lost` | 80, not recorded, 50.2 | 138, 131, 142 | 23, not recorded, 21 |
+| The same in turn, with spacing of at most 12 ms and the tick at its longest only from 80% busy | 95, 56, 75 | 150, 110, 137 | 22, 19, 17 |
+| Opaque at 50,000 a second; the same with that variant, on a busier host | 75; 93 | 146; 210 | 22; 22 |
+| Opaque at 130,000, on 4 cores a node, with 12 for the load | 180 | 224 | 39 |
+| `hot-desk` for 30 s, which drained 89,000 a second | 57 | 89 | 17 |
+| `pay-run`, on all cores | 1,495 | 937 | 157 |
+
+`versus` settled 277,000 notes a second, and NATS 112,000. **The peak's stall meets its goal, and every other figure misses.** The variant was no better, and was not kept.
+
+A window may have 2,000 notes over 50 ms. Most seconds now have a few hundred or none. What is left:
+
+- **The return.** Its first second had 200 to 14,000. On each operator that stayed, writes to peers double. A lane's question also warms its first blocks at once, outside the pages' budget,
+  and again when it is repeated. In a small run that cost nearly as much as the pages. Neither was changed. No run lasted until the returning operators were level under the full load.
+- **The first quarter second** had 400 to 4,300, and the most when the load itself began over 20 ms late. Why it does is not traced.
+- **At 130,000** a node makes 290 MB of garbage a second beside 260 that live, so in its 1 GiB it collects every second. More memory was not tried.
+- **In `hot-desk`** the load's own lag rises from 1 ms to 6 to 15 while the desk opens its backlog, since they share one process. The drain was slower than the 107,000 before tellers, which is not traced.
+- **`pay-run` is about twice as slow as before tellers.** Each payout is now two notes. The loop was 60% busy over the whole run, whose payday is two fifths of it, so it was most likely full then.

@@ -29,7 +29,7 @@ In the runs marked * the host withheld 145 s of CPU or more. [gateways.md](gatew
 
 - **The load binds first.** Clients cost 1,830 µs a payment, of which a third was opening each advice up to three times. Opening it once, and [cheaper keys](cheap-members.md), left about 1,360 at a higher rate.
   Half of a node's time is in its connections, and a tenth checks the wallets' clearing.
-- **The peak got worse, and that is not traced.** Its worst second is the 27th in all three runs, two seconds after both operators return: 155 to 178 ms, against 42 to 71.
+- **The peak got worse,** which [was traced later](peak.md). Its worst second is the 27th in all three runs, two seconds after both operators return: 155 to 178 ms, against 42 to 71.
   Advices add a fifth more notes, all to cold mailboxes, and [the catalog](catalog.md) is new too. The first second also rose, from 20 to 38 ms to 43 to 68.
 - **A backlog of orders drains slowly.** Once the host had starved a run, purchases stayed over 8 s late to its end.
 - In `teller-lost`, purchases waited up to 3.1 s after the first crash, and about 1.6 s after the second.
