@@ -52,10 +52,15 @@ func (b *browser) toFront() {
 	cdpDo(b, cdppage.BringToFront, cdp.Empty{})
 }
 
-// isWrite tells from a frame of the page whether it holds a note or a transition: its first request has no key and tag 2, or a key and tag 5.
+// isWrite tells from a frame of the page whether it holds a note or a transition: a request with no key and tag 2, or a key and tag 5.
+// A write may follow a poll in one frame, so it looks for each request by its id, which is one more than the last.
 const isWrite = `((frame) => {
-	const key = frame.findIndex((byte, i) => i > 0 && byte < 128) + 1;
-	return frame[key] === 0 ? frame[key + 1] === 2 : frame[key + 97] === 5;
+	const writes = (key) => (frame[key] === 0 && frame[key + 1] === 2) || (frame[key] === 1 && frame[key + 97] === 5);
+	const first = frame.findIndex((byte, i) => i > 0 && byte < 128) + 1;
+	const id = frame.subarray(1, first).reduceRight((sum, byte) => sum * 128 + (byte % 128), 0);
+	const bytesOf = (n) => (n < 128 ? [n] : [128 + (n % 128), ...bytesOf(Math.floor(n / 128))]);
+	const later = Array.from({ length: frame[0] - 1 }, (_, i) => bytesOf(id + i + 1));
+	return writes(first) || later.some((id) => frame.some((_, at) => id.every((byte, i) => frame[at + i] === byte) && writes(at + id.length)));
 })(frame)`
 
 // losesWrites drops the page's writes, until it is reloaded.

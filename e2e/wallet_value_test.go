@@ -121,11 +121,11 @@ const firstRelease = `async (code, token, secret, to) => {
 	const [network, store] = [await relay.Network.fetch("/network.json"), await relay.browserStore()];
 	await store.put("key", relay.Key.parse(secret).export());
 	await store.put("token", token);
-	const connect = (url) => { // Nodes refuse version 1, so its hello says 3, and each Submit gets its last field.
+	const connect = (url) => { // Nodes refuse version 1, so its hello says 3, and each Claim and Submit gets its last field.
 		const socket = new WebSocket(url), send = socket.send.bind(socket);
 		let frames = 0;
-		const submits = (frame) => frame[0] === 1 && frame[2] === 1 && frame[99] === 5; // one request, with a key
-		socket.send = (frame) => send(frames++ === 0 ? frame.with(0, 3) : submits(frame) ? Uint8Array.of(...frame, 0) : frame);
+		const grew = (frame) => frame[0] === 1 && frame[2] === 1 && [4, 5].includes(frame[99]); // one request, with a key
+		socket.send = (frame) => send(frames++ === 0 ? frame.with(0, 3) : grew(frame) ? Uint8Array.of(...frame, 0) : frame);
 		return socket;
 	};
 	const open = (dial = connect) => new relay.Wallet({ network, token, key: relay.Key.parse(secret), store, timeoutMs: 60_000, dial });

@@ -1,10 +1,8 @@
 package cli
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -19,9 +17,9 @@ func checkupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "checkup [--account FILE --key FILE] [--tellers FOLDER --host HOST:PORT...]",
 		Short: "Check whether the network and a treasury are fit to go live",
-		Long: `Check the operators' write counters, archives and certificates, and this token's term.
-With --account, also check the treasury's members, and the recovery key of the desk that
---key belongs to. With --tellers and --host, check those tellers' recovery keys and standbys.
+		Long: `Check the operators' write counters, archives, certificates and pages, and this token's term.
+With --account, also check the treasury's members, and the senders and recovery key of the desk
+that --key belongs to. With --tellers and --host, check those tellers' recovery keys and standbys.
 
 Each finding says what to do, and makes the exit status 1. Nobody can see another's
 recovery key, so every desk and every host of tellers runs this once. It writes nothing.`,
@@ -44,7 +42,8 @@ recovery key, so every desk and every host of tellers runs this once. It writes 
 		}
 		r := &checkup.Report{Findings: []checkup.Finding{}, Now: time.Now()}
 		r.Operators(s.Network(), status)
-		r.Certificates(cmd.Context(), s.Network().Seats(), &tls.Dialer{NetDialer: &net.Dialer{Timeout: s.flags.timeout}})
+		direct := &http.Client{Timeout: s.flags.timeout, Transport: new(http.Transport)}
+		r.Pages(cmd.Context(), direct, s.Network())
 		r.Token("This token", s.flags.tokenExpires)
 		checked := []string{"the operators", "this token"}
 		if *account != "" && status.Majority { // its lack is a finding already
@@ -58,7 +57,6 @@ recovery key, so every desk and every host of tellers runs this once. It writes 
 			}
 		}
 		if *tellers != "" || len(*hosts) > 0 {
-			direct := &http.Client{Timeout: s.flags.timeout, Transport: new(http.Transport)}
 			if err := r.Tellers(cmd.Context(), direct, *tellers, *hosts); err != nil {
 				return flagError("tellers", err)
 			}
@@ -94,6 +92,7 @@ func emitFindings(cmd *cobra.Command, checked []string, findings []checkup.Findi
 	if len(findings) == 0 {
 		text.WriteString(" They are fit to go live.")
 	}
+	text.WriteString("\nNot checked: other desks and tellers, and what shares a volume with a counter or an archive.")
 	if err := emit(cmd, map[string]any{"fit": len(findings) == 0, "checked": checked, "findings": findings}, text.String()); err != nil || len(findings) == 0 {
 		return err
 	}

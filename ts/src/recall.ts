@@ -1,7 +1,7 @@
 // Takes back a payment that its payee has not claimed.
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { post } from "./direct.js";
+import { isConsumed, post } from "./direct.js";
 import { check } from "./errors.js";
 import type { History } from "./history.js";
 import { RecordChain, recordKey } from "./keyed.js";
@@ -48,7 +48,8 @@ export class Recaller {
       if (await isBack()) return saved;
 
       const earlier = await this.#denials(slip.ref);
-      await post(this.pool, await sealSlip(network, key, teller, slip)).catch((error: unknown) => {
+      let note = await sealSlip(network, key, teller, slip);
+      await post(this.pool, note).catch((error: unknown) => {
         hasLeft = error instanceof Unanswered && error.doubt;
         throw error;
       });
@@ -58,6 +59,10 @@ export class Recaller {
         await new Promise((resume) => setTimeout(resume, pauseMs));
         if (await isBack()) return saved;
         const [, reason] = [...(await this.#denials(slip.ref))].find(([note]) => !earlier.has(note)) ?? [];
+        if (reason === undefined && pauseMs === 1000 && (await isConsumed(this.pool, teller, note.id))) {
+          note = await sealSlip(network, key, teller, slip); // another device may have cleared the answer
+          await post(this.pool, note);
+        }
         if (reason === undefined) continue;
         return undone.includes(reason)
           ? saved

@@ -2,9 +2,8 @@ package checkup
 
 import (
 	"context"
-	"crypto/tls"
-	"net"
-	"net/url"
+	"net/http"
+	"slices"
 	"strings"
 
 	"noterelay.example/noterelay/client"
@@ -33,33 +32,36 @@ func (r *Report) Operators(network *client.Network, status client.Status) {
 		func(o client.OperatorStatus) bool { return o.Health.DiskFull })
 	each("counters", `Have each follow "A durable counter" in docs/runbook.md.`, "These operators have no durable counter, so after a joint power cut they wait for a majority that has them, or for all the others",
 		func(o client.OperatorStatus) bool { return o.Health.VolatileCounter })
-	each("archives", "Have each set archive in node.toml to a bucket, or to a folder on another volume.", "These operators' archives grow inside their data folders",
+	each("archives", `Have each move it to a bucket or another volume, by "The archive" in docs/operators.md.`, "These operators' archives grow inside their data folders",
 		func(o client.OperatorStatus) bool { return o.Health.ArchiveInData })
 	each("archives", "Have each run 'noterelay node status', which says why.", "These operators' archives fail, or lack history",
 		func(o client.OperatorStatus) bool { return o.Health.ArchiveAiling })
 }
 
-// Certificates visits each address for browsers as they would.
-func (r *Report) Certificates(ctx context.Context, seats []format.Operator, dialer *tls.Dialer) {
-	for _, seat := range seats {
+// Pages visits each address for browsers as they would. Their network files must trust what this one does.
+func (r *Report) Pages(ctx context.Context, web *http.Client, network *client.Network) {
+	for _, seat := range network.Seats() {
 		for _, address := range seat.Web {
-			place, err := url.Parse(address)
-			if err != nil || place.Scheme != "wss" { // a network file allows plain text only on loopback
-				continue
-			}
-			host := place.Host
-			if place.Port() == "" {
-				host = net.JoinHostPort(place.Hostname(), "443")
-			}
-			conn, err := dialer.DialContext(ctx, "tcp", host)
+			file, state, err := get(ctx, web, "http"+strings.TrimPrefix(address, "ws"), "network.json")
 			if err != nil {
-				r.add("certificates", "Have "+seat.Name+" check that port and its certificate.", "Browsers cannot use %s: %v.", address, err)
+				r.add("pages", "Have "+seat.Name+" check that port and its certificate.", "Browsers cannot use %s: %v.", address, err)
 				continue
 			}
-			r.expiring("certificates", "Have "+seat.Name+" renew it.", "The certificate of "+address, conn.(*tls.Conn).ConnectionState().PeerCertificates[0].NotAfter)
-			_ = conn.Close() // nothing was written
+			if state != nil {
+				r.expiring("certificates", "Have "+seat.Name+" renew it.", "The certificate of "+address, state.PeerCertificates[0].NotAfter)
+			}
+			if !listsAll(string(file), network) {
+				r.add("pages", "Give it this network file, and have it restart.", "The wallet page of %s does not know the treasury and its tellers.", seat.Name)
+			}
 		}
 	}
+}
+
+func listsAll(file string, network *client.Network) bool {
+	lacks := func(teller client.Address) bool { return !strings.Contains(file, teller.String()) }
+	return !slices.ContainsFunc(network.Trusted, func(id client.Hash) bool {
+		return !strings.Contains(file, id.String()) || slices.ContainsFunc(network.Tellers[id], lacks)
+	})
 }
 
 // Token checks that a token ends, and not soon.

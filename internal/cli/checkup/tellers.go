@@ -1,9 +1,9 @@
 package checkup
 
 import (
+	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -60,20 +60,12 @@ func (r *Report) Tellers(ctx context.Context, web *http.Client, folder string, a
 }
 
 func askHost(ctx context.Context, web *http.Client, admin string) (host, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+admin+"/metrics", nil)
+	text, _, err := get(ctx, web, "http://"+admin, "/metrics")
 	if err != nil {
 		return host{}, err
-	}
-	response, err := web.Do(request)
-	if err != nil {
-		return host{}, err
-	}
-	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode != http.StatusOK {
-		return host{}, fmt.Errorf("it answers %s", response.Status)
 	}
 	parser := expfmt.NewTextParser(model.UTF8Validation)
-	metrics, err := parser.TextToMetricFamilies(response.Body)
+	metrics, err := parser.TextToMetricFamilies(bytes.NewReader(text))
 	if err != nil {
 		return host{}, err
 	}

@@ -2,11 +2,12 @@ package checkup
 
 import (
 	"context"
+	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/files"
 )
 
 // Treasury checks an account's roster, and that all its members have joined.
@@ -51,8 +52,23 @@ func (r *Report) Desk(ctx context.Context, c *client.Client, key client.Key, key
 	if recovery == (client.Address{}) {
 		r.add("recovery keys", "Run 'noterelay desk protect'.", "This desk has no recovery key, so a thief of its key could keep it.")
 	}
-	r.keptApart(files.RecoveryBeside(keyFile))
-	return nil
+	beside, _ := os.ReadDir(filepath.Dir(keyFile)) // what cannot be listed cannot be checked
+	for _, file := range beside {
+		if path := filepath.Join(filepath.Dir(keyFile), file.Name()); filepath.Ext(path) == ".recovery" {
+			if found, err := client.LoadRecoveryKey(path); err == nil && found.Secret.Address() == recovery {
+				r.keptApart(path)
+			}
+		}
+	}
+	reader, err := c.OpenWriter(ctx, key, client.WriterOptions{})
+	if err != nil {
+		return err
+	}
+	policy, err := reader.ReadPolicy(ctx)
+	if policy != nil && policy.Anyone {
+		r.add("senders", "Run it once with --credit-from none.", "This desk credits any sender, so anyone can forge money.")
+	}
+	return errors.Join(err, reader.Close())
 }
 
 func (r *Report) keptApart(recovery string) {

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -121,6 +123,12 @@ func checkDurableFolder(cfg Config, folder, data string) error {
 		cfg.Log.Warn("durable_counter is on the data's file system; never restore that as a whole, or an old disk will vote", "folder", folder)
 	}
 	return nil
+}
+
+// CounterOutlastsPower reports a durable counter, unless its folder is only in memory.
+func (d Config) CounterOutlastsPower() bool {
+	var volume unix.Statfs_t
+	return d.DurableCounter != "" && unix.Statfs(d.DurableCounter, &volume) == nil && volume.Type != unix.TMPFS_MAGIC && uint32(volume.Type) != unix.RAMFS_MAGIC
 }
 
 func syncFolder(path string) error {

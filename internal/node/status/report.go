@@ -126,7 +126,8 @@ type Parts struct {
 // A Node reports on one start of a node.
 type Node struct {
 	Parts
-	life context.Context // ends with that start
+	life    context.Context // ends with that start
+	durable bool            // its write counter is
 
 	webExpiry atomic.Int64 // of the web certificate, in Unix seconds; 0 if there is none
 
@@ -144,7 +145,7 @@ type Node struct {
 
 // New answers the peers' questions about a node, until life ends.
 func New(life context.Context, parts Parts) *Node {
-	n := &Node{Parts: parts, life: life}
+	n := &Node{Parts: parts, life: life, durable: parts.Disk.CounterOutlastsPower()}
 	n.rates.Store(new(meter.Traffic))
 	n.spareBytes.Store(noEnd)
 	n.hoursLeft.Store(noEnd)
@@ -171,7 +172,7 @@ func (n *Node) sampleRates() {
 // look is this node's report, without its traffic and its mailboxes. A node whose disk hangs votes nowhere.
 func (n *Node) look(core *protocol.Core) *report {
 	r := &report{Health: n.Cluster.Health(core), storage: n.storage(core)}
-	r.VolatileCounter, r.ArchiveInData, r.ArchiveAiling = n.Disk.DurableCounter == "", n.ArchiveInData, r.storage.failing || r.storage.owed > 0
+	r.VolatileCounter, r.ArchiveInData, r.ArchiveAiling = !n.durable, n.ArchiveInData, r.storage.failing || r.storage.owed > 0
 	r.Stance = core.Stance()
 	r.Shards -= uint32(r.Stance.Hung.Len())
 	r.behind = n.Cluster.Behind(core).Union(r.Stance.Hung)
