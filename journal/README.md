@@ -32,6 +32,11 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [teller-hosts](teller-hosts.md): Setting tellers up, bounding their folders, and timing their takeovers
 - [orders](orders.md): A wallet's order, and the wait for its verdict
 - [browser-with-tellers](browser-with-tellers.md): What the TypeScript client's promises rest on, and the page's offline copy
+- [lines](lines.md): One exchange for each pair of keys, and why that is safe
+- [losses](losses.md): The last known losses of money, and what cannot be mended
+- [closing-the-books](closing-the-books.md): Why a close that passes is true, with the range proof's argument
+- [till](till.md): Requests, refunds, payout files and controls
+- [folders](folders.md): Small folders for desks, and questions that do not read the whole chain
 - [sweep](sweep.md): Moving the old money to the tellers
 - [slips](slips.md): Four ways to seal the tellers' notes, timed
 - [totals-and-defaults](totals-and-defaults.md): A treasury's total, and safe founding
@@ -59,6 +64,8 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 
 - [operations](operations.md): Revoking tokens, and watching a network
 - [revocations](revocations.md): Revocations live in the store, and only voters count
+- [containers](containers.md): The image, the charts and the checkup
+- [durable-counter](durable-counter.md): Why a matching durable counter asks its peers first
 - [balancers](balancers.md): Why load balancers check `/routez`
 - [sign-up](sign-up.md): Tokens for two million wallets
 - [resources](resources.md): Bounding what a client can make a node keep
@@ -94,6 +101,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [segments](segments.md): The files in which notes wait
 - [gateways](gateways.md): A gateway against the same cores, and the roofline of a connection
 - [cheap-members](cheap-members.md): What a desk and a teller spend on a payment
+- [peak](peak.md): What the load's own collector did to the peak, and why collections stopped a node
 - [catalog](catalog.md): Notes that wait by the million
 - [skipping](skipping.md): Voting without a chain's past, with its argument and model
 - [tiers](tiers.md): Moving old history to an archive, small files and dead lanes
