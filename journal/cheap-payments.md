@@ -34,6 +34,23 @@ At the 135 µs of a direct note that alone would be 345 µs, so the goal leaves 
 
 A fixed spacing of 20 ms would make a program that pays one at a time five times slower. Only the node knows whether waiting saves anything, so the node sets it.
 
+## On 32 cores
+
+One run each, of 09f0b27d, and of that with the longer tick. They had 30,000 wallets, or 20,000 for visits, and the faults at half their times. All notes were acknowledged, with no violation. Times are in ms.
+
+| workload | tick | worst window | purchases' p99 | verdicts' p99 | nodes' µs | load's µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| 15,000/s for 15 s, no operator lost | old | 242 | 671 | 302 | 500 | 1,010 |
+| | new | 76 | 404 | 184 | 477 | 989 |
+| `wallets-two-lost` for 22 s | old | 423 | 1,867 | 797 | 415 | 923 |
+| | new | 152 | 752 | 336 | 384 | 896 |
+| `visits` for 22 s | old | 1,126 | 2,103 | 1,390 | 1,091 | 2,047 |
+| | new | 1,267 | 1,885 | 1,579 | 1,042 | 2,034 |
+
+The host withheld 32, 7 and 8 s of CPU from the first three. **We had guessed 360 µs from the counts, and it is 477.** The tellers now keep up at this rate, so it does not compare with the 470, and no run of the old code does.
+
+In `visits` the load's cores were full for the first 11 s, while the busiest node averaged 2 cores of 3. Once it had caught up, the five seconds with two operators lost had an ack p99 of 88 to 110 ms, and a purchases' p99 of 342 to 444.
+
 ## What failed, or was not built
 
 | idea | finding |
