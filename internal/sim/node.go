@@ -145,6 +145,7 @@ func (n *Node) start(trusted bool) {
 			oracle.Fail("false alarm", "node %v distrusts a disk that lost nothing", n)
 		}
 		core.SetSpace(n.space)
+		core.OnRewrite(n.w.Oracle.Rewritten)
 		if core.Verdict == wire.Current && !n.rebooted {
 			n.Durable.Believed()
 		}

@@ -8,3 +8,6 @@ Hot history is now skipped only by a voter that the majority needs, in the simul
 | `TestABaseHoldsTheIDsThatAreDatedInTheFuture` | Its last step looks a new note up, where it fetched it. Unlike a wiped replica, the laggard still holds the consumed notes, and cannot serve that mailbox. |
 | `TestATailThatIsTheLastCopyIsNotSkipped` | It is `TestATailThatIsTheLastCopyOutlastsASkip`. The same break, of a skip that drops the tail, still fails it. |
 | `swarm/known_test.go` | It pins each miss to the nanosecond, so any change of the mail changes it. No limit changed. |
+| The oracle's "refused note stored" | A note could have one entry for each send that was not declined. It may now have one more for each time that a node says it writes the note again, and still none if every send was declined. |
+| `TestAMajorityThatNeedsALaggardDoesNotWaitForItsDebt` | The first send must now be saved. It was in doubt, and its retry saved. |
+| `TestARefusedTransitionWaitsOnlyForOtherConnections` | It pins the longest wait, which is now 0.1 s. |

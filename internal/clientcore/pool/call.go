@@ -38,6 +38,9 @@ func (p *Pool) Call(call Call, report func(reply codec.Value, operator int, err 
 	if call.Prefer != nil {
 		c.prefer = *call.Prefer
 	}
+	if fetch, is := call.Body.(*wire.Fetch); is {
+		c.drains = fetch.Cursor.Session != 0
+	}
 	if c.kind == retry.History {
 		c.prefer = p.Swift(c.prefer)
 	}

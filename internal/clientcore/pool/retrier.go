@@ -41,6 +41,7 @@ type retrier struct {
 	key     *format.Key
 	prefer  int
 	skip    set  // avoided by the first attempt, if that costs little
+	drains  bool // it goes on reading a mailbox, where it prefers
 	oneDial bool // gives up when a dial fails
 
 	began     time.Time
@@ -227,6 +228,9 @@ func (r *retrier) launch(avoid set, needed bool) bool {
 	if p.since(r.began) < reachGrace {
 		avoid |= r.skip
 	}
+	if r.passesRefusedReads(avoid) {
+		return r.send(p.operator(r.prefer))
+	}
 	o := p.pick(r.prefer, avoid, &r.waiter)
 	if o == nil {
 		return false
@@ -239,6 +243,16 @@ func (r *retrier) launch(avoid set, needed bool) bool {
 		g.hold(r)
 	}
 	return needed
+}
+
+// passesRefusedReads reports whether a mailbox's next page may ignore that its operator refuses other reads as busy.
+// A node puts it far ahead of those, and a desk's routine looks at other chains would otherwise stop its intake.
+func (r *retrier) passesRefusedReads(avoid set) bool {
+	if !r.drains || r.tried != 0 || r.prefer == None || avoid.has(r.prefer) {
+		return false
+	}
+	o := r.pool.operator(r.prefer)
+	return r.pool.Now.Before(o.gates[readClass].busyUntil) && o.up() && !o.isUnable()
 }
 
 func (r *retrier) send(o *operator) bool {

@@ -39,6 +39,9 @@ func (m *Machine) window() int { return min(leastWindow+int(m.route.pace.recent(
 // would hold a slow disk up. Even leastWindow is seconds of work once many desks share that disk, so long turns shrink it.
 func (m *Machine) room() int {
 	room := m.window() / minDepth
+	if m.route.waits > paceSpan { // desks take turns there, and smaller ones come round sooner
+		room = int(float64(room) * float64(paceSpan) / float64(m.route.waits))
+	}
 	if m.turnsAreLong() {
 		return max(int(float64(room)*float64(m.longTurn())/float64(m.route.turn)), 1)
 	}

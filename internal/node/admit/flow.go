@@ -50,7 +50,7 @@ func (q *Queue[T]) flowUnder(now time.Duration, parent *flow[T], id flowID) *flo
 		heap.Push(&parent.below, f)
 	}
 	if since, found := q.passedOver.since[id]; found && f.waiting == 0 {
-		f.place, f.since = min(f.place, parent.served), since
+		f.place, f.since = parent.below[0].place, since
 		heap.Fix(&parent.below, f.index)
 	}
 	return f
@@ -74,7 +74,10 @@ func (q *Queue[T]) forget(f *flow[T]) {
 // charge moves back the flow below f that was just served.
 func (f *flow[T]) charge(now, cost time.Duration) {
 	f.below[0].since = now
-	f.served = f.below[0].place
+	if policies[f.below[0].id.class].keepsTurn { // or a stream of newcomers would keep it still, and pass every desk that was served before
+		f.served += cost / time.Duration(len(f.below))
+	}
+	f.served = max(f.served, f.below[0].place)
 	f.below[0].place += cost
 	heap.Fix(&f.below, 0)
 }

@@ -14,6 +14,7 @@ const (
 	// The bounds of the wait that a refusal names.
 	leastRetry = 20 * time.Millisecond
 	mostRetry  = time.Second
+	turnRetry  = 100 * time.Millisecond // the most for work that keeps its turn, which would otherwise come while it is away
 )
 
 // reported is the class whose queue a grant tells of, for each of a client's.
@@ -55,6 +56,9 @@ func (q *Queue[T]) Observe(now time.Duration, load Load) bool {
 	}
 	q.observed = now
 	q.disk.add(float64(min(load.Stalled, time.Second)), elapsed)
+	if load.Lagging { // having no writes, it would look the quickest, and draw clients from those that can serve them
+		load.Backlog = time.Second
+	}
 	q.peers.add(float64(min(load.Backlog, time.Second)), elapsed)
 	for i := range q.classes {
 		c := &q.classes[i]

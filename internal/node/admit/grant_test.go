@@ -127,7 +127,7 @@ func TestLightSendersDoNotNarrowAHeavyOnesWindow(t *testing.T) {
 
 // A desk acts on the first refusal of its pipeline, so that one must not count the rest, which follow it out.
 func TestARefusedTransitionWaitsOnlyForOtherConnections(t *testing.T) {
-	for others, want := range []time.Duration{leastRetry, mostRetry} {
+	for others, want := range []time.Duration{leastRetry, turnRetry} {
 		var q Queue[int]
 		q.Push(0, job(Transition, 1, 1, ms))
 		q.Push(0, job(Transition, 1, 1, ms))

@@ -6,6 +6,7 @@ import "time"
 type Load struct {
 	Full    bool          // as many writes are in flight as the majority can take
 	Flowing bool          // there has lately been room for more, which another worker's queue may have taken
+	Lagging bool          // this node declines every call, until it has fetched what it missed
 	Backlog time.Duration // that the majority's answers spend in queues
 	Stalled time.Duration // how long the turn or the sync that is under way has taken
 	Spare   bool          // this node has time to spare, so a backlog is more likely a slow disk's or a slow line's

@@ -33,7 +33,7 @@ func (p *passedOver) add(now time.Duration, id flowID, since time.Duration) {
 // notePassedOver follows the refusal of a connection's first job.
 func (q *Queue[T]) notePassedOver(now time.Duration, conn *flow[T]) {
 	job := conn.first
-	if policy := policies[job.Class]; !policy.keepsTurn || now-job.Since < policy.patience {
+	if policy := policies[job.Class]; !policy.keepsTurn || now-job.renewed < policy.patience {
 		return
 	}
 	q.passedOver.add(now, conn.id, job.Since)
@@ -56,4 +56,13 @@ func (q *Queue[T]) starves(now time.Duration, class Class, load Load) bool {
 		return false
 	}
 	return now-q.nextUnder(q.nextUnder(&c.flow)).since >= policy.patience/2
+}
+
+// renew starts the wait of a connection's jobs anew, now that one is served. To refuse the rest of a pipeline that moves would only have it sent again.
+func (c *class[T]) renew(now time.Duration, conn *flow[T]) {
+	for e := conn.first; e != nil; e = e.next {
+		c.unlink(e)
+		c.link(e)
+		e.renewed = now
+	}
 }

@@ -76,3 +76,38 @@ func TestATransitionIsServedWhileOtherWorkersTakeAllTheRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestAPipelineThatMovesIsNotRefused(t *testing.T) {
+	var q Queue[int]
+	for range 8 {
+		q.Push(0, job(Transition, 1, 1, ms))
+	}
+	for now := 600 * ms; q.Len() > 0; now += 600 * ms {
+		if _, _, refused := q.Refuse(now); refused {
+			t.Fatalf("it is refused after %v", now)
+		}
+		q.Take(now, Load{})
+	}
+}
+
+func TestNewcomersDoNotPassAConnectionThatWasServedBefore(t *testing.T) {
+	var q Queue[int]
+	q.Push(0, job(Transition, 1, 1, ms))
+	q.Push(0, job(Transition, 1, 1, ms))
+	q.Take(0, Load{})
+	for newcomer := range uint64(10) {
+		q.Push(0, job(Transition, 1, 2+newcomer, ms))
+		if j, _ := q.Take(0, Load{}); j.Conn == 1 {
+			return
+		}
+	}
+	t.Error("ten went first")
+}
+
+func TestALaggardDoesNotLookQuick(t *testing.T) {
+	var q Queue[int]
+	q.Observe(memory, Load{Lagging: true})
+	if grant := q.Grant(memory, new(Tab)); grant.Delay() < time.Second {
+		t.Errorf("it tells of %v", grant.Delay())
+	}
+}

@@ -30,6 +30,7 @@ type Job[T any] struct {
 
 type entry[T any] struct {
 	Job[T]
+	renewed      time.Duration // its patience runs from then
 	flow         *flow[T]
 	next         *entry[T] // of its flow
 	older, newer *entry[T] // of its class
@@ -79,16 +80,11 @@ func (q *Queue[T]) Push(now time.Duration, job Job[T]) {
 		q.forgetIdle(token)
 	}
 	conn := q.flowUnder(now, token, flowID{class: job.Class, token: job.Token, conn: job.Conn, ofConn: true})
-	e := &entry[T]{Job: job, flow: conn, older: c.newest}
+	e := &entry[T]{Job: job, renewed: now, flow: conn}
 	conn.push(e)
 	c.count(conn, job.Units)
 	e.keepTab()
-	if c.newest == nil {
-		c.oldest = e
-	} else {
-		c.newest.newer = e
-	}
-	c.newest = e
+	c.link(e)
 	q.count++
 	q.bytes += job.Bytes
 }
@@ -113,6 +109,9 @@ func (q *Queue[T]) Take(now time.Duration, load Load) (job Job[T], found bool) {
 	conn := q.nextUnder(token)
 	job = q.remove(now, conn.first)
 	q.noteServed(conn)
+	if policies[job.Class].keepsTurn {
+		c.renew(now, conn)
+	}
 	token.charge(now, job.Cost)
 	c.charge(now, job.Cost)
 	c.place = max(c.place, q.served) // nor while it is passed over
@@ -148,11 +147,11 @@ func (q *Queue[T]) Refuse(now time.Duration) (job Job[T], retryAfter time.Durati
 	}
 	q.notePassedOver(now, q.refused)
 	job = q.remove(now, q.refused.first)
-	ahead := q.classes[job.Class].gauge.units
+	gauge := &q.classes[job.Class].gauge
+	retryAfter = gauge.retryAfter(gauge.units)
 	if policies[job.Class].keepsTurn { // its own jobs are refused with it, and a desk would sit idle for as long as they would take
-		ahead -= q.refused.units
+		retryAfter = min(gauge.retryAfter(gauge.units-q.refused.units), turnRetry)
 	}
-	retryAfter = q.classes[job.Class].gauge.retryAfter(ahead)
 	if job.Tab != nil {
 		job.Tab.refusedUntil[job.Class] = now + retryAfter
 	}
@@ -167,7 +166,7 @@ func (q *Queue[T]) overdue(now time.Duration) *flow[T] {
 	largest := &q.classes[0]
 	for i := range q.classes {
 		c := &q.classes[i]
-		if c.oldest != nil && now-c.oldest.Since >= policies[i].patience {
+		if c.oldest != nil && now-c.oldest.renewed >= policies[i].patience {
 			return c.oldest.flow
 		}
 		if c.bytes > largest.bytes {
@@ -193,16 +192,7 @@ func (q *Queue[T]) remove(now time.Duration, e *entry[T]) Job[T] {
 		e.Tab.last[e.Class] = now - e.Since
 	}
 	e.keepTab()
-	if e.older == nil {
-		c.oldest = e.newer
-	} else {
-		e.older.newer = e.newer
-	}
-	if e.newer == nil {
-		c.newest = e.older
-	} else {
-		e.newer.older = e.older
-	}
+	c.unlink(e)
 	q.count--
 	q.bytes -= e.Bytes
 	return e.Job
@@ -217,5 +207,29 @@ func (e *entry[T]) keepTab() {
 	e.Tab.waits[e.Class] = first != nil
 	if first != nil {
 		e.Tab.oldest[e.Class] = first.Since
+	}
+}
+
+// link makes an entry the newest.
+func (c *class[T]) link(e *entry[T]) {
+	e.older, e.newer = c.newest, nil
+	if c.newest == nil {
+		c.oldest = e
+	} else {
+		c.newest.newer = e
+	}
+	c.newest = e
+}
+
+func (c *class[T]) unlink(e *entry[T]) {
+	if e.older == nil {
+		c.oldest = e.newer
+	} else {
+		e.older.newer = e.newer
+	}
+	if e.newer == nil {
+		c.newest = e.older
+	} else {
+		e.newer.older = e.older
 	}
 }

@@ -1,6 +1,7 @@
 package turn
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -109,6 +110,7 @@ func (b *Batch) Lose(from wire.NodeID) { b.mail = append(b.mail, letter{from: fr
 // It leaves half of the window to the other workers' batches.
 func (t *Turns) room(batch *Batch) (calls bool, load admit.Load) {
 	load.Full = batch.bytes+t.inbox.callBytes.Load() >= t.inbox.room.Load()
+	load.Lagging = t.inbox.room.Load() == math.MaxInt
 	load.Flowing = t.inbox.flowing.Load()
 	load.Backlog = time.Duration(t.inbox.backlog.Load())
 	load.Collecting = t.machine.Collecting()

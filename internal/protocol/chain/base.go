@@ -23,7 +23,7 @@ const (
 // baseFor returns a base for a replica that has committed up to after, and the number that the page then follows. It may be nil.
 // The replica skips what this store lacks. If a write waits for its vote, it skips all that it can.
 func (c *chain) baseFor(to wire.NodeID, after uint64, m *wire.AskChain) (*wire.Base, uint64) {
-	if c.h.Tiers.Window == 0 || c.h.Now < c.noBaseUntil || c.shard.Heir() != 0 { // an heir takes over with no debt
+	if c.h.Now < c.noBaseUntil || c.shard.Heir() != 0 { // an heir takes over with no debt
 		return nil, after
 	}
 	last := c.wholeAfter()

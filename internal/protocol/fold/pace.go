@@ -44,11 +44,21 @@ func (a *account) compete(competing bool) {
 // pause is the least time between the account's folds. That is what an equal share allows, or what a root of each rival takes, if that is less.
 func (a *account) pause() time.Duration {
 	leaves := min(len(a.Cut)*a.rivals.accounts, a.rivals.leaves)
-	return max(foldEvery, time.Duration(leaves)*time.Second/foldRate)
+	return max(foldEvery, 2*a.givesWay(), time.Duration(leaves)*time.Second/foldRate)
 }
 
 // turn is how long each operator leaves the account's next root to the one before it.
-func (a *account) turn() time.Duration { return turnLength * time.Duration(1+len(a.Cut)/256) }
+func (a *account) turn() time.Duration {
+	return turnLength*time.Duration(1+len(a.Cut)/256) + a.givesWay()
+}
+
+// givesWay is how much longer each step of a fold waits while a laggard sets the pace of writes. At full speed, proposals would take a fifth of its line.
+func (a *account) givesWay() time.Duration {
+	if a.h.Lagging() || a.h.NeedsLaggard(a.shard) {
+		return time.Second / 2
+	}
+	return 0
+}
 
 func (as *Accounts) mayLoad() bool { return as.paidOff-as.h.Now <= loadCredit }
 

@@ -229,6 +229,9 @@ func (a *account) retry() {
 		a.proposal = nil
 		return
 	}
+	if a.h.Now-p.sent < 2*a.givesWay() {
+		return
+	}
 	for i := range a.Cut {
 		if a.Cut.Number(i) > p.root.Number(i) {
 			a.propose()

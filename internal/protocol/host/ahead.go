@@ -51,6 +51,11 @@ func (h *Host) LeaveLanes() bool {
 	}
 	h.leaves.add(h.Now, 1, leaveEvery, mostLeaves*leaveEvery)
 	h.takeNewLanes()
+	for _, peers := range h.peers {
+		for _, p := range peers {
+			p.fresh = true
+		}
+	}
 	return true
 }
 

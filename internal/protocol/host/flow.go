@@ -13,8 +13,9 @@ import (
 
 // flow is the work that this node has put in flight, and how it and the majority keep up.
 type flow struct {
-	unsent   int  // the cost of this round's work, which no peer has been charged for yet
-	watching bool // for overdue answers
+	unsent     int           // the cost of this round's work, which no peer has been charged for yet
+	shortUntil time.Duration // writes have lately waited for a laggard
+	watching   bool          // for overdue answers
 
 	gapped   bool // this node holds runs past a gap, and cannot sign for those
 	inDebt   bool // it has missed much, and is not level yet. A slow disk may go seconds without finding more.
@@ -24,6 +25,7 @@ type flow struct {
 	measured           time.Duration
 	stale              bool
 	pacer              *peer // the last of a majority to have credit left; nil without a majority
+	needsLaggard       bool  // the peers that take writes make a majority only with one that lags
 	backlog, roundTrip time.Duration
 
 	counted []*peer // saves allocations
@@ -93,6 +95,10 @@ func (h *Host) measure() {
 	}
 	f.measured, f.stale = h.Now, false
 	f.pacer, _ = ofMajority(h, h.fill)
+	f.needsLaggard = f.pacer != nil && len(ofOperators(h, (*peer).owed, func(p *peer) bool { return !p.lagging })) < h.Net.Majority()-1
+	if p := f.pacer; f.needsLaggard && h.signs(p) && (h.fill(p) >= 1 || h.frozen(p)) {
+		f.shortUntil = h.Now + silentAfter
+	}
 	_, f.roundTrip = ofMajority(h, func(p *peer) time.Duration { return p.delay })
 	_, f.backlog = ofMajority(h, func(p *peer) time.Duration { return max(p.lateness(h.Now)-p.base, 0) })
 }
@@ -103,9 +109,9 @@ func (h *Host) measure() {
 // A node that lags answers promptly, but can sign for little. So it counts only if there is no majority without it.
 func ofMajority[T cmp.Ordered](h *Host, value func(*peer) T) (last *peer, within T) {
 	others := h.Net.Majority() - 1
-	counted := ofOperators(h, value, false)
+	counted := ofOperators(h, value, h.signs)
 	if len(counted) < others {
-		counted = ofOperators(h, value, true)
+		counted = ofOperators(h, value, h.alive)
 	}
 	if others == 0 || len(counted) < others {
 		return nil, within
@@ -114,13 +120,13 @@ func ofMajority[T cmp.Ordered](h *Host, value func(*peer) T) (last *peer, within
 	return counted[others-1], value(counted[others-1])
 }
 
-func ofOperators[T cmp.Ordered](h *Host, value func(*peer) T, laggards bool) []*peer {
+func ofOperators[T cmp.Ordered](h *Host, value func(*peer) T, counts func(*peer) bool) []*peer {
 	counted := h.flow.counted[:0]
 	for _, peers := range h.peers {
 		var worst *peer
 		for _, p := range peers {
 			takesWrites := p.asked != 0 && (len(p.unechoed) > 0 && p.asked >= p.unechoed[0] || h.Now-p.asked < silentAfter)
-			if takesWrites && h.alive(p) && (laggards || !p.lagging) && (worst == nil || value(p) > value(worst)) {
+			if takesWrites && h.alive(p) && counts(p) && (worst == nil || value(p) > value(worst)) {
 				worst = p
 			}
 		}

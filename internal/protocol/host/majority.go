@@ -29,14 +29,15 @@ func (h *Host) Reachable(s *Replica) bool { return h.makeMajority(s, h.alive) }
 
 // NeedsLaggard reports whether a shard has a majority only with a peer that is fetching what it missed.
 func (h *Host) NeedsLaggard(s *Replica) bool {
-	level := func(p *peer) bool { return h.mayBeThere(p) && !p.lagging }
-	return h.makeMajority(s, h.mayBeThere) && !h.makeMajority(s, level)
+	return h.makeMajority(s, h.mayBeThere) && !h.makeMajority(s, h.level)
 }
+
+func (h *Host) level(p *peer) bool { return h.mayBeThere(p) && !p.lagging && !h.frozen(p) }
 
 // NeedsVote reports whether a shard has no majority of level replicas without a node.
 func (h *Host) NeedsVote(s *Replica, id wire.NodeID) bool {
 	voter := h.peer(id)
-	return !h.makeMajority(s, func(p *peer) bool { return p != voter && h.mayBeThere(p) && !p.lagging })
+	return !h.makeMajority(s, func(p *peer) bool { return p != voter && h.level(p) })
 }
 
 // makeMajority reports whether this replica, if it votes, and the voters that count are a majority.
@@ -94,11 +95,16 @@ func (h *Host) Gone(id wire.NodeID) bool {
 		return false
 	}
 	p := h.peer(id)
-	quiet := h.Now - max(p.lastSign, h.woke)
-	if quiet >= justAnswered {
+	if h.quiet(p) >= justAnswered {
 		h.Probe(id)
 	}
-	return !p.connected || !h.wasStuck() && min(quiet, p.lateness(h.Now)) >= frozenAfter+2*p.delay-p.base
+	return !p.connected || h.frozen(p)
+}
+
+func (h *Host) quiet(p *peer) time.Duration { return h.Now - max(p.lastSign, h.woke) }
+
+func (h *Host) frozen(p *peer) bool {
+	return !h.wasStuck() && min(h.quiet(p), p.lateness(h.Now)) >= frozenAfter+2*p.delay-p.base
 }
 
 // Beat takes a sign, from outside the protocol's mail, that a node runs and hears this one.

@@ -126,3 +126,33 @@ func TestAGrantForABurstThatTookSecondsBringsNoSuchBurstAgain(t *testing.T) {
 		t.Errorf("it may owe %d bytes", credit)
 	}
 }
+
+// The other laggard answers sooner, but has a gap in the new lanes too.
+func TestTheOneLaggardThatSignsSetsThePace(t *testing.T) {
+	h, peers := firstOfThree(t)
+	signer, other := h.peer(peers[0]), h.peer(peers[1])
+	signer.lagging, other.lagging = true, true
+	h.LeaveLanes()
+	h.Passed(peers[1], 0)
+	signer.spent, signer.unechoed, h.flow.stale = mostCredit, []time.Duration{0}, true
+	if !h.Offer(peers[0]) || h.Fill(0) < 1 {
+		t.Error("it is left out, or writes do not wait for it")
+	}
+	signer.returned, signer.granted, h.flow.stale = mostCredit, mostCredit, true
+	if h.Fill(0) >= 1 || h.pageCredit(signer) > leastCredit {
+		t.Error("pages take the credit that writes have waited for")
+	}
+}
+
+func TestALaggardThatIsNotNeededOwesLittleMoreThanItFinishes(t *testing.T) {
+	h, peers := firstOfThree(t)
+	p := h.peer(peers[0])
+	p.spent, p.unechoed = mostCredit, []time.Duration{h.Now - 200*time.Millisecond}
+	if !h.Offer(peers[0]) {
+		t.Error("a level peer is left out for one slow round")
+	}
+	p.lagging, h.flow.stale = true, true
+	if h.Offer(peers[0]) {
+		t.Error("a laggard is sent more")
+	}
+}

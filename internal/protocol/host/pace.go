@@ -108,8 +108,21 @@ func (h *Host) KeepsUp(id wire.NodeID) bool {
 	if !h.alive(p) && min(p.lateness(h.Now), h.Now-h.thawed) > silentAfter {
 		return false
 	}
-	return p.owed() < h.credit(p) || !p.outpaced(h.Now, max(h.Backlog(), h.RoundTrip()))
+	if p.owed() < h.credit(p) {
+		return true
+	}
+	h.measure()
+	switch pacer := h.flow.pacer; {
+	case p.lagging && h.signs(p) && h.flow.needsLaggard: // another may be quicker now, and the slower in a second
+		return true
+	case !h.signs(p) && pacer != nil && h.signs(pacer) && p.slow(h.Now): // one more gap costs little, and it may be needed at any moment
+		return p.owed() < Overdraft*h.credit(p)
+	}
+	return !p.outpaced(h.Now, max(h.Backlog(), h.RoundTrip()))
 }
+
+// slow reports whether the peer's answers take longer than a grant is meant to last.
+func (p *pace) slow(now time.Duration) bool { return max(p.delay, p.lateness(now)) > p.base+creditSpan }
 
 // Reach reports whether a node is worth a question, and has it answer. One that is
 // far behind is only probed. It fetches what it has missed once its queue is short.
@@ -130,7 +143,9 @@ func (h *Host) Offer(id wire.NodeID) bool {
 	if h.Others(id.Operator) {
 		p := h.peer(id)
 		p.asked, p.offered = max(h.Now, 1), p.offered || reached
-		p.lagging = p.lagging || !reached // it has a gap now, and may be seconds from finding that out
+		if !reached { // it has a gap now, and may be seconds from finding that out
+			p.lagging, p.fresh, p.leftOut = true, false, h.Now
+		}
 	}
 	return reached
 }

@@ -72,8 +72,12 @@ func (h *Host) PageSize(to wire.NodeID) int { return min(h.pageCredit(h.peer(to)
 
 // pageCredit is what a peer may owe and still get a page. If the majority waits for that peer, writes come first:
 // pages get half of the credit while there are few, and an eighth at the least, so that the debt is paid.
+// But a laggard that keeps writes waiting gets a page only when it owes nothing. Another laggard cannot see that, and goes by its slowness.
 func (h *Host) pageCredit(p *peer) int {
 	credit := h.credit(p)
+	if p.lagging && (h.needs(p) && h.Now < h.flow.shortUntil || h.Lagging() && p.slow(h.Now)) {
+		return leastCredit / 8
+	}
 	if h.needs(p) {
 		return max(credit/2-2*p.written.left(h.Now, silentAfter), credit/8)
 	}
@@ -82,8 +86,7 @@ func (h *Host) pageCredit(p *peer) int {
 
 // needs reports whether the majority waits for a peer. If it waits for one that lags, any other such may be the one that signs.
 func (h *Host) needs(p *peer) bool {
-	pacer := h.flow.pacer
-	return p == pacer || pacer != nil && pacer.lagging && p.lagging
+	return p == h.flow.pacer || p.lagging && h.flow.pacer != nil && (h.flow.pacer.lagging || h.flow.needsLaggard)
 }
 
 // SetBusy says what share of its cores the node has lately used.

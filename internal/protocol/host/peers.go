@@ -23,6 +23,8 @@ type peer struct {
 	unready   wire.ShardSet
 	full      bool          // its disk stores no more notes
 	lagging   bool          // it is fetching much that it missed
+	fresh     bool          // it has missed no write since this node began new lanes
+	leftOut   time.Duration // when it was last not sent a write
 	stopping  bool          // it has begun a clean stop
 	clock     uint64        // its latest, to echo
 	owesSince time.Duration // it was probed then, and has sent nothing since; or zero
@@ -64,7 +66,7 @@ func (h *Host) Hear(from wire.NodeID, e *wire.Envelope) bool {
 		return false
 	}
 	if e.Session != p.session && p.session != 0 { // what its last process owed says nothing of this one's queue
-		p.unechoed, p.returned = nil, p.spent
+		p.unechoed, p.returned, p.fresh = nil, p.spent, false
 		h.dropPages(p)
 	}
 	if e.Session != p.session {
@@ -73,7 +75,7 @@ func (h *Host) Hear(from wire.NodeID, e *wire.Envelope) bool {
 	h.hearSpent(p, e.Credit.Spent)
 	if e.Session != p.session || e.Clock >= p.clock {
 		p.session, p.stamp, p.clock = e.Session, e.Stamp, e.Clock
-		p.full, p.lagging, p.stopping = e.Full, e.Lagging, e.Stopping
+		p.full, p.lagging, p.stopping = e.Full, e.Lagging || p.leftOut > p.echoed, e.Stopping
 		p.unready = append(p.unready[:0], e.Unready...) // a copy, which lets the frame go
 		h.keepStamp(from, p, e)
 	}

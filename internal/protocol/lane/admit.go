@@ -144,7 +144,7 @@ func (l *Lanes) Append() {
 		for len(notes) > 0 {
 			count := runLength(notes)
 			run := format.Run{Position: format.Position{Lane: own.name, Seq: own.length + 1}, Notes: notes[:count:count]}
-			first := l.sift(&run, callers[:count], func(r wire.Repeat, caller host.Caller) {
+			first := l.sift(s, &run, callers[:count], func(r wire.Repeat, caller host.Caller) {
 				repeats.on(route).addRepeat(r, s, caller)
 			})
 			if len(first) > 0 {
@@ -154,7 +154,7 @@ func (l *Lanes) Append() {
 		}
 	})
 	for _, b := range append(fresh.batches, repeats.batches...) { // repeats apart, since they may wait for another writer's lane
-		l.send(b)
+		l.send(b, l.h.Now)
 	}
 }
 

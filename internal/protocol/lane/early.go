@@ -33,7 +33,7 @@ func (l *Lanes) keep(ln *lane, r *format.Run) {
 	l.earlyBytes += len(kept.encoded)
 	if last < 0 {
 		l.h.Repeat(keepEarlyFor, func() bool {
-			for len(ln.early) > 0 && !ln.slot.Busy() {
+			for len(ln.early) > 0 && !ln.slot.Busy() && !ln.storing {
 				l.nextEarly(ln)
 			}
 			return len(ln.early) > 0
@@ -41,16 +41,39 @@ func (l *Lanes) keep(ln *lane, r *format.Run) {
 	}
 }
 
-// addEarly stores the runs that the lane has now reached.
+// addEarly stores the runs that the lane has now reached, as background work. All at once they would hold a slow disk's votes up for seconds.
 func (l *Lanes) addEarly(ln *lane) {
-	for len(ln.early) > 0 && ln.early[0].seq <= ln.length+1 {
+	if ln.storing || !ln.reachesEarly() {
+		return
+	}
+	ln.storing = true
+	l.h.Background(func() int {
+		ln.storing = false
+		bytes := l.storeEarly(ln, host.RoundBudget/4)
+		l.checkBarriers(ln.shard)
+		l.addEarly(ln)
+		if !ln.storing && ln.length < ln.wanted {
+			l.pullPages(ln, 1)
+		}
+		return 4 * bytes // with their keys
+	})
+}
+
+func (ln *lane) reachesEarly() bool {
+	return len(ln.early) > 0 && ln.early[0].seq <= ln.length+1 && !ln.shard.Erased()
+}
+
+// storeEarly stores about so many bytes of those runs, and returns how many.
+func (l *Lanes) storeEarly(ln *lane, most int) (bytes int) {
+	for bytes < most && ln.reachesEarly() {
 		if kept := l.nextEarly(ln); kept.seq > ln.length {
 			r := new(format.Run)
 			host.MustDecode(kept.encoded, r)
 			l.add(ln, r)
-			l.repaired = true
+			l.repaired, bytes = true, bytes+len(kept.encoded)
 		}
 	}
+	return bytes
 }
 
 // nextEarly takes the first of a lane's early runs.

@@ -15,7 +15,9 @@ import (
 
 // Lanes is all the lanes of a node.
 type Lanes struct {
-	Space Space
+	// OnRewrite is told of the notes that get another entry, although nobody has sent them again.
+	OnRewrite func([]format.Note)
+	Space     Space
 	// PastQuota says whether a note is taken even if its mailbox is full.
 	PastQuota func(*host.Replica, format.TokenID, *format.Note) bool
 	// Ending says which notes a desk has consumed, if it may be leaving or has left. Otherwise it returns nil.
@@ -30,6 +32,7 @@ type Lanes struct {
 	shards     []*shardLanes
 	dirty      []*lane
 	intake     intake
+	salts      map[wire.NodeID]uint64 // of each node's last Append
 	batches    map[uint64]*batch
 	receiving  map[host.Caller]receiver // saves allocations
 	confirming confirmation             // likewise
@@ -74,6 +77,7 @@ type lane struct {
 	scarce bool       // another peer lacked it, so only that one is asked
 	early  []earlyRun // past a gap, in order
 
+	storing    bool   // background work will store those that it has reached
 	unanswered uint64 // questions since its last page
 }
 
@@ -81,6 +85,8 @@ type lane struct {
 func New(h *host.Host, boxes *mailbox.Boxes) *Lanes {
 	l := &Lanes{
 		h: h, boxes: boxes, shards: make([]*shardLanes, h.Net.Shards), batches: map[uint64]*batch{},
+		OnRewrite: func([]format.Note) {},
+		salts:     map[wire.NodeID]uint64{},
 		receiving: map[host.Caller]receiver{},
 		pagedAt:   make([]time.Duration, h.Operators()),
 		pulls:     host.Window{Host: h, Size: maxPulls},

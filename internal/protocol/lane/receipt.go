@@ -11,6 +11,7 @@ import (
 
 const (
 	resendAfter = time.Second // a peer that has passed a batch without signing is most likely fetching what came before it
+	lookEvery   = resendAfter / 4
 	maxUnsigned = 1024
 )
 
@@ -21,6 +22,7 @@ type batch struct {
 	shards  []*host.Replica // by run or repeat
 	callers []host.Caller   // by note
 	bytes   int
+	began   time.Duration
 	tree    format.Tree
 	held    []*wire.Held // by operator
 }
@@ -51,25 +53,30 @@ func (b *batch) counts(operator uint8) bool {
 	return true
 }
 
-func (l *Lanes) send(b *batch) {
+func (l *Lanes) send(b *batch, began time.Duration) {
 	b.ID, b.tree, b.held = l.h.Nonce(), b.Tree(), make([]*wire.Held, l.h.Operators())
 	b.Root, b.Salt = b.tree.Root(), l.h.Salt()
 	l.batches[b.ID] = b
 	l.offer(b, func(wire.NodeID) bool { return true })
 	l.OnAppend(l.h.Self, &b.Append) // its own signature waits for this round, like any other mail
-	id, began := b.ID, l.h.Now      // the timer must not keep the notes alive
-	l.h.Repeat(resendAfter, func() bool {
+	b.began = began
+	id, offered := b.ID, l.h.Now // the timer must not keep the notes alive
+	var look func()
+	look = func() {
 		b := l.batches[id]
-		if b == nil || l.leaveIfStuck(b) {
-			return false
-		}
-		if l.h.Hopeless(b.shards[0], began) {
+		switch {
+		case b == nil:
+		case l.h.Hopeless(b.shards[0], began):
 			l.doubt(b)
-			return false
+		case !l.leaveIfStuck(b):
+			if l.h.Now-offered >= resendAfter {
+				l.offer(b, func(node wire.NodeID) bool { return l.h.Passed(node, offered) })
+				offered = l.h.Now
+			}
+			l.h.After(min(lookEvery, began+wire.DoubtAfter-l.h.Now), look)
 		}
-		l.offer(b, func(node wire.NodeID) bool { return l.h.Received(node, l.h.Now-resendAfter) })
-		return true
-	})
+	}
+	l.h.After(min(2*lookEvery, began+wire.DoubtAfter-l.h.Now), look)
 }
 
 func (l *Lanes) offer(b *batch, wanted func(wire.NodeID) bool) {
@@ -96,6 +103,7 @@ func (l *Lanes) OnAppend(from wire.NodeID, m *wire.Append) {
 		l.onRepeats(from, m)
 		return
 	}
+	l.salts[from] = m.Salt
 	c := &l.confirming
 	*c = confirmation{from: from, id: m.ID, root: m.Root, shards: c.shards[:0], ends: c.ends[:0]}
 	for i := range m.Runs {
@@ -113,21 +121,26 @@ func (l *Lanes) OnAppend(from wire.NodeID, m *wire.Append) {
 		case l.Space >= Critical:
 			l.LeaveOut(s)
 		case r.Seq == ln.length+1:
-			l.add(ln, r)
-			for j := range r.Notes {
-				l.remember(r.Notes[j].ID, r.Position)
-			}
+			l.addNew(ln, r)
 			l.addEarly(ln)
 			l.checkBarriers(ln.shard)
 		default:
 			l.keep(ln, r)
 			ln.wanted, ln.source = max(ln.wanted, r.Seq), from
+			l.storeEarly(ln, 2*r.Size()) // so that a busy lane comes to an end
 			l.h.Missed(s, 1)
 			l.pullPages(ln, 1)
 		}
 	}
 	if len(c.shards) == len(m.Runs) {
 		l.confirmSoon(c)
+	}
+}
+
+func (l *Lanes) addNew(ln *lane, r *format.Run) {
+	l.add(ln, r)
+	for i := range r.Notes {
+		l.remember(r.Notes[i].ID, r.Position)
 	}
 }
 

@@ -103,7 +103,7 @@ func (l *Lanes) mayStillCome(ln *lane, since time.Duration) bool {
 
 func (l *Lanes) pullPages(ln *lane, pages int) {
 	l.pulls.Ask(&ln.slot, func() bool {
-		if ln.length >= ln.wanted {
+		if ln.length >= ln.wanted || ln.storing {
 			return false
 		}
 		if !l.fetches(ln.shard) {

@@ -23,11 +23,11 @@ func (l *Lanes) forgetPlaces(_ *host.Replica, operator uint8) {
 }
 
 // sift leaves in a run the notes that are in no lane yet, and returns their callers. It gives the others to repeat.
-func (l *Lanes) sift(run *format.Run, callers []host.Caller, repeat func(wire.Repeat, host.Caller)) []host.Caller {
+func (l *Lanes) sift(s *host.Replica, run *format.Run, callers []host.Caller, repeat func(wire.Repeat, host.Caller)) []host.Caller {
 	fresh := 0
 	for i := range run.Notes {
 		n := &run.Notes[i]
-		if at, found := l.places.find(n.ID); found {
+		if at, found := l.places.find(n.ID); found && !l.forsaken(s, at.Lane) {
 			l.load -= n.Size()
 			repeat(wire.Repeat{Position: at, Mailbox: n.To, ID: n.ID}, callers[i])
 			continue

@@ -260,7 +260,7 @@ func (f *fetch) build() {
 	f.h.Reply(f.caller, page)
 }
 
-// page reads on from the cursor. It stops at a run not yet known to be on a majority.
+// page reads on from the cursor. It stops at a run not yet known to be on a majority. If that is stranded, the pass goes on to a copy instead.
 // It leaves out the notes whose fate is unknown, and returns their ids.
 func (f *fetch) page() (page *wire.Page, blocked bool, unknown []format.NoteID) {
 	page = f.emptyPage(f.chains.Committed(f.mailbox))
@@ -272,23 +272,31 @@ func (f *fetch) page() (page *wire.Page, blocked bool, unknown []format.NoteID) 
 		}
 		return spent || !known
 	}
+	var stranded []mailbox.Stored
 	f.scan(page, func(r *mailbox.Stored) bool {
-		blocked = !f.lanes.Stable(f.shard, r.Position)
+		stable := f.lanes.Stable(f.shard, r.Position)
+		blocked = !stable && !f.lanes.Stranded(f.shard, r.Position)
 		page.More = blocked || bytes >= int(f.MaxBytes) || runs == wire.MaxPageRuns || len(unknown) >= chain.MaxUnknown
 		if page.More {
 			page.Cursor.Next = r.Arrival
 			return false
 		}
 		bytes, runs = bytes+r.Size(), runs+1
-		run := r.Run
+		run := *r
 		if slices.ContainsFunc(run.Notes, spent) {
 			run.Notes = slices.DeleteFunc(slices.Clone(run.Notes), spent)
 		}
-		if len(run.Notes) > 0 {
-			page.Runs = append(page.Runs, run)
+		if len(run.Notes) > 0 && stable {
+			page.Runs = append(page.Runs, run.Run)
+		} else if len(run.Notes) > 0 {
+			stranded = append(stranded, run)
 		}
 		return true
 	})
+	if len(stranded) > 0 {
+		f.lanes.Rescue(f.shard, stranded)
+		page.Cursor.End, page.More = f.boxes.Usage(f.mailbox).End, true
+	}
 	f.built += bytes
 	if blocked && f.Wait { // a follower's next pass may as well take in all that has come by then
 		page.Cursor.End = page.Cursor.Next

@@ -54,7 +54,7 @@ type refill struct {
 func (r *refill) step() (cost int) {
 	next := r.chains.Lacks(r.name)
 	switch {
-	case next == 0 || r.shard.Erased() || len(r.sources) == 0:
+	case next == 0 || r.shard.Erased() || len(r.sources) == 0 || !r.lanes.StoresPage(r.shard):
 		r.refills.open--
 		delete(r.refills.listed, r.name)
 		r.h.After(refillAgain, func() { r.refillSoon(r.name) })
@@ -77,9 +77,9 @@ func (r *refill) goOn(asked uint64) {
 	r.h.Background(r.step)
 }
 
-// offer puts a block into its chain's gap, if it belongs there. It may be nil.
+// offer puts a block into its chain's gap, if it belongs there and the disk has room. It may be nil.
 func (k *Keeper) offer(name format.Address, block *pack.Block) {
-	if s := k.h.ShardOf(name); s != nil && block != nil && k.chains.Refill(s, name, block) {
+	if s := k.h.ShardOf(name); s != nil && block != nil && k.lanes.StoresPage(s) && k.chains.Refill(s, name, block) {
 		k.reckon(s, name)
 	}
 }

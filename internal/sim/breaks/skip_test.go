@@ -43,6 +43,8 @@ var skips = []breakage{
 		edit{"protocol/chain/base.go", "c.Cold.Reach <= horizon", "false"}),
 	broken("a base for dropped history has no horizon", recentNote, "stale read",
 		edit{"protocol/chain/tidy.go", "c.Cold.Reach = t.reach", ""}),
+	broken("a gap is filled onto a full disk", "TestAGapWaitsForRoom", "stores none of it",
+		edit{"protocol/tier/refill.go", "k.lanes.StoresPage(s) && ", ""}),
 	broken("a laggard waits for the past", laggardVotes, "only the head",
 		edit{"protocol/chain/base.go", "c.needs(to)", "false"}),
 	broken("a laggard waits for the notes", laggardVotes, "needs no page",

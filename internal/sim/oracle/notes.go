@@ -10,6 +10,7 @@ type note struct {
 	format.Note
 	attempts int    // sends that reached a node, and were not declined
 	entries  int    // places in lanes
+	rewrites int    // of those, by a node that held it already
 	refused  bool   // its sender was told so by the client
 	saved    bool   // it has a receipt, or was delivered
 	bounce   *note  // in which a node has sent it back
@@ -79,8 +80,15 @@ func (o *Oracle) arrived(r *Replica, run *format.Run) {
 	}
 }
 
+// Rewritten takes the notes that a node gives another entry, since a needed laggard lacks their lane.
+func (o *Oracle) Rewritten(notes []format.Note) {
+	for i := range notes {
+		o.known(&notes[i]).rewrites++
+	}
+}
+
 func (n *note) checkAttempts() {
-	if n.Stamp == nil && n.entries > n.attempts {
+	if n.Stamp == nil && (n.entries > n.attempts+n.rewrites || n.entries > 0 && n.attempts == 0) {
 		Fail("refused note stored", "note %s is in %d lane entries, from %d sends that were not declined", Short(n.ID), n.entries, n.attempts)
 	}
 }

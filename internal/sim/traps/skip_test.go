@@ -8,6 +8,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/lane"
 	"noterelay.example/noterelay/internal/sim"
 	"noterelay.example/noterelay/internal/sim/scene"
 )
@@ -413,4 +414,19 @@ func TestANeededLaggardVotesWithoutThePastOrTheNotes(t *testing.T) {
 	slowPages.Release()
 	p.Heal()
 	p.Converge()
+}
+
+func TestAGapWaitsForRoom(t *testing.T) {
+	p, n := allHot(t)
+	p.Isolate(n[2])
+	p.consumeSome()
+	mending := p.Hold(sim.Is[*wire.Past])
+	p.commitWith(n[:3]...)
+	p.Heal()
+	p.setSpace(lane.Critical, n[2])
+	mending.Release()
+	p.Run(ages)
+	p.want(owes(n[2]), "a full disk stores none of it")
+	p.setSpace(lane.Roomy, n[2])
+	p.untilOwing(false, n[2])
 }
