@@ -11,3 +11,6 @@ Hot history is now skipped only by a voter that the majority needs, in the simul
 | The oracle's "refused note stored" | A note could have one entry for each send that was not declined. It may now have one more for each time that a node says it writes the note again, and still none if every send was declined. |
 | `TestAMajorityThatNeedsALaggardDoesNotWaitForItsDebt` | The first send must now be saved. It was in doubt, and its retry saved. |
 | `TestARefusedTransitionWaitsOnlyForOtherConnections` | It pins the longest wait, which is now 0.1 s. |
+
+There are 19 known misses of scenes, where there were 18. `ailing-majority` now meets its goal on all eight seeds. Three are new, and were not traced: `disk-bound/4` saves 367 a second
+where it needs 372, `two-ailing/3` has a p99 of 341 ms, and `one-slow-node/7` one of 120 ms in the fault's second second or later.
