@@ -206,7 +206,7 @@ func (c *Core) Pending() bool {
 func (c *Core) HoldBackground(hold bool) { c.holdsBackground = hold }
 
 // SetBusy says what share of its cores the node has lately used.
-func (c *Core) SetBusy(share float64) { c.h.SetBusy(share) }
+func (c *Core) SetBusy(share float64, cores int) { c.h.SetBusy(share, cores) }
 
 // Close ends the round.
 func (c *Core) Close() host.Round {

@@ -89,7 +89,7 @@ func (l *Loop) FitTick(nodes int, cores float64) {
 	t.length.Store(int64(s.tick()))
 	t.gather.Store(int64(s.gather()))
 	busy := s.busy
-	l.Post(func(core *protocol.Core) { core.SetBusy(busy) })
+	l.Post(func(core *protocol.Core) { core.SetBusy(busy, runtime.GOMAXPROCS(0)) })
 }
 
 // countAwaited counts what clients wait for in a peer's mail: writes, calls and roots.

@@ -89,7 +89,7 @@ func TestABusyNodeRestsBetweenPagesThatNoClientWaitsFor(t *testing.T) {
 		"for one that is not":          {1, 1, rounds / 4, rounds/4 + 2},
 	} {
 		h, peers := firstOfThree(t)
-		h.SetBusy(c.busy)
+		h.SetBusy(c.busy, 2)
 		h.flow.pacer = h.peer(peers[1])
 		h.peer(peers[0]).granted = mostCredit
 		for _, id := range peers[:c.laggards] {

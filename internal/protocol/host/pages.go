@@ -12,12 +12,12 @@ import (
 // credit, so they come as fast as it stores them, and wait here and not in its way.
 const maxPages = 1 << 16
 
-// Pages at full speed take half a core. So a node that has not that much to spare rests between them, and serves
-// as little as a quarter. With less, busy chains would grow faster than they are sent. See journal/returns.md.
+// Pages at full speed take half a core. So a node whose cores are filling rests between them, until they take
+// about a sixteenth of its time. With less, busy chains could grow faster than they are sent. See journal/peak.md.
 const (
-	restsFrom   = 0.6 // of its cores in use
-	restsMostAt = 0.8
-	longestRest = 20 * time.Millisecond
+	restsFrom   = 0.4 // of its cores in use
+	restsMostAt = 0.6
+	longestRest = 40 * time.Millisecond // with one core
 )
 
 // pages is the pages that peers wait for.
@@ -90,8 +90,8 @@ func (h *Host) needs(p *peer) bool {
 }
 
 // SetBusy says what share of its cores the node has lately used.
-func (h *Host) SetBusy(share float64) {
-	h.pages.rest = time.Duration(float64(longestRest) * min(max(share-restsFrom, 0)/(restsMostAt-restsFrom), 1))
+func (h *Host) SetBusy(share float64, cores int) {
+	h.pages.rest = time.Duration(float64(longestRest) / float64(cores) * min(max(share-restsFrom, 0)/(restsMostAt-restsFrom), 1))
 }
 
 // canWait reports whether no client waits for a peer's pages. A node that lags serves none.
