@@ -68,7 +68,7 @@ Tables are still removed whole, since the scrub would take a shortened one for d
 ## What failed
 
 **A table for signatures that is looked up directly,** on another library's field arithmetic: 77 additions in place of 128, and none that reads a whole row.
-With 73 keys in turn a check took 32 µs, against 34. The table misses the cache, and its additions lack vector code.
+With 73 keys in turn a check took 32 µs, against 34. The table misses the cache, and its additions lack vector code. [multiples.patch](multiples.patch) has it.
 
 The rest ran on three nodes at 50,000 opaque notes a second for 14 s. The host withheld CPU throughout, which the load's own lag measures, so compare only runs with a like lag. Times are in ms, without the first 2 s.
 
