@@ -60,3 +60,8 @@ So the figure follows how many notes share a transition. Desks and tellers make 
 | --- | --- | --- |
 | 15,000 | 1.10 s | 0.79 s |
 | 150,000 | 1.65 s | 0.66 s |
+
+## Dead lanes again
+
+A wipe with 1,000 dead lanes in each shard took 10 to 25 s on a starved machine, since peers go on listing all those lanes until it is over. Searching for each took over a third of the wiped node's loop.
+They come in order, so it now tries the next one first. That took those lookups from 57% of the loop to 11%. The node was then ready after 5.4 to 6.3 s, on a machine that was less starved, but not quiet.

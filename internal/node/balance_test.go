@@ -6,12 +6,14 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/protocol/placement"
 )
 
 // Two busy mailboxes share a node. One of them moves, at every operator, while nodes fail.
 func TestBusyShardsArePartedWhileNodesFail(t *testing.T) {
-	r := newSoleRig(t, []int{2, 2, 2, 2, 2})
+	busyAtAnySpeed := func(c *node.Config) { c.WorkScale = 50 } // or else the machine would have to carry 5,000 notes a second
+	r := newSoleRig(t, []int{2, 2, 2, 2, 2}, busyAtAnySpeed)
 	p, first := r.newPost(), placement.First(rigShards, 2).Homes()
 	var busy []format.Key
 	for shard, home := range first {

@@ -69,6 +69,7 @@ type Config struct {
 
 	MailboxQuota   uint64
 	IndexBytes     int   // for tests
+	WorkScale      int   // likewise: how many times each shard's work counts in placing it
 	MaxConnections int   // lowered to what the limits allow
 	OwnMemory      int64 // bytes that it takes at its start, likewise; 0 means DefaultOwnMemory
 	SharesMachine  bool  // it takes memory only as it needs it
@@ -129,7 +130,7 @@ func (cfg Config) forDisk() disk.Config {
 func (cfg Config) forCluster() cluster.Config {
 	return cluster.Config{
 		Network: cfg.Network, Key: cfg.Key, Self: cfg.self(), Advertise: cfg.Advertise,
-		Gossip: cfg.Gossip, Join: cfg.Join, Grace: cfg.Grace, Data: cfg.Data, Log: cfg.Log, CPUTime: cfg.CPUTime,
+		Gossip: cfg.Gossip, Join: cfg.Join, Grace: cfg.Grace, Data: cfg.Data, Log: cfg.Log, CPUTime: cfg.CPUTime, WorkScale: cfg.WorkScale,
 	}
 }
 

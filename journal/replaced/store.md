@@ -10,3 +10,7 @@
 
 A pack's name is its hash, and a check sends one errand for each folder of names. So the shorter coding of packs drew the simulator's schedules anew.
 `ailing-majority/3`, which already missed its goal of 64 notes a second, then saved 50 in place of 62.
+
+`TestBusyShardsArePartedWhileNodesFail` asserted a speed without saying so. No shard moves from a node with under 10 ms of counted work a second, which took about 5,000 of its notes a second.
+With the race detector on a crowded machine it sent half that, so rightly nothing was pinned. The shards' sizes were suspected, but played no part. Its nodes now count work 50 times.
+Its load, faults, limits and checks are unchanged, and `TestALightOrAnEvenLoadMovesNothing` guards the threshold.

@@ -62,7 +62,7 @@ func (c *Cluster) weigh(core *protocol.Core, now time.Duration) {
 	if now-b.weighed < placement.WeighEvery {
 		return
 	}
-	loads := placement.Loads(core.TakeWork(), now-b.weighed)
+	loads := placement.Loads(core.TakeWork(), (now-b.weighed)/time.Duration(max(c.WorkScale, 1)))
 	b.weighed = now
 	if c.balancer() != c.Self {
 		b.Balancer, b.unsent = placement.Balancer{}, loads

@@ -29,6 +29,7 @@ type Config struct {
 	Gossip    string        // empty if the operator has only this node
 	Join      []string      // the gossip addresses of some siblings
 	Grace     time.Duration // that a silent one keeps its shards
+	WorkScale int           // times that work counts; 0 means once
 	Data      string
 	Log       *slog.Logger
 	CPUTime   func() time.Duration                  // used so far
