@@ -77,6 +77,23 @@ The first rows are from four cores of a shared machine, with the nodes on the sa
 | The benchmark uses its goroutines again: µs of growing stacks | 32 | 24 | No |
 | A wallet waits a second more before it repeats a consumed order | no repeats | no repeats | No |
 
+## On 32 cores
+
+Every run that ended acknowledged every note, with no violation. Times are in ms. `f1f95c2` also has [fewer transitions](cheap-payments.md), and seals advices ahead. No run was made in turn with the old sealing.
+
+| workload | commit | the load's µs a payment | its cores | purchases' p99 | the slowest |
+| --- | --- | --- | --- | --- | --- |
+| `one-teller`, whose p99 was 7 to 12 s | 27de813 | 1,022, 1,050, 1,020 | 15.3 to 15.6 of 17 | 1,029, 4,843, 831 | 1,175, 4,968, 916 |
+| The same | f1f95c2 | 995 | 14.9 | 401, and two runs stopped | 488 |
+| `teller-lost`, whose load took 17 cores | 90d4c10*, ecc5b1d | 1,311, 1,224 | 13.1, 12.2 | 469, 711 | 1,762, 1,935 |
+| The same with 40,000 wallets | daf1cf5, and with single notes unqueued | 1,186, 1,204 | 12 | 413, 601 | 1,573, 1,828 |
+| `wallets-two-lost` with 40,000 wallets, for 25 s | The same two | 934, 923 | 14 | 942, 1,587 | 1,543, 2,005 |
+
+In the run marked * the host withheld 78 s of CPU. The two runs were stopped after 180 s, where the others took 120 to 130 with their set-up, and their logs were lost.
+One had used only 1,100 s of CPU against the usual 1,750, which points to a stall. That is not traced, and a run with 40,000 wallets on four cores had none.
+
+So the clients' cost fell by about a third, and the goal was a half. With two operators lost it is now the nodes that bind: they told 6 to 15% of collections "busy", while the load had 8 cores free.
+
 ## Why a backlog drained slowly
 
 I guessed that late wallets repeat their orders, and so feed the backlog. After 6 s with no teller, a run had exactly as many notes with that repeat put off as without.
