@@ -14,3 +14,6 @@ Hot history is now skipped only by a voter that the majority needs, in the simul
 
 There are 19 known misses of scenes, where there were 18. `ailing-majority` now meets its goal on all eight seeds. Three are new, and were not traced: `disk-bound/4` saves 367 a second
 where it needs 372, `two-ailing/3` has a p99 of 341 ms, and `one-slow-node/7` one of 120 ms in the fault's second second or later.
+
+The oracle's "history lost" excuses a beaten entry inside a gap, as it did inside other skipped history, and never one that the node's vote committed.
+The model counts an entry that is set aside as held. Its break of the block past a hole, like the simulator's, now shows as a past that stays owed, since no chain waits for that any more.

@@ -20,7 +20,8 @@ func (r *Replica) checkDropped(w disk.Write) {
 	}
 	_, err := r.archived(r.EverArchived, name, number)
 	lacks := r.chains.Lacks(name)
-	if skipped := errors.Is(err, pack.ErrSkipped) || lacks > 0 && number >= lacks; skipped && !r.votedFor(w.Old) { // one round can hold both the beating of a tail and a skip
+	wholeAfter, _ := r.Tiers(name)
+	if skipped := errors.Is(err, pack.ErrSkipped) || 0 < lacks && lacks <= number && number <= wholeAfter; skipped && !r.votedFor(w.Old) { // one round can hold both the beating of a tail and a skip
 		return
 	}
 	if err != nil {
