@@ -68,3 +68,8 @@ So orders would have to be admitted only as fast as tellers finish them, and not
 - That the queue to a slow peer was the cause. Bounding it by the peer's rate gained least of all, as it had twice before.
 - That a fetch's lanes should be sent first, like a chain's head. That wait grows with the time for which the laggard was behind, so it was not built.
 - Load seed 1000 took over 10 s to recover with these rules, 1 of 250 loads. Another change then drew all seeds anew, and it was not traced.
+
+## An older stall that the new schedules found
+
+In seed 9169 a restored disk brought back a move's ticket, after its node had claimed that shard. The node would not claim again, since it had a ticket and its source was frozen. Nor would it move, since the table named
+it as the holder. Only two operators voted, so no grace ran, and the shard stayed vacant. Such a ticket now counts for nothing after 10 s, and the node claims as it would without one.

@@ -101,6 +101,7 @@ func (p *Planner) vacantIn(id format.Shard) format.Epoch {
 func (p *Planner) askSiblings(id format.Shard, within time.Duration, replicas Replicas) (taken, free bool) {
 	s := replicas.Shard(id)
 	frozen, ticketed := s != nil && s.Heir() != 0, promised(s)
+	ticketed = ticketed && (within < unmet || !p.outlivedTicket(id, s))
 	handsOver := frozen
 	free = true
 	for _, node := range p.siblings {
@@ -110,4 +111,10 @@ func (p *Planner) askSiblings(id format.Shard, within time.Duration, replicas Re
 		ticketed, handsOver = ticketed || w.Promised, handsOver || w.Frozen
 	}
 	return taken, free && (!ticketed || !handsOver) // a ticket is worth nothing without a frozen source
+}
+
+// outlivedTicket reports whether this node has itself held the shard in the newest epoch that its replica knows.
+// The ticket then came back with a restored disk, and no move will use it.
+func (p *Planner) outlivedTicket(id format.Shard, s *host.Replica) bool {
+	return p.holds(id) && p.Table[id].Epoch >= s.Epochs()[p.Operator]
 }

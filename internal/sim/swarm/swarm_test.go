@@ -91,3 +91,10 @@ func TestADeskIsNotKeptFromAnIdleOperator(t *testing.T) {
 		}
 	}
 }
+
+// In this seed a restored disk brings back the ticket of a move, after its node has claimed that shard. The source is still frozen, and only two operators vote.
+func TestARestoredTicketKeepsNoShardVacant(t *testing.T) {
+	if err := swarm.Run(9169, nil).Err; err != nil {
+		t.Error(err)
+	}
+}
