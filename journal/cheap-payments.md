@@ -51,6 +51,21 @@ The host withheld 32, 7 and 8 s of CPU from the first three. **We had guessed 36
 
 In `visits` the load's cores were full for the first 11 s, while the busiest node averaged 2 cores of 3. Once it had caught up, the five seconds with two operators lost had an ack p99 of 88 to 110 ms, and a purchases' p99 of 342 to 444.
 
+## At full size
+
+These are of 82f5e7bd for visits, and otherwise of 04e2398c. All notes were acknowledged, with no violation.
+
+| workload | worst window | purchases' p99 | verdicts' p99 | nodes' µs | load's cores |
+| --- | --- | --- | --- | --- | --- |
+| `wallets-two-lost.json`, whole | 702 | 3,083 | 1,033 | 414 | 14.9 of 22 |
+| With 30,000 wallets for 15 s, and no operator lost | 68 | 350 | 177 | 449 | 14.4 |
+| `visits.json`, whole | 2,894 | 3,942 | 3,391 | 1,101 | 16.1 of 17 |
+| At 6,000/s, with 20,000 wallets for 22 s | 95, 102 | 377, 438 | 234, 247 | 1,221; 1,228 | 13.7, 13.9 |
+
+- **`wallets-two-lost` is far worse whole than cut,** and that is not traced. Each second's p99 was 130 to 390 ms while two were lost. It was 185 to 930 ms from their return to the end, in one second of which the load collected its garbage.
+  Three in ten collections were told "busy".
+- **`visits` fills the load from its first second,** before any fault, so the run does not show what the nodes can do.
+
 ## What failed, or was not built
 
 | idea | finding |
