@@ -21,3 +21,5 @@ The economy's new acts redraw its runs. The same test and seeds catch every brea
 | a paid order leaves no verdict | an id paid twice | not told |
 | an open account is recalled from | wrongly recalled | false answer |
 | an estate lacks the payouts | money made or lost | return dropped |
+
+The economy's judge no longer calls a foreign desk's `PayeeIsDesk` return dropped, since that money is now at the teller. The sum of all money, and the check that none is stuck, stand in for it.
