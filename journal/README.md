@@ -101,7 +101,13 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [segments](segments.md): The files in which notes wait
 - [gateways](gateways.md): A gateway against the same cores, and the roofline of a connection
 - [cheap-members](cheap-members.md): What a desk and a teller spend on a payment
+- [frozen-nodes](frozen-nodes.md): One test for a frozen peer, and a set-up that looked like a hang
+- [cheap-payments](cheap-payments.md): What a wallet's payment costs the nodes
+- [needed-laggard](needed-laggard.md): Where the time goes when the majority needs a laggard
 - [peak](peak.md): What the load's own collector did to the peak, and why collections stopped a node
+- [slow-disks](slow-disks.md): Writing a note once on a slow disk
+- [ageing](ageing.md): Wallets' history, and the archive's bytes
+- [the-hour](the-hour.md): A share of the real day, for an hour
 - [catalog](catalog.md): Notes that wait by the million
 - [skipping](skipping.md): Voting without a chain's past, with its argument and model
 - [tiers](tiers.md): Moving old history to an archive, small files and dead lanes

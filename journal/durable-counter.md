@@ -44,3 +44,5 @@ So the three crowded runs failed, and lost nothing. One of them also left nine w
   unless it has restarted past that peer's stamp by then.
 - Three operators of which one has a dead node hold only two copies of that node's shards. A note may be on the dead node and the two absent operators, so those shards need a fourth.
 - No known wait after a power cut ends for nodes without the counter, since the rule never applies to them.
+
+Three more runs of that plan, on four cores with little else on them, passed every check. Writes resumed 2.7 to 3.2 s after each of their nine boots.

@@ -21,6 +21,11 @@ func notVoting(view web.View, except int) []string {
 	return operatorsThat(view, except, func(o web.Operator) bool { return !o.Voting })
 }
 
+// owing names those that vote without some history, except one.
+func owing(view web.View, except int) []string {
+	return operatorsThat(view, except, func(o web.Operator) bool { return o.Voting && o.Owed > 0 })
+}
+
 func operatorsThat(view web.View, except int, match func(web.Operator) bool) (names []string) {
 	for i, o := range view.Operators {
 		if match(o) && i != except {
@@ -41,6 +46,7 @@ func describeOthers(view web.View, except int) string {
 	list("Not voting", notVoting(view, except))
 	list("Cut off from a majority", operatorsThat(view, except, func(o web.Operator) bool { return o.Voting && o.Writable < view.Shards }))
 	list("Catching up or stopping", operatorsThat(view, except, func(o web.Operator) bool { return o.Voting && o.Unsteady }))
+	list("Owing history", owing(view, except))
 	list("Disk full", operatorsThat(view, except, func(o web.Operator) bool { return o.DiskFull }))
 	return text
 }
@@ -76,7 +82,8 @@ It reserves nothing. Two operators that ask at the same moment may both hear yes
 			return err
 		}
 		others, refused := len(view.Operators)-1-len(notVoting(view, view.Operator)), view.Without.Node
-		safe := refused == outlook.Refusals{}
+		debtors := len(owing(view, view.Operator))
+		safe := refused == outlook.Refusals{} && (debtors == 0 || others-debtors >= view.Needed)
 		answer := map[string]any{"safe": safe, "other_voters": others, "needed": view.Needed,
 			"shards_without_majority": refused.NoMajority, "shards_without_room": refused.NoRoom}
 		count := fmt.Sprintf("%d other operators vote, and writes need %d.", others, view.Needed) + describeOthers(view, view.Operator)
@@ -92,6 +99,8 @@ It reserves nothing. Two operators that ask at the same moment may both hear yes
 
 func whyUnsafe(view web.View) string {
 	switch refused := view.Without.Node; {
+	case refused == outlook.Refusals{}:
+		return "until it is back, too few operators would have all the history"
 	case refused.NoMajority > 0:
 		return fmt.Sprintf("until it is back, there would be no majority of operators that are caught up and reach each other, in %d of %d shards", refused.NoMajority, view.Shards)
 	case refused.NoRoom > view.NoRoom:
