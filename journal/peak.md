@@ -109,3 +109,14 @@ A window may have 2,000 notes over 50 ms. Most seconds now have a few hundred or
 - **At 130,000** a node makes 290 MB of garbage a second beside 260 that live, so in its 1 GiB it collects every second. More memory was not tried.
 - **In `hot-desk`** the load's own lag rises from 1 ms to 6 to 15 while the desk opens its backlog, since they share one process. The drain was slower than the 107,000 before tellers, which is not traced.
 - **`pay-run` is about twice as slow as before tellers.** Each payout is now two notes. The loop was 60% busy over the whole run, whose payday is two fifths of it, so it was most likely full then.
+
+## With the longer tick
+
+These are of `peak-two-lost`, in ms. The last three runs of 47dd3ee were in turn with 871c664's. In those marked *, the host withheld 26 s of CPU or more. All acknowledged every note.
+
+| commit | worst window | longest stall | median ack |
+| --- | --- | --- | --- |
+| 871c664 | 1,854*, 55, 83* | 1,361*, 102, 150* | 96*, 15, 19* |
+| 47dd3ee | 97*, 255, 83, 69, 74, 108* | 144*, 267, 150, 142, 125, 188* | 27*, 22, 23, 22, 22, 33* |
+
+**It is still worse than 871c664.** A calm second's p99 is now about 38 ms, against 20. The suspects are [the longer tick and the gathered payments](cheap-payments.md), which were never timed on this workload. The 255 is not traced.
