@@ -17,3 +17,5 @@ where it needs 372, `two-ailing/3` has a p99 of 341 ms, and `one-slow-node/7` on
 
 The oracle's "history lost" excuses a beaten entry inside a gap, as it did inside other skipped history, and never one that the node's vote committed.
 The model counts an entry that is set aside as held. Its break of the block past a hole, like the simulator's, now shows as a past that stays owed, since no chain waits for that any more.
+
+`FuzzCheckedInput` sends notes and lies that the oracle never hears of. The oracle's new count of rewritten notes stayed hooked there, and called one invented, at seed 204. The fuzzer now unhooks it, and keeps that seed. Every other simulation still has the count.

@@ -22,6 +22,7 @@ func FuzzCheckedInput(f *testing.F) {
 	for seed := range uint64(20) {
 		f.Add(seed)
 	}
+	f.Add(uint64(204)) // a node gives a note another entry
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		z := record(t, seed)
 		for range 1500 {
@@ -77,6 +78,9 @@ func record(t *testing.T, seed uint64) *fuzzer {
 		} {
 			z.requests = append(z.requests, request{w, body})
 		}
+	}
+	for _, n := range s.All() {
+		n.Core.OnRewrite(func([]format.Note) {}) // the oracle knows none of the notes that follow
 	}
 	z.now = s.Now
 	return z
