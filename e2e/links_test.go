@@ -20,7 +20,7 @@ var (
 )
 
 func TestEveryLinkInTheDocsResolves(t *testing.T) {
-	for _, page := range append(pagesIn(t, "../*.md"), pagesIn(t, "../*/*.md")...) {
+	for _, page := range slices.Concat(pagesIn(t, "../*.md"), pagesIn(t, "../*/*.md"), pagesIn(t, "../*/*/*.md")) {
 		for _, link := range relativeLink.FindAllStringSubmatch(codeSpan.ReplaceAllString(prose(t, page), ""), -1) {
 			target, anchor := page, link[2]
 			if link[1] != "" {

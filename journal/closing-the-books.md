@@ -1,6 +1,6 @@
 # Closing the books
 
-[docs/closing.md](../docs/closing.md) has the rules and the bytes. This file has the reasons, and the arguments that a review should attack.
+[docs/internals/closing.md](../docs/internals/closing.md) has the rules and the bytes. This file has the reasons, and the arguments that a review should attack.
 A model wrote the proofs and the arguments. When this was written, nobody else had reviewed them.
 
 ## The problem

@@ -19,7 +19,7 @@ Nodes had two cores each, notes were opaque, and the machine was shared. Every f
 
 ## The design
 
-[Flow control](../docs/flow.md#between-nodes) has the rules. The receiver grants what it finished in the last 150 ms, so by Little's law
+[Flow control](../docs/internals/flow.md#between-nodes) has the rules. The receiver grants what it finished in the last 150 ms, so by Little's law
 the queue is that long, wherever it is. Both counters are running totals, as in QUIC, so the sender keeps no list of its work.
 Pages are charged to the same account.
 

@@ -1,6 +1,6 @@
 # A majority that needs a laggard, and what else kept a network slow
 
-This follows [credits.md](credits.md) and [windows.md](windows.md). [The manual](../docs/flow.md) has the rules.
+This follows [credits.md](credits.md) and [windows.md](windows.md). [The manual](../docs/internals/flow.md) has the rules.
 
 Real runs had five nodes of 2 cores, opaque notes and the load on 8 cores, on a busy machine. Each figure is one run, cut to 6 to 36 s.
 A throwaway build logged once a second what each node owed, admitted and wrote. The rest are of the simulator, with one rule taken out.

@@ -42,7 +42,7 @@ Only the last was built. The others' figures are from the count.
 
 ## Why it is safe
 
-[Slips](../docs/slips.md#a-line) has the bytes. A line is RFC 9180's base mode, used only through `Export`. A test opens its notes with Go's own HPKE.
+[Slips](../docs/internals/slips.md#a-line) has the bytes. A line is RFC 9180's base mode, used only through `Export`. A test opens its notes with Go's own HPKE.
 
 - **Who wrote a note** rests on the same signatures as before. A line is trusted for nothing but secrecy, so a cached one, or one that a stranger names, vouches for nobody.
   A leaf has the note's key and head, so one signature still fits only one note.

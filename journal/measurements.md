@@ -48,7 +48,7 @@ One run each, on a shared 32-core machine that was busy with other work.
 | Retail payments, with five nodes of 2 cores | 4,000 a second: ack p99 107 ms, settle p99 676 ms | `noterelay bench workloads/retail.json --duration 10s --server-cpus 8-17 --client-cpus 18-31` |
 | A standby learns what its desk owes a million wallets | 1.7 s | `go test ./client -run OwesEvery -v -wallets 1000000` |
 
-A wallet's payment is a transition, so it costs the operators about ten times a direct note. [Encoding](../docs/encoding.md#routes) has the bytes.
+A wallet's payment is a transition, so it costs the operators about ten times a direct note. [Encoding](../docs/internals/encoding.md#routes) has the bytes.
 
 ## Signing wallets up
 

@@ -3,7 +3,7 @@
 ## The problem
 
 A replica had to fetch every transition of a chain before it could vote on the next. So a wiped node's time to vote grew with the network's age, and
-[payments stopped](bugs/needed-slow-operator-stops-payments.md) when the majority came to need an operator that was far behind. [Protocol](../docs/protocol.md#old-history) has the rules.
+[payments stopped](bugs/needed-slow-operator-stops-payments.md) when the majority came to need an operator that was far behind. [Protocol](../docs/internals/protocol.md#old-history) has the rules.
 
 ## Three designs
 

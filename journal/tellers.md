@@ -1,7 +1,7 @@
 # Tellers: the rules, and what attacked them
 
 **Problem.** A wallet's payment waits for the desk that owes it the money, and desks are offline for hours. With the payroll desk stopped, 6,380 purchases said "saved" and reached no shop.
-Each also costs the nodes 880 µs, as a transition of a balance that nobody believes. So wallets' money moves to always-on tellers. [docs/tellers.md](../docs/tellers.md) has the rules.
+Each also costs the nodes 880 µs, as a transition of a balance that nobody believes. So wallets' money moves to always-on tellers. [docs/internals/tellers.md](../docs/internals/tellers.md) has the rules.
 
 In the rules alone, an order takes 9 to 11 µs of the serial draft and 109 bytes of change, with 250,000 accounts in memory. [Running them](teller-hosts.md) has a page of its own.
 

@@ -4,7 +4,7 @@
 
 Nothing was ever deleted. By estimate 4 TB lasted a month at 4,000 notes a second. An idle node gathered table files, and every crash left lanes in memory for good.
 No promise may get weaker for that: a note never expires, and a duplicate is caught however late it comes. So old history moves to an archive, and nothing is refused for its age.
-[Protocol](../docs/protocol.md#old-history) has the rules.
+[Protocol](../docs/internals/protocol.md#old-history) has the rules.
 
 All figures are from four cores of a busy 32-core machine, with five nodes and the load on them. They are single runs unless a range is given.
 

@@ -8,7 +8,7 @@ A desk's takeover read its whole chain too.
 
 ## The claim rides on the first transition
 
-The writer presumes one operator's head, and a commit proves it (`2e436b4`). [The protocol](../docs/protocol.md#a-wallets-first-write) has the rules.
+The writer presumes one operator's head, and a commit proves it (`2e436b4`). [The protocol](../docs/internals/protocol.md#a-wallets-first-write) has the rules.
 
 | from the key alone | round trips between operators | the client's calls |
 | --- | --- | --- |
@@ -67,7 +67,7 @@ That still grew with the chain, and passed 5 s at about 4 million payments.
 ### Archives
 
 We had concluded that no checkpoint could bound it, since a standby must know every id that was ever paid. That was wrong. It need only
-be able to *find* any id. So a desk keeps an [archive](../docs/encoding.md#archives) on side chains: the live records, and an index of the others (`14a7bc4`).
+be able to *find* any id. So a desk keeps an [archive](../docs/internals/encoding.md#archives) on side chains: the live records, and an index of the others (`14a7bc4`).
 
 | option | verdict |
 | --- | --- |

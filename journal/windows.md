@@ -1,6 +1,6 @@
 # Windows, waits and sockets
 
-This is the flow between clients and nodes. [The manual](../docs/flow.md) has the rules, and [admission.md](admission.md) and
+This is the flow between clients and nodes. [The manual](../docs/internals/flow.md) has the rules, and [admission.md](admission.md) and
 [client-core.md](client-core.md) what came before.
 
 Real runs had five nodes of 2 cores and the load on 12, on a 32-core machine with other work on it. Each is one run, cut to 13 to 24 s.

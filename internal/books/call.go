@@ -1,4 +1,4 @@
-// Package books holds the rules for closing a treasury's books. It does no I/O, and has no clock. docs/closing.md lists the rules.
+// Package books holds the rules for closing a treasury's books. It does no I/O, and has no clock. docs/internals/closing.md lists the rules.
 //
 // An auditor makes a Call, which names a root. Each member makes a Cut of its flows at that root, and signs it as an Answer.
 // A Gathering of those comes to a Verdict, and a Report keeps them, so that anyone can come to it again.

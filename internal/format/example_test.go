@@ -6,7 +6,7 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 )
 
-// These are the worked values of docs/encoding.md. A change here needs a new Version.
+// These are the worked values of docs/internals/encoding.md. A change here needs a new Version.
 func Example() {
 	note, transition := home.note(bob, nil), home.transition()
 	transition.Sign(home.Network, alice)

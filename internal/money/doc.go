@@ -1,5 +1,5 @@
 // Package money holds the rules of the tellers' money model, for tellers, desks and lone keys. It does no I/O,
-// and has no clock. docs/tellers.md lists the rules and their records.
+// and has no clock. docs/internals/tellers.md lists the rules and their records.
 //
 // A Draft books one transition. Its caller must:
 //

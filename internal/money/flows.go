@@ -11,7 +11,7 @@ import (
 	"noterelay.example/noterelay/internal/format/slip"
 )
 
-// A member notes all of its treasury's money that comes or goes, so that the books can be closed. docs/closing.md has the rules.
+// A member notes all of its treasury's money that comes or goes, so that the books can be closed. docs/internals/closing.md has the rules.
 
 // A Way is how money came to a member, or left it.
 type Way uint8

@@ -1,4 +1,4 @@
-// The basic types of docs/encoding.md. A codec lists its fields once, for both directions.
+// The basic types of docs/internals/encoding.md. A codec lists its fields once, for both directions.
 import { check } from "./errors.js";
 
 export interface Codec<T> {

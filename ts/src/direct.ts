@@ -1,4 +1,4 @@
-// Sends a direct note once, and refuses it only if no device can still send it. docs/encoding.md has the rules for its id.
+// Sends a direct note once, and refuses it only if no device can still send it. docs/internals/encoding.md has the rules for its id.
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";

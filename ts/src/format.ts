@@ -1,4 +1,4 @@
-// Everything that is hashed or signed, as docs/encoding.md lists it.
+// Everything that is hashed or signed, as docs/internals/encoding.md lists it.
 import { bytes, fixed, list, option, struct, u16, u32, u64, u8, type Codec, type Of } from "./codec.js";
 
 export const Hash = fixed(32);

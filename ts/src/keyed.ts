@@ -2,7 +2,7 @@
 //
 // A direct note is sealed from its id, its terms and its time alone, so all machines make the same bytes. An id that
 // `send` draws carries the time, and is bound to the terms. Any other is first recorded at the operators, on a side
-// chain of its own where only the first record at each number stands. docs/encoding.md has the bytes.
+// chain of its own where only the first record at each number stands. docs/internals/encoding.md has the bytes.
 import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";

@@ -1,4 +1,4 @@
-// A partition's balances, and the transitions that change them, as docs/encoding.md describes.
+// A partition's balances, and the transitions that change them, as docs/internals/encoding.md describes.
 import { gcm } from "@noble/ciphers/aes.js";
 import { equalBytes } from "@noble/curves/utils.js";
 import { concatBytes, randomBytes } from "@noble/hashes/utils.js";

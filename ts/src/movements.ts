@@ -1,4 +1,4 @@
-// The record that a transition keeps of the money that it moved. It does no I/O. docs/encoding.md has its bytes.
+// The record that a transition keeps of the money that it moved. It does no I/O. docs/internals/encoding.md has its bytes.
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { bytes, decode, encode, fixed, list, mapped, struct, text, u16, u32, u64, u8, type Codec, type Of } from "./codec.js";
 import { check } from "./errors.js";

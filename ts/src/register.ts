@@ -1,4 +1,4 @@
-// A chain's register: all that its writer must remember besides balances. docs/encoding.md lists the records.
+// A chain's register: all that its writer must remember besides balances. docs/internals/encoding.md lists the records.
 import { equalBytes, numberToBytesBE } from "@noble/curves/utils.js";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { bool, decode, fixed, fromText, list, struct, text, trailing, u64, type Codec, type Of } from "./codec.js";

@@ -1,4 +1,4 @@
-// How an output relates to other notes, as "Routes" in docs/encoding.md describes.
+// How an output relates to other notes, as "Routes" in docs/internals/encoding.md describes.
 import { option, struct, u16, u64, u8, type Codec, type Of } from "./codec.js";
 import { check } from "./errors.js";
 import { Address, NoteID, Signature } from "./format.js";

@@ -1,4 +1,4 @@
-// Seals and opens notes, as docs/encoding.md describes.
+// Seals and opens notes, as docs/internals/encoding.md describes.
 import { Aes128Gcm, CipherSuite, DhkemX25519HkdfSha256, HkdfSha256 } from "@hpke/core";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToNumberBE, equalBytes, numberToBytesBE } from "@noble/curves/utils.js";

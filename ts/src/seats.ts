@@ -1,4 +1,4 @@
-// Handovers, by which a majority of the other operators give one seat to a new key. See docs/encoding.md.
+// Handovers, by which a majority of the other operators give one seat to a new key. See docs/internals/encoding.md.
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytes, encode, list, struct, u32, u8, type Of } from "./codec.js";
 import { check } from "./errors.js";

@@ -1,4 +1,4 @@
-// Now and then a change repeats the whole register and every earlier payout, so that a new device reads little. See docs/encoding.md.
+// Now and then a change repeats the whole register and every earlier payout, so that a new device reads little. See docs/internals/encoding.md.
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { encode, struct, u64 } from "./codec.js";
 import type { Edit } from "./ledger.js";

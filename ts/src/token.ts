@@ -1,4 +1,4 @@
-// Access tokens, as docs/encoding.md has them.
+// Access tokens, as docs/internals/encoding.md has them.
 import { equalBytes } from "@noble/curves/utils.js";
 import { base64urlnopad } from "@scure/base";
 import { decode, encode, fixed, option, struct, u32, u64, u8, type Codec, type Of } from "./codec.js";

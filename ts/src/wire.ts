@@ -1,4 +1,4 @@
-// The client protocol's messages, as docs/encoding.md lists them.
+// The client protocol's messages, as docs/internals/encoding.md lists them.
 import { bool, fixed, list, option, struct, text, u16, u32, u64, u8, union, type Codec, type Of } from "./codec.js";
 import * as f from "./format.js";
 import type { Key } from "./keys.js";

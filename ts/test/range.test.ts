@@ -1,4 +1,4 @@
-// A second verifier of the close's range proof, written from docs/closing.md on another library. It holds the vectors to that page.
+// A second verifier of the close's range proof, written from docs/internals/closing.md on another library. It holds the vectors to that page.
 import { ristretto255, ristretto255_hasher } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE, numberToBytesLE } from "@noble/curves/utils.js";
 import { sha512 } from "@noble/hashes/sha2.js";

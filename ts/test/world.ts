@@ -1,4 +1,4 @@
-// The network and the keys of docs/encoding.md's worked values.
+// The network and the keys of docs/internals/encoding.md's worked values.
 import { formatAddress, Key, Network } from "../src/index.js";
 
 export function keyOf(first: number): Key {

@@ -9,7 +9,7 @@
 //	index.go    the index of the lasting ones
 //	file.go     rows of pages
 //
-// docs/encoding.md has the exact bytes.
+// docs/internals/encoding.md has the exact bytes.
 package archive
 
 import (

@@ -1,5 +1,5 @@
 // Package pedersen has commitments on ristretto255, and a proof that one holds no negative value.
-// journal/closing-the-books.md argues why the proof is sound, and docs/closing.md has its bytes.
+// journal/closing-the-books.md argues why the proof is sound, and docs/internals/closing.md has its bytes.
 package pedersen
 
 import (

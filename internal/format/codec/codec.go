@@ -1,7 +1,7 @@
 // Package codec gives every value exactly one valid encoding.
 //
 // A type lists its fields once, in a Code method that serves for encoding and
-// for decoding, so the two cannot drift apart. docs/encoding.md has the rules.
+// for decoding, so the two cannot drift apart. docs/internals/encoding.md has the rules.
 package codec
 
 import (

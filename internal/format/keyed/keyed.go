@@ -1,5 +1,5 @@
 // Package keyed has the formats that make an idempotency key mean one note on any
-// machine that holds the sender's key. docs/encoding.md has the exact bytes.
+// machine that holds the sender's key. docs/internals/encoding.md has the exact bytes.
 package keyed
 
 import (

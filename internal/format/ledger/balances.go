@@ -1,6 +1,6 @@
 // Package ledger holds a partition's private state: its balances and its register,
 // the encrypted changes that operators keep for it, and the sub-root that commits to it.
-// docs/encoding.md has the exact bytes.
+// docs/internals/encoding.md has the exact bytes.
 package ledger
 
 import (

@@ -1,5 +1,5 @@
 // Package movement is the record that a transition keeps of the money that it moved, so that a key alone can list its history.
-// The record lies inside the encrypted change. docs/encoding.md has its bytes.
+// The record lies inside the encrypted change. docs/internals/encoding.md has its bytes.
 package movement
 
 import (

@@ -1,5 +1,5 @@
 // Package seal encrypts a note to its recipient, with the sender's signature
-// inside. docs/encoding.md has the exact bytes.
+// inside. docs/internals/encoding.md has the exact bytes.
 package seal
 
 import (

@@ -59,7 +59,7 @@ func TestTheLargestNoteOpens(t *testing.T) {
 	}
 }
 
-// This follows docs/encoding.md with the standard library alone.
+// This follows docs/internals/encoding.md with the standard library alone.
 func TestTheDocumentedBytes(t *testing.T) {
 	note := sealed(t, nil, Content{Asset: "USD", Amount: 300, Memo: []byte("hi")})
 	digest := func(purpose string, parts ...[]byte) []byte {

@@ -1,5 +1,5 @@
 // Package slip defines what the notes of the tellers' money model say. A slip is
-// the typed content of one note. docs/slips.md has the exact bytes.
+// the typed content of one note. docs/internals/slips.md has the exact bytes.
 package slip
 
 import (

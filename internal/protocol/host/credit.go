@@ -8,7 +8,7 @@ import (
 
 // A node grants each peer credit: as many bytes of work as its own loop and disk have finished for that peer in the last
 // creditSpan. So whatever is slow, be it a CPU, a disk or a link, the queue before it is about creditSpan long. While nothing
-// is slow, the credit is many times what is in flight, and carries a burst or a stall. docs/flow.md has the whole picture.
+// is slow, the credit is many times what is in flight, and carries a burst or a stall. docs/internals/flow.md has the whole picture.
 const (
 	// NoteCost is what a note counts for besides its bytes, CallCost a claim or a transition, and ReadCost a survey.
 	NoteCost = 1 << 10

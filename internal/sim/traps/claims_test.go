@@ -8,7 +8,7 @@ import (
 	"noterelay.example/noterelay/internal/sim"
 )
 
-// These writers do what docs/encoding.md says, with no pause: on Fenced they claim again, one higher.
+// These writers do what docs/internals/encoding.md says, with no pause: on Fenced they claim again, one higher.
 func TestWritersThatOutbidEachOtherAtOneOperatorAreGranted(t *testing.T) {
 	s, n := five(t)
 	first := s.Writer()

@@ -1,4 +1,4 @@
-// A lone key's half of the rules in docs/tellers.md. The booking vectors hold it to internal/money.
+// A lone key's half of the rules in docs/internals/tellers.md. The booking vectors hold it to internal/money.
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { bool, encode, fromText, struct, u64, type Of } from "../codec.js";

@@ -1,4 +1,4 @@
-// Seals and opens slips and enclosures, as docs/slips.md describes.
+// Seals and opens slips and enclosures, as docs/internals/slips.md describes.
 import { gcm } from "@noble/ciphers/aes.js";
 import { numberToBytesBE } from "@noble/curves/utils.js";
 import { concatBytes, randomBytes } from "@noble/hashes/utils.js";

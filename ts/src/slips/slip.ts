@@ -1,4 +1,4 @@
-// The typed notes of docs/slips.md.
+// The typed notes of docs/internals/slips.md.
 import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import {
