@@ -56,7 +56,7 @@ func TestOperatorsGuide(t *testing.T) {
 }
 
 func TestRunbookDrills(t *testing.T) {
-	runGuide(t, "docs/runbook.md", `"before the drills"`, `"after the upgrade"`, `"while a disk is lost"`,
+	runGuide(t, "docs/drills.md", `"before the drills"`, `"after the upgrade"`, `"while a disk is lost"`,
 		`"with three back from a reboot"`, `"after the backup"`, `"before the mistake"`, `"after the recovery"`,
 		`"after a power cut"`, `"with two still dark"`)
 }

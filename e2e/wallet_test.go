@@ -174,10 +174,14 @@ func TestTheBrowserClientContinuesTheGoClientsChain(t *testing.T) {
 }
 
 func TestTheWalletsGuide(t *testing.T) {
+	runGuide(t, "docs/wallets.md", "/wallet/")
+}
+
+func TestTheTypeScriptGuide(t *testing.T) {
 	if _, err := exec.LookPath("node"); err != nil {
 		t.Skip("the guide's example needs Node.js 20 or later on the PATH")
 	}
-	runGuide(t, "docs/wallets.md", "/wallet/", "send: saved", "collect: saved 1", "pay: saved", "USD 15", "USD  15")
+	runGuide(t, "ts/README.md", "send: saved", "collect: saved 1", "pay: saved", "USD 15", "USD  15")
 }
 
 // Each payment is a new device's, so every snapshot is made from the other client's.

@@ -328,7 +328,7 @@ and bad links. Links were cut both ways, one way, and into 2, 2 and 1. There wer
 a replayed image, and a replaced operator that the majority then needed. The other two runs shared a busy machine.
 
 - **In the burst, connections were lost,** and their open notes ended in doubt without `ErrBusy`. No check forbids that. At that commit a node closed the
-  connection of a client that read its refusals late. It now [slows such a client](../docs/promises.md#load) instead.
+  connection of a client that read its refusals late. It now [slows such a client](../docs/internals/flow.md#limits) instead.
 - **The stall of 7.5 s was in the burst,** at a desk that crashes every 4 s and shares the bursting process's four cores. Before the burst the longest was 2.6 s.
 
 ## A burst was reported as an outage, at commit `9d8cc21`

@@ -9,7 +9,7 @@ A language model that wrote none of these changes compared each check with its e
 | The economy's "needless suspense" | It excused any return of a teller's own payment. Now it excuses only money that was paid out of suspense, at a desk too. | The same check, and "suspense kept". |
 | The break "a fetch does not wait for the archive" | A fetch [now leaves out a note whose fate is unknown](../tiers.md), and goes on. | The breaks "a fetch gives a note whose fate is unknown" and "a pass that has left a note out ends". Its scenario is unchanged. |
 | The break "a pack is not read back" | The oracle's "history lost" now ends the run before the scenario's own check does. | The same scenario and patch. |
-| `client.TestAnUnrecordedPayoutThatItsBanksHeirSendsOnGoesToSuspense` | It receives until the inbox is empty, where it received once. Such a return [waits while a bounce may come](../../docs/money.md#when-a-desk-leaves). | The same test, with the same books. It also wants an empty inbox. |
+| `client.TestAnUnrecordedPayoutThatItsBanksHeirSendsOnGoesToSuspense` | It receives until the inbox is empty, where it received once. Such a return [waits while a bounce may come](../../docs/treasury.md#a-desk-leaves). | The same test, with the same books. It also wants an empty inbox. |
 | `transport.TestSilentDialersHoldNoTurnToCompute`, `TestSilentServersHoldNoTurnToCompute` | They open twice as many connections as there are turns, where they opened 8. Turns are no longer capped at 4. | The same tests. Silent connections still outnumber the turns on any machine. |
 | `transport.TestLongUpgradeRequestIsRefused` | Its client offers no ALPN name, or there would be no upgrade to refuse. | The same test. |
 | `e2e.TestTheWalkthrough` | Two balances are 5,000 higher, since the page now has a bank's deposit. | The same test. |

@@ -1,4 +1,4 @@
-// The noterelay client for browsers. docs/wallets.md is its guide.
+// The noterelay client for browsers. ts/README.md is its guide.
 export type { Holdings } from "./accounts.js";
 export { fromText, toText } from "./codec.js";
 export type { Collected, Received } from "./collector.js";
