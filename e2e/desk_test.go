@@ -71,7 +71,7 @@ func TestCommandsGoThroughADeskAndAStandbyPaysNothingTwice(t *testing.T) {
 	equal(t, "the memo's cell", rows[1][9], `'=HYPERLINK("x")\x1b[2J`)
 	n.sub("desk", "status", "--key", key).exits(0)
 
-	try.OK(t, first.cmd.Process.Signal(syscall.SIGSTOP))
+	deliver(t, syscall.SIGSTOP, first.cmd.Process.Pid)
 	standby := n.startDesk(key, "--state", "standby")
 	equal(t, "the note of the repeated id", n.transfer("pay", key, n.wallet, 30, "--id", "a"), paid)
 	n.transfer("pay", key, n.wallet, 1)

@@ -135,12 +135,7 @@ func TestLivePageShowsAFrozenNodeOfAnOperator(t *testing.T) {
 	b := phoneAt(t, n.liveLink())
 	listsAll := func() bool { return strings.Count(b.text("#mailboxes"), "desk") == 3 }
 	eventually(t, "all desks are listed", listsAll)
-	for _, node := range n.nodes() {
-		if node.Operator == 0 && node.Node == 1 {
-			try.OK(t, syscall.Kill(node.PID, syscall.SIGSTOP))
-			t.Cleanup(func() { try.OK(t, syscall.Kill(node.PID, syscall.SIGCONT)) })
-		}
-	}
+	n.signalNode(syscall.SIGSTOP, 0, 1)
 	b.shows("#uncounted", "one of its nodes does not answer")
 	equal(t, "all desks are still listed", listsAll(), true)
 	b.shows("#operators .card:first-child", "not voting")

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -106,20 +107,44 @@ func (n *network) nodes() (nodes []listing) {
 	return nodes
 }
 
-// kill sends SIGKILL to the pids that nodes.json lists for these operators, and waits until they are gone.
-func (n *network) kill(operators ...int) {
+// pids returns what nodes.json lists for these operators.
+func (n *network) pids(operators ...int) (pids []int) {
 	n.Helper()
 	for _, node := range n.nodes() {
 		if slices.Contains(operators, node.Operator) {
-			equal(n.T, "the node has a pid", node.PID > 0, true)
-			try.OK(n.T, syscall.Kill(node.PID, syscall.SIGKILL))
+			pids = append(pids, node.PID)
 		}
 	}
-	local := n.devnet()
-	eventually(n.T, "the killed nodes are gone", func() bool {
-		running, err := devnet.Running(local.Operators(operators...))
-		return err == nil && len(running) == 0
-	})
+	return pids
+}
+
+// deliver returns once SIGKILL has ended the processes, or SIGSTOP has frozen them.
+func deliver(t *testing.T, signal syscall.Signal, pids ...int) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	try.OK(t, devnet.Deliver(ctx, signal, pids...))
+}
+
+// signal delivers to all nodes of these operators.
+func (n *network) signal(signal syscall.Signal, operators ...int) {
+	n.Helper()
+	deliver(n.T, signal, n.pids(operators...)...)
+}
+
+func (n *network) signalNode(signal syscall.Signal, operator, index int) {
+	n.Helper()
+	deliver(n.T, signal, n.pids(operator)[index])
+}
+
+func (n *network) kill(operators ...int) {
+	n.Helper()
+	n.signal(syscall.SIGKILL, operators...)
+}
+
+func (n *network) killNode(operator, index int) {
+	n.Helper()
+	n.signalNode(syscall.SIGKILL, operator, index)
 }
 
 func (n *network) restart(operators ...int) {

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-
-	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestAnOperatorAnswersOnceItsRetiredNodeIsOff(t *testing.T) {
@@ -17,11 +15,7 @@ func TestAnOperatorAnswersOnceItsRetiredNodeIsOff(t *testing.T) {
 			n := &network{user: u, dir: filepath.Join(u.home, "net")}
 			n.up("--desks", "1", "--nodes-per-operator", "2", "--shards", "16")
 			n.run("node", "retire", "--config", n.nodeConfig(0, 0)).exits(0)
-			for _, node := range n.nodes() {
-				if node.Operator == 0 && node.Node == 0 {
-					try.OK(t, syscall.Kill(node.PID, signal))
-				}
-			}
+			n.signalNode(signal, 0, 0)
 			if signal == syscall.SIGSTOP {
 				defer n.killNode(0, 0)
 			}

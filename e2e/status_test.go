@@ -27,15 +27,6 @@ func (n *network) statusSays(want string) {
 	eventually(n.T, "status says "+want, func() bool { return strings.Contains(n.statusText().stdout, want) })
 }
 
-func (n *network) killNode(operator, index int) {
-	n.Helper()
-	for _, node := range n.nodes() {
-		if node.Operator == operator && node.Node == index {
-			try.OK(n.T, syscall.Kill(node.PID, syscall.SIGKILL))
-		}
-	}
-}
-
 func TestAMajorityIsJudgedByShard(t *testing.T) {
 	u := newUser(t)
 	n := &network{user: u, dir: filepath.Join(u.home, "net")}

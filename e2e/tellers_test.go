@@ -198,7 +198,7 @@ func TestPurchasesOutlastKilledAndPausedTellersAndAnOutage(t *testing.T) {
 	n.killTellers()
 	goOn("a kill")
 	third := n.startHost(n.tellers())
-	try.OK(t, second.cmd.Process.Signal(syscall.SIGSTOP))
+	deliver(t, syscall.SIGSTOP, second.cmd.Process.Pid)
 	goOn("a pause")
 	try.OK(t, second.cmd.Process.Signal(syscall.SIGCONT))
 	goOn("the paused host has woken")

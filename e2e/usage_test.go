@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -10,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"noterelay.example/noterelay/internal/devnet"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -56,29 +56,19 @@ func TestDemoChecksItselfAndCleansUp(t *testing.T) {
 	demo.wait().exits(1, "interrupted")
 	equal(t, "folders left after Ctrl-C", len(leftovers()), 0)
 	for _, node := range nodes {
-		eventually(t, "the nodes are gone", func() bool { return !exists(node.PID) })
+		eventually(t, "the nodes are gone", func() bool { return devnet.Gone(node.PID) })
 	}
-}
-
-// exists reports whether there is a process with this id that has not ended.
-func exists(pid int) bool {
-	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	return err == nil && !strings.Contains(string(stat), ") Z ")
 }
 
 func TestCopiedNetworkRunsBesideTheOriginal(t *testing.T) {
 	n := newNetwork(t)
 	id := n.transfer("send", n.wallet, n.desk(0), 5)
 	originals := n.nodes()
-	signalAll := func(signal syscall.Signal) {
-		for _, node := range originals {
-			try.OK(t, syscall.Kill(node.PID, signal))
-		}
-	}
 	copied := &network{n.user, filepath.Join(n.home, "a copy"), n.wallet}
-	signalAll(syscall.SIGSTOP) // a steady disk, with live pids in the folder
+	local := n.devnet()
+	try.OK(t, local.Pause(t.Context(), local.Processes()...)) // a steady disk, with live pids in the folder
 	try.OK(t, os.CopyFS(copied.dir, os.DirFS(n.dir)))
-	signalAll(syscall.SIGCONT)
+	try.OK(t, local.Signal(syscall.SIGCONT, local.Processes()...))
 
 	copied.down()
 	copied.up()
@@ -97,7 +87,7 @@ func TestDownAndUpKeepPortsAndData(t *testing.T) {
 	n := newNetwork(t)
 	n.fund(n.desk(0), 8)
 	ports := readTree(t, filepath.Join(n.dir, "network.toml"))
-	try.OK(t, syscall.Kill(n.nodes()[0].PID, syscall.SIGSTOP))
+	n.signal(syscall.SIGSTOP, 0)
 	n.down()
 	for _, node := range n.nodes() {
 		equal(t, "pid of a stopped node", node.PID, 0)

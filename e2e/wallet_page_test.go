@@ -20,17 +20,6 @@ const passphrase = "correct horse"
 
 func (n *network) token() string { return readText(n.T, filepath.Join(n.dir, "token")) }
 
-// signal freezes operators with SIGSTOP, or resumes them with SIGCONT.
-func (n *network) signal(signal syscall.Signal, operators ...int) {
-	n.Helper()
-	for _, node := range n.nodes() {
-		if slices.Contains(operators, node.Operator) {
-			try.OK(n.T, syscall.Kill(node.PID, signal))
-			n.Cleanup(func() { _ = syscall.Kill(node.PID, syscall.SIGCONT) }) // fails if it has ended
-		}
-	}
-}
-
 // opens makes a choice on the wallet's first screen. It gives the token if the page asks for one.
 func (b *browser) opens(choice, token, keyFile string) {
 	b.Helper()

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -110,8 +111,8 @@ func send(signal syscall.Signal) action {
 func gone(n node) error {
 	return until(context.Background(), func() error {
 		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", n.PID))
-		files, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", n.PID))
-		if len(threads) > 1 || len(files) > 0 {
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", n.PID))
+		if len(threads) > 1 || len(stat) > 0 && !bytes.Contains(stat, []byte(") Z ")) { // its list of files empties before they close
 			return fmt.Errorf("process %d did not end", n.PID)
 		}
 		return nil

@@ -16,8 +16,7 @@ import (
 const (
 	seedsPerOperator = 4 // of an operator's nodes, that the others are told of
 
-	// The kernel drops a killed node's lock on its pid file before it closes its sockets,
-	// and on a busy machine a new node can start in between.
+	// A node that stops by itself gives up its pid file a moment before its process, and so its last socket, ends.
 	portsLinger = 2 * time.Second
 )
 

@@ -7,12 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"syscall"
-	"time"
-
-	"github.com/prometheus/procfs"
 
 	"noterelay.example/noterelay/internal/node/nodeconf"
 	"noterelay.example/noterelay/internal/store"
@@ -20,24 +15,11 @@ import (
 
 // Pause returns once no thread of the nodes runs. A thread that waits for the disk takes its time.
 func (n *Net) Pause(ctx context.Context, nodes ...Node) error {
-	if err := n.Signal(syscall.SIGSTOP, nodes...); err != nil {
+	pids, err := signalAll(syscall.SIGSTOP, nodes)
+	if err != nil {
 		return err
 	}
-	for _, node := range nodes {
-		for !frozen(node) && ctx.Err() == nil {
-			time.Sleep(time.Millisecond)
-		}
-	}
-	return ctx.Err()
-}
-
-func frozen(node Node) bool {
-	pid, _ := node.PID()
-	threads, _ := procfs.AllThreads(pid) // a node that is down has none
-	return !slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
-		stat, err := thread.Stat()
-		return err == nil && !strings.Contains("TtZX", stat.State)
-	})
+	return awaitAll(ctx, pids, frozen)
 }
 
 // Reboot takes from a node that is down what a reboot would: its write counter.

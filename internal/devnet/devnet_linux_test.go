@@ -105,7 +105,7 @@ func TestTakenPortMovesTheNetworkAndKeepsSettings(t *testing.T) {
 	}
 }
 
-// linger holds a node's port for a moment, as the kernel does after it has dropped a killed node's lock.
+// linger holds a node's port for a moment, as a process does that has given up its pid file.
 func linger(t *testing.T, node Node) (config *nodeconf.File, released *atomic.Bool) {
 	config, released = try.Value(nodeconf.Load(node.ConfigFile())), new(atomic.Bool)
 	held := try.Value(net.Listen("tcp", config.Admin.Address))

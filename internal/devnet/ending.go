@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -31,7 +32,9 @@ func awaitEnding(ctx context.Context, nodes []Node) error {
 func (n Node) ending() (bool, error) {
 	pid, err := n.PID()
 	if pid == 0 {
-		return false, err
+		text, _ := os.ReadFile(n.pidFile()) // it may never have run
+		last, _ := strconv.Atoi(string(bytes.TrimSpace(text)))
+		return dying(last), err
 	}
 	if toldToEnd(pid) {
 		return true, nil

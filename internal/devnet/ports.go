@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 
 	"github.com/prometheus/procfs"
 )
@@ -63,6 +64,9 @@ func FreeAddresses(ctx context.Context, count int) ([]string, error) {
 }
 
 func isFree(address string) bool {
+	// A child that was forked meanwhile would keep the port until it has run its program.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	stream, err := net.Listen("tcp", address)
 	if err != nil {
 		return false

@@ -69,17 +69,23 @@ func (n *Net) spawnAll(ctx context.Context, nodes []Node) error {
 
 // Signal sends a signal, such as SIGSTOP or SIGCONT, to those of the nodes that run.
 func (n *Net) Signal(signal syscall.Signal, nodes ...Node) error {
+	_, err := signalAll(signal, nodes)
+	return err
+}
+
+// signalAll returns the processes that it has signalled.
+func signalAll(signal syscall.Signal, nodes []Node) (pids []int, _ error) {
 	var failures []error
 	for _, node := range nodes {
 		pid, err := node.PID()
 		if pid != 0 {
-			err = syscall.Kill(pid, signal)
+			pids, err = append(pids, pid), syscall.Kill(pid, signal)
 		}
 		if err != nil && !errors.Is(err, syscall.ESRCH) {
 			failures = append(failures, fmt.Errorf("signal %v: %w", node, err))
 		}
 	}
-	return errors.Join(failures...)
+	return pids, errors.Join(failures...)
 }
 
 // Kill sends SIGKILL to the nodes, and returns once they are gone.
@@ -103,15 +109,11 @@ func (n *Net) Stop(ctx context.Context, nodes ...Node) error {
 func (n *Net) Close() error { return n.Kill(context.Background(), n.Processes()...) }
 
 func (n *Net) end(ctx context.Context, signal syscall.Signal, nodes []Node) error {
-	running, err := Running(nodes)
-	err = errors.Join(err, n.Signal(signal, running...), n.Signal(syscall.SIGCONT, running...))
-	if err != nil {
+	pids, err := signalAll(signal, nodes)
+	if err := errors.Join(err, n.Signal(syscall.SIGCONT, nodes...)); err != nil {
 		return err
 	}
-	return pause.Until(ctx, pollEvery, func() (bool, error) {
-		running, err = Running(running)
-		return len(running) == 0, err
-	})
+	return awaitAll(ctx, pids, Gone)
 }
 
 // spawn starts a node's process. The channel gets its end.

@@ -2,7 +2,7 @@
 home() { echo "net/operators/$1/node-${2:-0}"; }
 config() { echo "$(home "$@")/node.toml"; }
 pids() { cat net/operators/$1/node-*/node.pid; }
-ended() { for pid in "$@"; do while grep -q "WRITE $pid " /proc/locks; do sleep 0.02; done; done; }
+ended() { for pid in "$@"; do while grep -qsP '^State:\t[^ZX]|^Threads:\t(?![01]$)' /proc/$pid/status; do sleep 0.02; done; done; }
 # stop SIGNAL OPERATOR... signals them all at once, and waits until they have ended.
 stop() { local all; all=$(for o in "${@:2}"; do pids $o; done); kill -$1 $all; ended $all; }
 start() {

@@ -49,8 +49,8 @@ func (n node) end(signal syscall.Signal) error {
 	}
 	return until(func() error {
 		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
-		files, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid))
-		if len(threads) > 1 || len(files) > 0 {
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+		if len(threads) > 1 || len(stat) > 0 && !bytes.Contains(stat, []byte(") Z ")) { // its list of files empties before they close
 			return fmt.Errorf("process %d runs on", pid)
 		}
 		return nil
