@@ -2,12 +2,14 @@ package transport
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/gobwas/ws"
@@ -86,5 +88,29 @@ func TestPlainRequestIsRefused(t *testing.T) {
 	try.OK(t, response.Body.Close())
 	if response.StatusCode != http.StatusBadRequest {
 		t.Fatalf("status = %d, want 400", response.StatusCode)
+	}
+}
+
+type closesCounted struct {
+	net.Listener
+	closes atomic.Int32
+}
+
+func (l *closesCounted) Close() error {
+	l.closes.Add(1)
+	return l.Listener.Close()
+}
+
+// A second close can come before the accepting goroutine knows of the stop, which then takes it for a failure.
+func TestAWebPortThatStopsIsClosedOnce(t *testing.T) {
+	l, ended := &closesCounted{Listener: listen(t)}, make(chan error)
+	ctx, stop := context.WithCancel(t.Context())
+	go func() { ended <- NodeEntrance().ServeWeb(ctx, l, nil, roomFor(1), http.NotFoundHandler(), echo) }()
+	response, err := http.Get("http://" + l.Addr().String())
+	try.OK(t, err)
+	try.OK(t, response.Body.Close())
+	stop()
+	if err := <-ended; err != nil || l.closes.Load() != 1 {
+		t.Errorf("it ended with %v, after %d closes", err, l.closes.Load())
 	}
 }

@@ -72,6 +72,9 @@ func (l handedOn) Accept() (net.Conn, error) {
 	}
 }
 
+// Close leaves the port to the Entrance, which takes anyone else's closing of it for a failure.
+func (handedOn) Close() error { return nil }
+
 // seat keeps an HTTP connection in the lobby until it carries frames. Each finished request renews its time.
 func seat(l *Lobby) func(net.Conn, http.ConnState) {
 	var seated sync.Map
