@@ -52,7 +52,7 @@ A wallet's payment is a transition, so it costs the operators about ten times a 
 
 ## Signing wallets up
 
-On one core of a busy AMD EPYC machine, one run of `go test ./internal/cli/issuer ./internal/format -run '^$' -bench 'SignUp|Token$' -cpu 1`:
+On one core of a busy AMD EPYC machine, one run of `go test ./internal/cli/operator/issuer ./internal/format -run '^$' -bench 'SignUp|Token$' -cpu 1`:
 
 | work | figure |
 | --- | --- |

@@ -1,9 +1,6 @@
-// Package cli is the noterelay command line. Each file holds one group of
-// commands, and newRoot lists the groups. What they share is in connection.go
-// (the client flags), writer.go, inputs.go, newfile.go, output.go and exit.go.
-//
-// A command returns its error, which Main prints. It wraps it with badInput or
-// exitWith for a status other than 1, and prints its results with emit.
+// Package cli is the noterelay command line. newRoot lists the commands, which live in a package
+// for each kind of user: holder, account, auditor, operator and dev.
+// All of them build on package command, and those that call the network on package session.
 package cli
 
 import (
@@ -13,28 +10,35 @@ import (
 	"io"
 
 	"github.com/spf13/cobra"
+
+	"noterelay.example/noterelay/internal/cli/account"
+	"noterelay.example/noterelay/internal/cli/auditor"
+	"noterelay.example/noterelay/internal/cli/command"
+	"noterelay.example/noterelay/internal/cli/dev"
+	"noterelay.example/noterelay/internal/cli/holder"
+	"noterelay.example/noterelay/internal/cli/operator"
 )
 
 // Main runs the command that args name, until it ends or ctx does, and returns the exit status.
 func Main(ctx context.Context, args []string, stdout, stderr io.Writer) int {
-	stdout, stderr = interruptibleBy(ctx, stdout), interruptibleBy(ctx, stderr)
+	stdout, stderr = command.InterruptibleBy(ctx, stdout), command.InterruptibleBy(ctx, stderr)
 	root := newRoot(stdout, stderr)
 	root.SetArgs(args)
 	cmd, err := root.ExecuteContextC(ctx)
-	if log, ok := cmd.ErrOrStderr().(*serviceLog); ok {
+	if log, ok := cmd.ErrOrStderr().(*command.ServiceLog); ok {
 		stderr = log
-		defer log.flush()
+		defer log.Flush()
 	}
 	if err == nil {
-		return statusDone
+		return command.StatusDone
 	}
-	_, _ = fmt.Fprintln(stderr, "noterelay:", printableLines(err.Error()))
-	if exit, ok := errors.AsType[*exitError](err); ok {
-		return exit.status
+	_, _ = fmt.Fprintln(stderr, "noterelay:", command.PrintableLines(err.Error()))
+	if exit, ok := errors.AsType[*command.ExitError](err); ok {
+		return exit.Status
 	}
 	// No command ran, so the arguments were at fault.
 	_, _ = fmt.Fprintf(stderr, "Run '%s --help' for its usage and an example.\n", cmd.CommandPath())
-	return statusBadInput
+	return command.StatusBadInput
 }
 
 func newRoot(stdout, stderr io.Writer) *cobra.Command {
@@ -46,22 +50,22 @@ func newRoot(stdout, stderr io.Writer) *cobra.Command {
 Exit status: 0 done or saved, 1 failed, 2 bad usage or input,
 3 refused (it will never take effect), 4 in doubt (repeat it with the same --id).`,
 		Example:       "  noterelay demo",
-		Version:       buildVersion().Version,
+		Version:       command.BuildVersion().Version,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	root.PersistentFlags().Bool("json", false, "print JSON, one object a line")
-	addGroup(root, "Try it on this machine:", demoCommand(), devCommand())
-	addGroup(root, "Send and receive:", keygenCommand(), addressCommand(),
-		sendCommand(), payCommand(), inboxCommand(), receiveCommand(), balanceCommand(),
-		statementCommand(), fateCommand(), recallCommand(), outboxCommand())
-	addGroup(root, "Run a till:", requestCommand(), saleCommand(), refundCommand())
-	addGroup(root, "Run a treasury:", accountCommand(), deskCommand(), tellerCommand(), directoryCommand(), proveCommand(), discloseCommand())
-	addGroup(root, "Watch and verify:", statusCommand(), checkupCommand(), liveCommand(), rootCommand(), auditCommand(), closeCommand(), saveCommand(), verifyCommand())
-	addGroup(root, "Operate:", operatorCommand(), networkCommand(), seatCommand(), nodeCommand(), gatewayCommand(), tokenCommand())
-	addGroup(root, "Measure:", benchCommands()...)
+	addGroup(root, "Try it on this machine:", dev.DemoCommand(), dev.Command())
+	addGroup(root, "Send and receive:", holder.KeygenCommand(), holder.AddressCommand(),
+		holder.SendCommand(), holder.PayCommand(), holder.InboxCommand(), holder.ReceiveCommand(), holder.BalanceCommand(),
+		holder.StatementCommand(), holder.FateCommand(), holder.RecallCommand(), holder.OutboxCommand())
+	addGroup(root, "Run a till:", holder.RequestCommand(), holder.SaleCommand(), holder.RefundCommand())
+	addGroup(root, "Run a treasury:", account.Command(), account.DeskCommand(), account.TellerCommand(), account.DirectoryCommand(), auditor.ProveCommand(), auditor.DiscloseCommand())
+	addGroup(root, "Watch and verify:", operator.StatusCommand(), account.CheckupCommand(), operator.LiveCommand(), auditor.RootCommand(), auditor.AuditCommand(), auditor.CloseCommand(), auditor.SaveCommand(), auditor.VerifyCommand())
+	addGroup(root, "Operate:", operator.Command(), operator.NetworkCommand(), operator.SeatCommand(), operator.NodeCommand(), operator.GatewayCommand(), operator.TokenCommand())
+	addGroup(root, "Measure:", dev.BenchCommands()...)
 	root.AddCommand(versionCommand())
 	setUpHelp(root)
 	markFailures(root)
@@ -80,7 +84,9 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 // usage. It also makes a missing or unknown subcommand an error, as cobra does not.
 func markFailures(cmd *cobra.Command) {
 	if run := cmd.RunE; run != nil {
-		cmd.RunE = func(cmd *cobra.Command, args []string) error { return exitWith(statusFailed, run(cmd, args)) }
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			return command.ExitWith(command.StatusFailed, run(cmd, args))
+		}
 	} else if cmd.HasSubCommands() && cmd.HasParent() {
 		cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 			return fmt.Errorf("%s needs a subcommand", cmd.Name())
@@ -91,12 +97,5 @@ func markFailures(cmd *cobra.Command) {
 	}
 	for _, child := range cmd.Commands() {
 		markFailures(child)
-	}
-}
-
-// require marks flags as required.
-func require(cmd *cobra.Command, flags ...string) {
-	for _, flag := range flags {
-		cobra.CheckErr(cmd.MarkFlagRequired(flag))
 	}
 }

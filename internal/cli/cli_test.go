@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+
+	"noterelay.example/noterelay/internal/cli/session"
 )
 
 func execute(t *testing.T, args ...string) (status int, stdout, stderr string) {
@@ -35,7 +37,7 @@ func TestEveryHelpEndsWithAnExample(t *testing.T) {
 }
 
 func TestBadUsageExitsWith2AndSaysWhatToDo(t *testing.T) {
-	t.Setenv(networkVariable, "")
+	t.Setenv(session.NetworkVariable, "")
 	t.Chdir(t.TempDir())
 	if err := os.WriteFile("token", []byte("mine"), 0o600); err != nil {
 		t.Fatal(err)
@@ -48,7 +50,7 @@ func TestBadUsageExitsWith2AndSaysWhatToDo(t *testing.T) {
 		"dev up --dir net --operators 0":   "1 to 31 operators",
 		"dev up --dir .":                   "empty folder",
 		"dev down --dir net":               "dev up",
-		"status":                           networkVariable,
+		"status":                           session.NetworkVariable,
 		"status --bogus":                   "status --help",
 		"version extra":                    "version --help",
 		"address --key missing":            "keygen",
@@ -64,8 +66,8 @@ func TestBadUsageExitsWith2AndSaysWhatToDo(t *testing.T) {
 }
 
 func TestAMistakenInputIsNamed(t *testing.T) {
-	t.Setenv(tokenVariable, "")
-	t.Setenv(networkVariable, "")
+	t.Setenv(session.TokenVariable, "")
+	t.Setenv(session.NetworkVariable, "")
 	t.Chdir(t.TempDir())
 	for _, step := range [][2]string{
 		{"operator new --dir a --name a --seed 127.0.0.1:1", ""},

@@ -5,6 +5,8 @@ import (
 	"io"
 	"strings"
 	"testing"
+
+	"noterelay.example/noterelay/internal/cli/command"
 )
 
 func TestAStoppedCommandDoesNotWaitForItsReader(t *testing.T) {
@@ -13,7 +15,7 @@ func TestAStoppedCommandDoesNotWaitForItsReader(t *testing.T) {
 	unread, output := io.Pipe()
 	defer func() { _ = unread.Close() }()
 	var stderr strings.Builder
-	if status := Main(ctx, []string{"version"}, output, &stderr); status != statusFailed || !strings.Contains(stderr.String(), errUnread.Error()) {
+	if status := Main(ctx, []string{"version"}, output, &stderr); status != command.StatusFailed || !strings.Contains(stderr.String(), command.ErrUnread.Error()) {
 		t.Errorf("exit status %d: %s", status, &stderr)
 	}
 }

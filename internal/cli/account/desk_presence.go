@@ -1,0 +1,115 @@
+package account
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/cli/command"
+	"noterelay.example/noterelay/internal/cli/deskd"
+	"noterelay.example/noterelay/internal/cli/session"
+	"noterelay.example/noterelay/internal/pause"
+)
+
+const (
+	withdrawPatience = time.Second // keeps an outage from holding up a desk's exit
+	announceAgain    = time.Second
+)
+
+// runDesk is deskd.Run that announces the desk for as long as it serves.
+func runDesk(s *session.Session, cfg deskd.Config) error {
+	here := presenceHere(cfg.Writer.State)
+	cfg.Writer.Began = here.Since // or a desk that hangs after the check would fence one that was promoted meanwhile
+	yields, _ := s.Cmd.Flags().GetBool(session.YieldFlag)
+	if yields {
+		if err := yieldToOther(s, here); err != nil {
+			return err
+		}
+	}
+	announced := false
+	ctx, stop := context.WithCancel(s.Cmd.Context())
+	var retrying sync.WaitGroup
+	cfg.Announce = func(confirm func(context.Context) error) {
+		announced = true
+		announce := func() (done bool, _ error) {
+			err := announceWriter(ctx, s, here, confirm)
+			if err == nil || errors.Is(err, client.ErrFenced) || ctx.Err() != nil {
+				return true, nil
+			}
+			cfg.Log.Warn("commands on other machines do not know of this desk yet, and would fence it; trying again", "error", err)
+			return false, nil
+		}
+		if done, _ := announce(); !done {
+			retrying.Go(func() { _ = pause.Until(ctx, announceAgain, announce) }) // it fails only when the desk stops
+		}
+		warnIfUnprotected(s, cfg.Log)
+	}
+	err := deskd.Run(ctx, cfg)
+	stop()
+	retrying.Wait()
+	if announced && !errors.Is(err, client.ErrFenced) { // a desk that fenced it may not have announced itself yet
+		s.Withdraw(here, withdrawPatience)
+	}
+	if yields && errors.Is(err, client.ErrFenced) {
+		return command.ExitWith(command.StatusYielded, err)
+	}
+	return err
+}
+
+// announceWriter announces a desk unless it is fenced. A desk that claims the chain after that check announces itself later too.
+func announceWriter(ctx context.Context, s *session.Session, here client.Presence, confirm func(context.Context) error) error {
+	var unconfirmed error
+	err := s.UpdatePresence(ctx, s.Key, func(p *client.Presence) bool {
+		*p, unconfirmed = here, confirm(ctx)
+		return unconfirmed == nil
+	})
+	return errors.Join(err, unconfirmed)
+}
+
+func presenceHere(state string) client.Presence {
+	return client.Presence{Host: session.HostName(), State: state, Since: time.UnixMicro(time.Now().UnixMicro())}
+}
+
+// yieldToOther fails if the desk was last started, or promoted, in another place and has not been stopped there.
+func yieldToOther(s *session.Session, here client.Presence) error {
+	last, err := s.Presence(s.Cmd.Context(), s.Key)
+	if err != nil || last.Host == "" || last.Host == here.Host && last.State == here.State {
+		return err
+	}
+	return command.ExitWith(command.StatusYielded, fmt.Errorf("since %s the desk belongs on %q with --state %q.\n"+
+		"To move it here, run 'noterelay desk promote' with this --state, and start it again",
+		last.Since.UTC().Format(command.TimeLayout), last.Host, last.State))
+}
+
+func deskPromoteCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "promote --key FILE",
+		Short: "Say that the desk now belongs on this machine, with this --state",
+		Long: `Say that the desk now belongs on this machine, with this --state. 'desk run --yield' then
+starts here, and nowhere else. This stops no desk: starting the new one does.`,
+		Example: "  noterelay desk promote --key net/desks/0.key --state standby",
+	}
+	return session.AsKeyHolder(cmd, "the desk", func(s *session.Session) error {
+		options, err := s.WriterOptions()
+		if err != nil {
+			return err
+		}
+		here := presenceHere(options.State)
+		if err := announce(s, here); err != nil {
+			return err
+		}
+		return command.Emit(cmd, map[string]string{"host": here.Host, "state": here.State}, "The desk now belongs here. Start it.")
+	})
+}
+
+func announce(s *session.Session, here client.Presence) error {
+	return s.UpdatePresence(s.Cmd.Context(), s.Key, func(p *client.Presence) bool {
+		*p = here
+		return true
+	})
+}

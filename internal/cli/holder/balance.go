@@ -1,0 +1,102 @@
+package holder
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/cli/command"
+	"noterelay.example/noterelay/internal/cli/deskd"
+	"noterelay.example/noterelay/internal/cli/session"
+)
+
+func BalanceCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "balance --key FILE",
+		Short: "Print the key's committed balances",
+		Long: `Print the key's committed balances. It needs only the key, and does not disturb a running writer.
+
+A wallet's include its accounts at tellers, so they need no 'receive' first. If an account
+is new, this opens it, and from then on no payer can recall what it paid.`,
+		Example: "  noterelay balance --key net/desks/0.key",
+	}
+	return session.AsKeyHolder(cmd, "a wallet or a desk", func(s *session.Session) error {
+		state, err := balance(s)
+		if err != nil {
+			return err
+		}
+		lines := []string{fmt.Sprintf("After transition %d:", state.Number)}
+		for _, balance := range state.Balances {
+			lines = append(lines, fmt.Sprintf("  %s\t%v", command.Printable(balance.Asset), balance.Amount))
+		}
+		if len(state.Balances) == 0 {
+			lines = append(lines, "  nothing")
+		}
+		if len(state.Accounts) > 0 {
+			lines[0] = fmt.Sprintf("After transition %d, and the advices since:", state.Number)
+		}
+		if slices.ContainsFunc(state.Accounts, func(h client.Holding) bool { return !h.Open }) {
+			command.Progress(cmd, "The wallet's teller has not answered, so its account is not open yet, and a payer may still recall this money. Run this again later.")
+		}
+		var dues []printedDue
+		for _, due := range state.Dues {
+			dues = append(dues, printedDue{due.Desk, due.Asset, client.Amount(due.Amount).String()})
+			lines = append(lines, fmt.Sprintf("On its way, once desk %v has upgraded: %v %s", due.Desk, client.Amount(due.Amount), command.Printable(due.Asset)))
+		}
+		suspense, err := suspense(s, state.Number)
+		if err != nil {
+			return err
+		}
+		warnOfLookalikes(cmd, state.Balances)
+		return command.Emit(cmd, struct {
+			client.State
+			Suspense *deskd.Suspense `json:"suspense,omitempty"`
+			Dues     []printedDue    `json:"on_its_way,omitempty"`
+		}{state, suspense, dues}, strings.Join(append(lines, describeSuspense(suspense)...), "\n"))
+	})
+}
+
+// A printedDue is a wallet's money that a desk has yet to sweep to its teller.
+type printedDue struct {
+	Desk   client.Address `json:"desk"`
+	Asset  string         `json:"asset"`
+	Amount string         `json:"amount"`
+}
+
+// balance asks the running desk, or else the operators.
+func balance(s *session.Session) (client.State, error) {
+	if desk, _ := s.FindDesk(); desk != nil { // the operators can answer for one that is slow to start
+		return desk.Balance(s.Cmd.Context())
+	}
+	return s.Balance(s.Cmd.Context(), s.Key)
+}
+
+func warnOfLookalikes(cmd *cobra.Command, balances client.Balances) {
+	if names := balances.Lookalikes(); names != nil {
+		command.Progress(cmd, "Warning: %q and %q differ only in case, and are two assets with two balances. Ask the senders to use one spelling.", names[0], names[1])
+	}
+}
+
+// suspense returns what the key had in suspense after a transition, or what its running desk has now. It is nil for nothing.
+func suspense(s *session.Session, number uint64) (*deskd.Suspense, error) {
+	if desk, _ := s.FindDesk(); desk != nil {
+		return desk.Suspended(s.Cmd.Context())
+	}
+	summary, err := s.Suspended(s.Cmd.Context(), s.Key, number)
+	return deskd.SuspenseOf(summary), err
+}
+
+func describeSuspense(s *deskd.Suspense) (lines []string) {
+	if s == nil {
+		return nil
+	}
+	lines = append(lines, fmt.Sprintf("Apart from that, 'noterelay desk suspense' lists entries to settle: %d.", s.Entries))
+	for _, asset := range slices.Sorted(maps.Keys(s.Amounts)) {
+		lines = append(lines, fmt.Sprintf("  %s\t%s in suspense", command.Printable(asset), s.Amounts[asset]))
+	}
+	return lines
+}

@@ -1,0 +1,127 @@
+package holder
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/cli/session"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+func PayCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "pay --key FILE --to ADDRESS --amount N --asset NAME",
+		Short: "Pay from the key's balance",
+		Long: `Pay from the key's balance. A wallet's money is in its account at a teller, so this
+sends that teller an order, and waits for its verdict. It needs no 'receive' first.
+
+A desk or a bank pays by a transition of its own. If 'desk run' runs for the key on this
+machine, it makes the payment. Otherwise this command becomes the partition's writer,
+and stops any earlier one, but a desk that runs elsewhere only with --take-over.
+
+With --request, a wallet pays what a shop's link asks for.
+
+` + payFileHelp + outcomesHelp,
+		Example: `  noterelay pay --key net/desks/0.key --to "$(noterelay address --key wallet.key)" \
+      --amount 25 --asset USD --id refund-17`,
+	}
+	account := session.AddBindingFlag(cmd)
+	session.AddTakeOverFlag(cmd)
+	return addPaySources(asPayer(cmd, func(s *session.Session, o *order) (client.Result, error) {
+		if o.drawn {
+			o.id = client.NewPayID()
+		}
+		return guardRepeats(s, o, func() (client.Result, error) { return pay(s, o, *account) })
+	}))
+}
+
+func pay(s *session.Session, o *order, accountFile string) (client.Result, error) {
+	desk, err := s.FindDesk()
+	if err == nil && !o.drawn {
+		err = keepFromSend(s, o, desk)
+	}
+	switch {
+	case errors.Is(err, client.ErrInDoubt):
+		return client.Result{}, err
+	case err != nil:
+		return client.Result{}, notAttempted{err}
+	case desk == nil:
+		result, err := payAsWriter(s, o, accountFile)
+		if errors.Is(err, client.ErrInDoubt) && deniedForLeaving(s, err) {
+			return repeatAfterLeaving(s, o)
+		}
+		return result, err
+	case o.drawn && desk.IsCutOff(s.Cmd.Context()):
+		return refusedUntried(fmt.Errorf("the desk says: %w", client.ErrUnreachable))
+	}
+	return desk.Pay(s.Cmd.Context(), o.id, o.Payment)
+}
+
+// refusedUntried is the outcome of a payment under a drawn id that no writer was given.
+func refusedUntried(cause error) (client.Result, error) {
+	return client.Result{Outcome: client.Refused}, fmt.Errorf("%w: %w", client.ErrRefused, cause)
+}
+
+func payAsWriter(s *session.Session, o *order, accountFile string) (client.Result, error) {
+	unspared := s.SpareRunningDesk()
+	switch {
+	case errors.Is(unspared, session.ErrDeskRunsElsewhere):
+		return client.Result{}, notAttempted{unspared}
+	case unspared != nil && o.drawn:
+		return refusedUntried(unspared)
+	case unspared != nil: // a desk may run elsewhere, and only the operators can answer a repeat
+		return client.Result{}, idUnchecked(unspared)
+	}
+	writer, err := s.OpenPartition(accountFile, func(options *client.WriterOptions) error {
+		options.PrivateIDs = o.drawn // a drawn id is not printed if it is refused
+		return nil
+	})
+	if err != nil {
+		return client.Result{}, notAttempted{err}
+	}
+	defer func() { _ = writer.Close() }() // what matters was synced before Pay returned
+	if o.drawn {                          // a wallet's names its source
+		id, err := writer.ChooseID(s.Cmd.Context(), o.Payment)
+		if err != nil {
+			return refusedUntried(err)
+		} else if err := o.draw(id); err != nil {
+			return client.Result{}, notAttempted{err}
+		}
+	}
+	result, err := writer.Pay(s.Cmd.Context(), o.id, o.Payment)
+	switch {
+	case result.Advice != nil:
+		_, _ = writer.Collect(s.Cmd.Context()) // only so that the next command finds the verdict, and few advices wait
+	case errors.Is(err, client.ErrAstray):
+		err = fmt.Errorf("%w: give a new --state, and repeat the latest payments there with their ids", err)
+	case err == nil && !o.drawn && writer.HasClaimed():
+		s.PublishRefusals(writer)
+	}
+	return result, err
+}
+
+// repeatAfterLeaving answers from a closed chain. A writer reads the chain's ids once it has claimed, which a desk that has left cannot.
+func repeatAfterLeaving(s *session.Session, o *order) (client.Result, error) {
+	writer, err := s.OpenPartition("")
+	if err != nil {
+		return client.Result{}, idUnchecked(err)
+	}
+	defer func() { _ = writer.Close() }()
+	if _, err := writer.Prepare(s.Cmd.Context()); err != nil {
+		return client.Result{}, idUnchecked(err)
+	}
+	return writer.Pay(s.Cmd.Context(), o.id, o.Payment)
+}
+
+func deniedForLeaving(s *session.Session, err error) bool {
+	if problem, ok := errors.AsType[*client.Problem](err); !ok || problem.Reason != wire.Denied {
+		return false
+	}
+	left, _ := s.HasLeft(s.Cmd.Context(), s.Key.Address()) // without an answer, the id stays in doubt
+	return left
+}
+
+var errFolderAstray = errors.New("this state folder has a transition that the network has lost. Use a new --state, and repeat the latest payments there with their ids")

@@ -1,0 +1,295 @@
+package holder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/spf13/cobra"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/cli/command"
+	"noterelay.example/noterelay/internal/cli/deskd"
+	"noterelay.example/noterelay/internal/cli/session"
+)
+
+func InboxCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "inbox --key FILE",
+		Short:   "List the notes that wait, and consume nothing",
+		Example: "  noterelay inbox --key net/desks/0.key",
+	}
+	return session.AsKeyHolder(cmd, "the recipient", func(s *session.Session) error {
+		empty := true
+		var unclaimed []deskd.Received // which a later advice may take back
+		for note, err := range s.Inbox(cmd.Context(), s.Key) {
+			if note.Silent() {
+				continue
+			}
+			if err == nil && note.Stamp.IsBounce() {
+				err = emitBounce(cmd, &note)
+			} else if note.Advice != nil && !note.Advice.Open {
+				unclaimed = append(unclaimed, deskd.ReceivedOf(&note, s.Network().Trusted...))
+			} else if err == nil {
+				err = emitNote(cmd, deskd.ReceivedOf(&note, s.Network().Trusted...), false)
+			}
+			if err != nil {
+				return err
+			}
+			empty = false
+		}
+		if empty && !command.WantsJSON(cmd) {
+			command.Progress(cmd, "No notes are waiting.")
+		}
+		return emitNotes(cmd, unclaimed, false)
+	})
+}
+
+// A printedNote is a note as inbox and receive print it.
+type printedNote struct {
+	NoteID client.NoteID  `json:"note_id"`
+	Amount uint64         `json:"amount,string"`
+	Asset  string         `json:"asset"`
+	Memo   string         `json:"memo"`
+	From   client.Address `json:"from,omitzero"`
+	Direct bool           `json:"direct"`
+	deskd.Route
+	Claimed uint64 `json:"claimed_amount,string,omitempty"` // of a direct note that was not credited
+	Bounce  bool   `json:"bounce,omitempty"`                // it waits, and its amount is not known yet
+
+	Ref          client.Ref `json:"ref,omitzero"`
+	MemoUnproved bool       `json:"memo_unproved,omitempty"`
+}
+
+// emitBounce prints a waiting bounce, so that a script knows to receive it. Only receiving opens it, so its amount is 0.
+func emitBounce(cmd *cobra.Command, note *client.Incoming) error {
+	printed := printedNote{NoteID: note.ID, Memo: string(note.Memo), From: note.From, Bounce: true}
+	if note.Returns != nil {
+		printed.Returns = note.Returns.Note
+	}
+	return command.Emit(cmd, printed, fmt.Sprintf("bounce from %v, which has left: receive it to get the money back  note %v", note.From, note.ID))
+}
+
+func emitNotes(cmd *cobra.Command, notes []deskd.Received, wallet bool) error {
+	for _, note := range withoutRecalled(notes) {
+		if err := emitNote(cmd, note, wallet); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// emitNote prints a note. One that credits nothing is only mentioned on standard
+// error, so that no script counts it. But a wallet's direct note is still a message, of amount 0.
+func emitNote(cmd *cobra.Command, note deskd.Received, wallet bool) error {
+	if mention := mentionOf(note); mention != "" {
+		command.Progress(cmd, "%s", mention)
+		return nil
+	}
+	printed := printedNote{note.NoteID, note.Amount, note.Asset, string(note.Raw()), note.From, note.Direct, note.Route, 0, false, note.Ref, note.MemoUnproved}
+	text := fmt.Sprintf("%d %s  %s", note.Amount, command.Printable(note.Asset), describeOrigin(note))
+	if !note.Credited {
+		mentionUncredited(cmd, note)
+		switch unsigned := note.From == (client.Address{}); {
+		case note.Direct && unsigned && printed.Memo != "": // a replaced key signed it, perhaps before any theft
+			text = "message from an unknown sender"
+		case note.Direct && !unsigned && wallet:
+			printed.Amount, printed.Claimed = 0, note.Amount
+			text = fmt.Sprintf("message from %v", note.From)
+		default:
+			return nil
+		}
+	}
+	text += fmt.Sprintf("  note %v", note.NoteID)
+	if printed.Memo != "" {
+		text += fmt.Sprintf("\n  memo: %q", printed.Memo)
+	}
+	if note.MemoUnproved {
+		text += fmt.Sprintf(", says %v", note.Via)
+	}
+	return command.Emit(cmd, printed, text)
+}
+
+func describeOrigin(note deskd.Received) string {
+	switch {
+	case note.Direct:
+		return fmt.Sprintf("direct from %v", note.From)
+	case note.Declines != (client.NoteID{}):
+		return fmt.Sprintf("of direct note %v were not credited by %v", note.Declines, note.From)
+	case note.ClaimedFrom != (client.Address{}):
+		return describePassedOn(note.Route)
+	case note.Via != (client.Address{}):
+		return fmt.Sprintf("paid from %v, %s", note.From, describePassedOn(note.Route))
+	case note.Returns != (client.NoteID{}):
+		return fmt.Sprintf("return of note %v from %v", note.Returns, note.From)
+	case note.PassTo != (client.Address{}):
+		return fmt.Sprintf("paid from %v to %v", note.From, note.PassTo)
+	}
+	return fmt.Sprintf("paid from %v", note.From)
+}
+
+func describePassedOn(route deskd.Route) string {
+	if route.ClaimedFrom != (client.Address{}) {
+		return fmt.Sprintf("passed on by %v, which says that %v paid it and wrote the memo", route.Via, route.ClaimedFrom)
+	}
+	return fmt.Sprintf("passed on by %v", route.Via)
+}
+
+func mentionUncredited(cmd *cobra.Command, note deskd.Received) {
+	if note.Declines != (client.NoteID{}) {
+		command.Progress(cmd, "%d %s %s: %q", note.Amount, command.Printable(note.Asset), describeOrigin(note), note.Raw())
+		return
+	}
+	claim, fate := "", ""
+	if note.From != (client.Address{}) {
+		claim = fmt.Sprintf(" (%d %s from %v)", note.Amount, command.Printable(note.Asset), note.From)
+	}
+	if note.Returned {
+		fate = ". It goes back to its payer."
+	}
+	command.Progress(cmd, "Note %v credits nothing: %s%s%s", note.NoteID, command.Printable(note.Reason), claim, fate)
+}
+
+func ReceiveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "receive --key FILE [--follow]",
+		Short: "Consume the notes that wait, and print each once that is committed",
+		Long: `Consume the notes that wait, and print each once its consumption is committed.
+Notes that an earlier run with this --state committed but did not get to print
+come first. If 'desk run' runs for the key, it does the consuming. Otherwise this
+command becomes the partition's writer, and stops any earlier one, but a desk
+that runs on another machine only with --take-over.
+
+A wallet can spend its money without this. It puts the tellers' advices into the wallet's
+chain, from which 'statement' lists them on any machine.
+
+This only looks: it keeps its own place, and leaves the bookmark of a desk's software
+where it is, unless --handled is given. It prints no note that the bookmark has passed.
+
+` + session.CreditHelp + `
+If a desk names nobody and such a direct note waits, this consumes nothing, and exits with 2.`,
+		Example: "  noterelay receive --key net/desks/0.key --follow",
+	}
+	follow := cmd.Flags().Bool("follow", false, "keep consuming notes as they arrive, until interrupted")
+	cmd.Flags().Bool(handledFlag, false, "move the desk's bookmark past the printed notes, so that operators stop keeping them")
+	account := session.AddBindingFlag(cmd)
+	session.AddTakeOverFlag(cmd)
+	session.AddCreditFlag(cmd)
+	session.AddEarlierStateFlag(cmd)
+	return session.AsKeyHolder(cmd, "the recipient", func(s *session.Session) error {
+		stated, err := s.ReadStatedPolicy()
+		if err != nil {
+			return err
+		}
+		if desk, err := s.FindDesk(); err != nil {
+			return err
+		} else if desk != nil {
+			return receiveAtDesk(s, desk, stated, *follow)
+		}
+		writer, err := s.OpenToConsume(*account, stated)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = writer.Close() }() // commits and the cursor are synced as they happen
+		defer func() { warnOfLookalikes(cmd, writer.State().Balances) }()
+		if !*follow {
+			return receiveAll(s, writer)
+		}
+		if err := PrintConsumed(s, writer, writer.Follow); cmd.Context().Err() == nil {
+			return err
+		}
+		return nil // an interrupt is how following ends
+	})
+}
+
+// receiveAll consumes and prints what waits. With --handled, printing makes room for more.
+func receiveAll(s *session.Session, writer *client.Writer) error {
+	for {
+		err := PrintConsumed(s, writer, writer.Receive)
+		if err == nil {
+			s.PublishRefusals(writer)
+			s.AnswerCloses(writer)
+			return mentionHeldReturns(s, writer)
+		}
+		if !errors.Is(err, client.ErrUnhandled) || writer.Unhandled().Full {
+			return err
+		}
+	}
+}
+
+func mentionHeldReturns(s *session.Session, writer *client.Writer) error {
+	held, err := writer.HoldsReturns()
+	if held {
+		command.Progress(s.Cmd, "Some payments have yet to go back, for the token's rate or a lack of room. Run this again to send them.")
+	}
+	return err
+}
+
+const handledFlag = "handled"
+
+// handles reports whether printing a note counts as handling it.
+func handles(s *session.Session) bool {
+	handled, _ := s.Cmd.Flags().GetBool(handledFlag) // false for a command without the flag
+	return handled
+}
+
+// firstPlace returns the number after which receive prints. A note that was only looked at is still to be handled.
+func firstPlace(s *session.Session, bookmark, cursor uint64) uint64 {
+	if handles(s) {
+		return bookmark
+	}
+	return max(bookmark, cursor)
+}
+
+// PrintConsumed runs consume, and prints the notes of the commits that are
+// new to this command. Its place moves after printing, so a crash can repeat a line but not lose one.
+func PrintConsumed(s *session.Session, writer *client.Writer, consume func(context.Context) error) error {
+	bookmark, err := writer.Bookmark()
+	if err != nil {
+		return err
+	}
+	cursor, err := writer.Cursor()
+	if err != nil {
+		return err
+	}
+	printed := firstPlace(s, bookmark, cursor)
+	ctx, stop := context.WithCancel(s.Cmd.Context())
+	consumed := make(chan error, 1)
+	go func() {
+		consumed <- consume(ctx)
+		stop()
+	}()
+	watchErr, printErr := printEvents(s, writer, writer.Watch(ctx, printed), &printed)
+	stop()
+	err = <-consumed
+	if printErr != nil {
+		return printErr
+	} else if errors.Is(err, context.Canceled) && !errors.Is(err, client.ErrInDoubt) {
+		err = watchErr // whichever of the two ended first knows why
+	}
+	readErr, printErr := printEvents(s, writer, writer.Events(printed), &printed)
+	return errors.Join(err, readErr, printErr)
+}
+
+func printEvents(s *session.Session, writer *client.Writer, events iter.Seq2[*client.Event, error], printed *uint64) (readErr, printErr error) {
+	setPlace := writer.SetCursor
+	if handles(s) {
+		setPlace = writer.SetBookmark
+	}
+	for event, err := range events {
+		if err != nil {
+			return err, nil
+		}
+		if err := emitNotes(s.Cmd, deskd.EventOf(event, s.Network().Trusted...).Received, event.Account == (client.Hash{})); err != nil {
+			return nil, err
+		}
+		*printed = event.Number
+		if len(event.Received) > 0 {
+			if err := setPlace(event.Number); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return nil, nil
+}

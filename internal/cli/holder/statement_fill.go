@@ -1,0 +1,351 @@
+package holder
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"maps"
+	"math/big"
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/cli/command"
+	"noterelay.example/noterelay/internal/cli/deskd"
+)
+
+// A statement takes each transition from the writer's events, which have memos, and whatever those lack from the chain.
+
+// Why a statement has a gap, where the chain cannot fill it.
+const (
+	gapDeleted       = "transitions up to this one were handled, and then deleted to keep the folder small"
+	gapElsewhere     = "transitions up to this one were written with another --state, whose statement has their notes"
+	gapPaidElsewhere = "payments up to this transition were made with another --state, whose statement has them"
+)
+
+// nearPostings is how many transitions are sooner read than leapt over.
+const nearPostings = 512
+
+// slowHead is how long the chain's head may take, before the operators are asked whether they can answer at all.
+const slowHead = 50 * time.Millisecond
+
+var errDown = errors.New("no majority of the operators can be reached")
+
+// An eventLog yields a writer's events after a number. It first tells ends which transition is the last so far.
+type eventLog func(after uint64, ends func(client.Leaf)) iter.Seq2[*deskd.Event, error]
+
+// A ledger is what a statement is made from.
+type ledger struct {
+	*client.Client
+	ctx     context.Context
+	key     client.Key
+	history eventLog
+	warn    func(format string, args ...any)
+
+	needsChain bool // it fails in an outage, and does not make do with the events
+}
+
+// A statement is being written.
+type statement struct {
+	*ledger
+	out      func(entry) error
+	covered  uint64 // the last transition that it has dealt with
+	entries  int
+	balances map[string]string // after the last event; nil if they are not known
+	gap      *entry            // of a row of transitions, which is written once that ends
+
+	advised map[advice]bool // a repeated order is advised again
+
+	head   client.Header
+	astray bool // the folder's last transition is not the chain's
+
+	next      func() (*client.Posting, error, bool)
+	stop      func()
+	found     *client.Posting // the last one that was asked for
+	whole     bool            // it reads a wallet's chain from the start, which alone tells what its accounts held before
+	read      uint64          // the last posting that next gave
+	unreached error           // why the chain is not asked any more
+}
+
+// An advice names one change to a wallet's account.
+type advice struct {
+	treasury client.Hash
+	entry    uint64
+}
+
+func (l *ledger) writeStatement(after, upTo uint64, write func(entry) error) error {
+	st := &statement{ledger: l, out: write, covered: after, stop: func() {}, advised: map[advice]bool{}}
+	defer func() { st.stop() }()
+	st.head, st.unreached = l.headUnlessDown() // first, so that a running writer's events reach it
+	waiting := st.waitingAdvices()
+	st.whole = after == 0 && st.mayHaveAccounts()
+	for event, err := range l.history(after, st.compare) {
+		if err == nil && (event.Number > upTo || st.isLost(event)) {
+			break
+		}
+		if err == nil {
+			err = st.add(event)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	hasNothing := st.covered == 0
+	if err := st.fill(min(st.head.Number, upTo), nil, gapElsewhere); err != nil {
+		return err
+	}
+	for i := range waiting {
+		waiting[i].Number, waiting[i].Waiting = st.covered, true
+	}
+	switch err := errors.Join(st.write(waiting), st.endGap()); {
+	case err != nil:
+		return err
+	case st.unreached != nil && (hasNothing || l.needsChain):
+		return st.unreached
+	case st.unreached != nil:
+		l.warn("The chain could not be read, so this has only what the --state has: %s", command.Printable(st.unreached.Error()))
+	case st.astray:
+		l.warn("Only what the chain has is listed, since %v.", errFolderAstray)
+	case st.entries == 0 && after == 0:
+		l.warn("No notes are on record.")
+	}
+	return nil
+}
+
+// mayHaveAccounts reports a lone key in a network with tellers.
+func (st *statement) mayHaveAccounts() bool {
+	return st.unreached == nil && st.head.Account == client.Hash{} && len(st.Network().Tellers) > 0
+}
+
+// waitingAdvices returns the entries of those in a wallet's mailbox. They move on into the chain, so it then reads the head again.
+func (st *statement) waitingAdvices() (entries []entry) {
+	if !st.mayHaveAccounts() {
+		return nil
+	}
+	for note, err := range st.Inbox(st.ctx, st.key) {
+		if err != nil {
+			st.unreached = err
+			return nil
+		}
+		if note.Advice != nil && !note.Silent() {
+			entries = append(entries, advisedEntry(0, new(deskd.ReceivedOf(&note))))
+		}
+	}
+	slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(a.advice, b.advice) })
+	st.head, st.unreached = st.Head(st.ctx, st.key, st.key.Address())
+	return entries
+}
+
+// headUnlessDown reads the chain's head, but gives up early if a majority of the operators turn its connections away.
+func (l *ledger) headUnlessDown() (client.Header, error) {
+	if l.needsChain {
+		return l.Head(l.ctx, l.key, l.key.Address())
+	}
+	ctx, cancel := context.WithCancelCause(l.ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(slowHead, func() {
+		soon, stop := context.WithTimeout(ctx, time.Second) // silence may be a slow line, which the timeout is for
+		defer stop()
+		all := l.Status(soon).Operators
+		up := slices.DeleteFunc(slices.Clone(all), func(o client.OperatorStatus) bool { return o.Err != nil })
+		if len(up) <= len(all)/2 && soon.Err() == nil {
+			cancel(errDown)
+		}
+	}).Stop()
+	return l.Head(ctx, l.key, l.key.Address())
+}
+
+// compare asks whether the chain has the folder's last transition, and so all of them.
+func (st *statement) compare(last client.Leaf) {
+	ctx := st.ctx
+	switch {
+	case last.Number == 0 && errors.Is(st.unreached, errDown): // there is nothing to print, so the operators are worth a wait
+		st.head, st.unreached = st.Head(ctx, st.key, st.key.Address())
+	case st.unreached == nil && last.Hash != st.head.Hash(st.Network()):
+		st.astray, st.unreached = st.Lacks(ctx, st.key, last)
+	}
+}
+
+// isLost reports an event of a folder that is astray, unless the chain shows that transition too.
+func (st *statement) isLost(event *deskd.Event) bool {
+	switch {
+	case !st.astray:
+		return false
+	case event.Number > st.head.Number:
+		return true
+	case event.Deleted: // it has no notes
+		return false
+	}
+	posting := st.posting(event.Number)
+	return posting == nil || posting.Hash != event.Hash
+}
+
+func (st *statement) add(event *deskd.Event) error {
+	own, reason, before := entriesOf(event), gapElsewhere, st.balances
+	st.balances = event.Balances
+	switch {
+	case event.Deleted:
+		reason = gapDeleted
+	case event.Rebuilt && event.Number == 1 && len(event.Balances) == 0 && st.unreached != nil: // it only joined
+		st.covered = 1
+		return nil
+	case event.Rebuilt:
+	case event.PaidElsewhere:
+		reason = gapPaidElsewhere
+	default:
+		if event.Number > st.covered+1 {
+			if err := st.fill(event.Number-1, nil, reason); err != nil {
+				return err
+			}
+		}
+		st.covered = event.Number
+		if event.Time.IsZero() || !st.mayHaveAccounts() && explains(own, before, event.Balances) { // an event lacks the accounts' balances
+			return st.write(own)
+		}
+		if posting := st.posting(event.Number); posting != nil {
+			own = merged(own, posting)
+		}
+		return st.write(own)
+	}
+	return st.fill(event.Number, own, reason)
+}
+
+// explains reports whether some entries are all that led from one set of balances to another.
+func explains(entries []entry, before, after map[string]string) bool {
+	expected := maps.Clone(before)
+	for _, e := range entries {
+		if sign := signs[e.Kind]; sign != 0 && e.advice == 0 && e.Amount > 0 && expected != nil {
+			sum, _ := new(big.Int).SetString(cmp.Or(expected[e.Asset], "0"), 10)
+			amount := new(big.Int).SetUint64(e.Amount)
+			expected[e.Asset] = sum.Add(sum, amount.Mul(amount, big.NewInt(sign))).String()
+		}
+	}
+	return expected != nil && maps.Equal(expected, after)
+}
+
+var signs = map[string]int64{kindReceived: 1, kindRaised: 1, kindPaid: -1, kindLowered: -1, kindTakenBack: -1}
+
+// fill writes the transitions up to a number. It has some entries of the last already.
+func (st *statement) fill(upTo uint64, own []entry, reason string) error {
+	for st.covered < upTo {
+		posting := st.posting(st.covered + 1)
+		if posting == nil {
+			break
+		}
+		st.covered = posting.Number
+		var known []entry
+		if posting.Number == upTo {
+			known, own = own, nil
+		}
+		entries := merged(known, posting)
+		if posting.Incomplete {
+			st.gap = &entry{Number: posting.Number, Kind: kindGap, Reason: reason}
+		}
+		if err := st.write(entries); err != nil {
+			return err
+		}
+	}
+	if st.covered < upTo {
+		st.covered, st.gap = upTo, &entry{Number: upTo, Kind: kindGap, Reason: reason}
+	}
+	return st.write(own)
+}
+
+// posting returns a transition's posting, or nil if the chain does not give it.
+func (st *statement) posting(number uint64) *client.Posting {
+	if st.found != nil && st.found.Number == number {
+		return st.found
+	}
+	for fresh := false; st.unreached == nil; {
+		if st.next == nil || number <= st.read || number > st.read+nearPostings && !st.whole {
+			st.read, fresh = number-1, true
+			if st.whole {
+				st.read = 0
+			}
+			st.stop()
+			st.next, st.stop = iter.Pull2(st.Postings(st.ctx, st.key, st.read, 0))
+		}
+		posting, err, more := st.next()
+		switch {
+		case err != nil:
+			st.unreached = err
+		case more && posting.Number == number:
+			st.read, st.found = number, posting
+			return posting
+		case more:
+			st.read = posting.Number
+		case fresh:
+			return nil
+		default: // the chain has grown since that reading began
+			st.next = nil
+		}
+	}
+	return nil
+}
+
+// A likeness is what an event and the chain both say of a note. Its party is the key that signed or got it,
+// since whether a passed-on note counts as its wallet's depends on whom the reader trusts.
+type likeness struct {
+	kind, party, asset string
+	amount             uint64
+}
+
+func (e entry) likeness() likeness {
+	return likeness{e.Kind, cmp.Or(textOf(e.Via), e.Party), e.Asset, e.Amount}
+}
+
+// merged returns some entries of a transition, and after them the movements that they lack.
+func merged(known []entry, posting *client.Posting) []entry {
+	listed := map[likeness]int{}
+	for _, e := range known {
+		listed[e.likeness()]++
+	}
+	for i := range posting.Movements {
+		e := postedEntry(posting, &posting.Movements[i])
+		if like := e.likeness(); listed[like] > 0 {
+			listed[like]--
+		} else {
+			known = append(known, e)
+		}
+	}
+	for _, asset := range slices.Sorted(maps.Keys(posting.Adjusted)) {
+		known = append(known, adjustment(posting, asset))
+	}
+	return known
+}
+
+func (st *statement) write(entries []entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	if err := st.endGap(); err != nil {
+		return err
+	}
+	for _, e := range entries {
+		if told := (advice{e.Treasury, e.advice}); st.advised[told] {
+			continue
+		} else if e.advice > 0 {
+			st.advised[told] = true
+		}
+		if err := st.out(e); err != nil {
+			return err
+		}
+		st.entries++
+	}
+	return nil
+}
+
+// endGap comes before each row, and last.
+func (st *statement) endGap() error {
+	if st.needsChain && st.unreached != nil {
+		return st.unreached
+	}
+	gap := st.gap
+	if gap == nil {
+		return nil
+	}
+	st.gap = nil
+	st.entries++
+	return st.out(*gap)
+}

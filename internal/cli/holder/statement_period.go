@@ -1,0 +1,216 @@
+package holder
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"math/big"
+	"slices"
+	"strconv"
+	"time"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/cli/command"
+)
+
+// A period of a desk or a teller is a row of its transitions, and its chain has the balances at both ends.
+// A wallet's rows have their teller's times, and an earlier release's have their senders'. So those are added up from the start.
+
+// A balanceRow is what was held of one asset at one end of a period.
+type balanceRow struct {
+	Number uint64    `json:"number"`
+	Kind   string    `json:"kind"`
+	Time   time.Time `json:"time,omitzero"` // that was asked for
+	Amount string    `json:"amount"`
+	Asset  string    `json:"asset"`
+}
+
+func (b balanceRow) when() string {
+	if b.Time.IsZero() {
+		return ""
+	}
+	return b.Time.Format(command.TimeLayout)
+}
+
+func (b balanceRow) record() []string {
+	record := make([]string, len(csvColumns))
+	copy(record, []string{strconv.FormatUint(b.Number, 10), b.Kind, b.when(), b.Amount, cell(b.Asset)})
+	return record
+}
+
+func (b balanceRow) String() string {
+	return fmt.Sprintf("%d  %-10s  %*s  %s %s", b.Number, b.Kind, len(command.TimeLayout), b.when(), b.Amount, command.Printable(b.Asset))
+}
+
+// A position is the balances after a transition.
+type position struct {
+	number  uint64
+	amounts map[string]*big.Int
+}
+
+func positionOf(number uint64, balances client.Balances) *position {
+	p := &position{number, map[string]*big.Int{}}
+	for _, b := range balances {
+		p.amounts[b.Asset] = b.Amount.Big()
+	}
+	return p
+}
+
+func (p *position) of(asset string) *big.Int {
+	if amount := p.amounts[asset]; amount != nil {
+		return amount
+	}
+	return new(big.Int)
+}
+
+// assetsWith returns those of both, in order.
+func (p *position) assetsWith(other *position) []string {
+	all := maps.Clone(p.amounts)
+	maps.Copy(all, other.amounts)
+	return slices.Sorted(maps.Keys(all))
+}
+
+func (p *position) add(e *entry) {
+	p.number = max(p.number, e.Number)
+	if sign := signs[e.Kind]; sign != 0 && e.Amount > 0 {
+		amount := new(big.Int).SetUint64(e.Amount)
+		p.amounts[e.Asset] = amount.Add(p.of(e.Asset), amount.Mul(amount, big.NewInt(sign)))
+	}
+}
+
+// answer writes the statement that a query asks for.
+func (l *ledger) answer(q *query, out func(row) error) error {
+	write := func(e entry) error {
+		if !q.wants(&e) {
+			return nil
+		}
+		return out(e)
+	}
+	if !q.hasBalances() {
+		return l.writeStatement(q.after, math.MaxUint64, write)
+	}
+	l.needsChain = true
+	p, err := l.periodOf(q)
+	if err != nil {
+		return err
+	}
+	balances := func(kind string, at time.Time, end *position) error {
+		for _, asset := range p.opening.assetsWith(p.closing) {
+			if err := out(balanceRow{end.number, kind, at, end.of(asset).String(), asset}); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	if err := balances(kindOpening, q.from, p.opening); err != nil {
+		return err
+	}
+	for _, e := range p.gathered {
+		if err := write(e); err != nil {
+			return err
+		}
+	}
+	if p.streams {
+		if err := l.writeStatement(p.opening.number, p.closing.number, write); err != nil {
+			return err
+		}
+	}
+	return balances(kindClosing, q.to, p.closing)
+}
+
+// A period has its rows gathered already, or else streams those of the transitions between its ends.
+type period struct {
+	opening, closing *position
+	gathered         []entry
+	streams          bool
+}
+
+func (l *ledger) periodOf(q *query) (*period, error) {
+	head, err := l.Head(l.ctx, l.key, l.key.Address())
+	ofTeller := q.wallet != client.Address{}
+	switch {
+	case err != nil:
+		return nil, err
+	case q.after > head.Number:
+		return nil, fmt.Errorf("%w: the chain ends at transition %d, before %d", client.ErrInvalid, head.Number, q.after)
+	case head.Account == client.Hash{} && !ofTeller:
+		return l.addUp(q)
+	}
+	first, last, undated, err := l.locate(q, head.Number)
+	switch {
+	case err != nil:
+		return nil, err
+	case ofTeller:
+		return l.walletsPeriod(q.wallet, first, last)
+	case undated:
+		return l.addUp(q)
+	}
+	opening, err := l.BalancesAfter(l.ctx, l.key, first)
+	if err != nil {
+		return nil, err
+	}
+	closing, err := l.BalancesAfter(l.ctx, l.key, last)
+	return &period{opening: positionOf(first, opening), closing: positionOf(last, closing), streams: first < last}, err
+}
+
+// locate returns the transition before the period, and its last.
+func (l *ledger) locate(q *query, head uint64) (first, last uint64, undated bool, err error) {
+	last = head
+	if !q.to.IsZero() {
+		last, undated, err = l.SignedBefore(l.ctx, l.key, q.to, head)
+	}
+	if !q.from.IsZero() && !undated && err == nil {
+		first, undated, err = l.SignedBefore(l.ctx, l.key, q.from, last)
+	}
+	return max(first, q.after), max(last, q.after), undated, err
+}
+
+// addUp reads the whole statement, and goes by each row's own time.
+func (l *ledger) addUp(q *query) (*period, error) {
+	p, whole := &period{opening: positionOf(0, nil), closing: positionOf(0, nil)}, true
+	err := l.writeStatement(0, math.MaxUint64, func(e entry) error {
+		switch {
+		case e.Kind == kindGap:
+			whole, p.gathered = false, append(p.gathered, e)
+		case !q.to.IsZero() && !e.Time.Before(q.to):
+			return nil
+		case e.Time.Before(q.from), e.Number <= q.after && !e.Waiting:
+			p.opening.add(&e)
+		default:
+			p.gathered = append(p.gathered, e)
+		}
+		p.closing.add(&e)
+		return nil
+	})
+	if !whole && err == nil {
+		l.warn("The statement has a gap, so its balances are left out.")
+		p.opening, p.closing = positionOf(0, nil), positionOf(0, nil)
+	}
+	return p, err
+}
+
+// walletsPeriod has what each of a teller's transitions did to one account in all. Its chain does not say whom a wallet dealt with.
+func (l *ledger) walletsPeriod(wallet client.Address, first, last uint64) (*period, error) {
+	p := new(period)
+	for state, err := range l.AccountStates(l.ctx, l.key, wallet, first, last) {
+		if err != nil {
+			return nil, err
+		}
+		now := positionOf(state.Number, state.Balances)
+		if p.opening == nil {
+			p.opening, p.closing = now, now
+		}
+		for _, asset := range now.assetsWith(p.closing) {
+			if change := new(big.Int).Sub(now.of(asset), p.closing.of(asset)); change.Sign() != 0 {
+				e := adjustment(&client.Posting{Number: state.Number, Time: state.Time, Adjusted: map[string]*big.Int{asset: change}}, asset)
+				if e.Kind != kindGap {
+					e.Reason = "the wallet's own statement has the payments"
+				}
+				p.gathered = append(p.gathered, e)
+			}
+		}
+		p.closing = now
+	}
+	p.closing = &position{last, p.closing.amounts}
+	return p, nil
+}

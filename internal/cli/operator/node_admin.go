@@ -1,0 +1,171 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"noterelay.example/noterelay/internal/cli/command"
+	"noterelay.example/noterelay/internal/node"
+	"noterelay.example/noterelay/internal/node/admin"
+	"noterelay.example/noterelay/internal/node/web"
+	"noterelay.example/noterelay/internal/pause"
+)
+
+const adminPoll = 100 * time.Millisecond
+
+// A managedNode is a running node, reached through the admin port in its configuration.
+type managedNode struct {
+	admin.Client
+	config node.Config
+}
+
+func asAdmin(cmd *cobra.Command, path *string, run func(*managedNode) error) *cobra.Command {
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		_, config, err := loadNode(cmd, *path)
+		if err != nil {
+			return err
+		}
+		if config.Admin == "" {
+			return command.BadInput(fmt.Errorf("%s has no admin port: add admin = \"127.0.0.1:7402\", and restart the node", *path))
+		}
+		err = run(&managedNode{admin.Client{Address: config.Admin, Secret: admin.Secret(config.Network, config.Key, config.Index)}, config})
+		if errors.Is(err, admin.ErrUnreachable) {
+			err = fmt.Errorf("%w\nRun this on the node's machine, while 'noterelay node run --config %s' runs", err, *path)
+		}
+		return err
+	}
+	return cmd
+}
+
+// own checks whose node has answered. Two operators on one machine may have left the
+// same admin port in their settings, and then the wrong one does.
+func (n *managedNode) own(operator int) error {
+	if operator != operatorOf(n.config) {
+		return command.BadInput(fmt.Errorf("another operator's node answers at %s: give this node an admin port of its own, and start it", n.Address))
+	}
+	return nil
+}
+
+// view asks for the node's figures.
+func (n *managedNode) view(ctx context.Context) (web.View, error) {
+	view, err := n.View(ctx)
+	err = cmp.Or(err, n.own(view.Operator))
+	if err == nil && view.Without == nil {
+		err = errors.New("the node runs an earlier release than this program: see docs/upgrading.md")
+	}
+	return view, err
+}
+
+func nodeReadyCommand(path *string) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "ready --config FILE",
+		Short:   "Wait until the node is caught up, owes no history, reaches a majority and takes notes",
+		Example: "  noterelay node ready --config node.toml --timeout 10m",
+	}
+	timeout := cmd.Flags().Duration("timeout", time.Minute, "how long to wait; 0 asks once")
+	return asAdmin(cmd, path, func(n *managedNode) error {
+		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
+		defer cancel()
+		for shown := time.Now(); ; {
+			why := n.Ready(cmd.Context())
+			// Unlike the view, this leaves no cached report behind. Another operator's node may never become ready.
+			holding, err := n.Holding(cmd.Context())
+			if stranger := n.own(holding.Operator); err == nil && stranger != nil {
+				return stranger
+			}
+			why = cmp.Or(why, err)
+			if why == nil && holding.Owes {
+				why = errors.New("it votes, but still owes history, and counts as a lost disk until it has fetched that")
+			}
+			if why == nil {
+				return command.Emit(cmd, map[string]bool{"ready": true}, "The node is ready.")
+			} else if !pause.For(ctx, adminPoll) {
+				if !errors.Is(why, admin.ErrUnreachable) {
+					why = fmt.Errorf("%w\n'noterelay node status --config %s' shows what it waits for", why, *path)
+				}
+				return fmt.Errorf("the node is not ready: %w", why)
+			} else if time.Since(shown) > 2*time.Second {
+				shown = time.Now()
+				command.Progress(cmd, "Waiting: %s", command.Printable(why.Error()))
+			}
+		}
+	})
+}
+
+// storageText is a table of what the operators that answer hold.
+func storageText(view web.View) string {
+	text := "\nOPERATOR\tSTORE MIB\tARCHIVE MIB\tCHAINS OWED\tDAYS OF DISK\n"
+	for i, o := range view.Operators {
+		days, failing := "-", ""
+		if o.DaysLeft != nil {
+			days = fmt.Sprint(*o.DaysLeft)
+		}
+		if o.ArchiveFailing {
+			failing = " (failing)"
+		}
+		if o.Answers {
+			text += fmt.Sprintf("%d\t%d\t%d%s\t%d\t%s\n", i, o.HotBytes>>20, o.ArchiveBytes>>20, failing, o.Owed, days)
+		}
+	}
+	if view.ArchiveError != "" {
+		text += "\nThis node cannot use its archive: " + command.Printable(view.ArchiveError) + "\n"
+	}
+	return text
+}
+
+func nodeStatusCommand(path *string) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "status --config FILE",
+		Short:   "Show the network as this node sees it, for whom it waits, and which mailboxes are deepest",
+		Example: "  noterelay node status --config node.toml",
+	}
+	return asAdmin(cmd, path, func(n *managedNode) error {
+		view, err := n.view(cmd.Context())
+		if err != nil {
+			return err
+		}
+		var operators []operatorReport
+		for i, o := range view.Operators {
+			report := operatorReport{Operator: i, Name: o.Name, Voting: o.Voting, Nodes: o.Nodes, Shards: o.Shards, Standing: o.Standing,
+				Lag: o.Lag, Deepest: o.Deepest, Estimate: o.Estimate, RootAgeMS: o.RootAge, DiskFull: o.DiskFull}
+			if !o.Answers {
+				report.Error = "it did not answer this node"
+			}
+			operators = append(operators, report)
+		}
+		report := networkReport{n.config.Network, operators, view.Refusals}
+		text := report.describe("") + storageText(view)
+		wait, err := n.Waiting(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if wait != nil {
+			text += "\n" + command.Printable(wait.Text) + "\n" + command.Printable(wait.Advice) + "\n"
+		}
+		if u := view.Unvouched; u != nil {
+			text += fmt.Sprintf("\nAt %s, in %d shards: %s\n%s\n", u.At.Format(time.RFC3339), u.Shards, command.Printable(u.Text), command.Printable(u.Advice))
+		}
+		if c := view.WebCertificate; c != nil {
+			text += fmt.Sprintf("\nThe web certificate is valid until %s.\n", c.Expires.Format(time.RFC3339))
+			if c.Warning != "" {
+				text += "Warning: " + command.Printable(c.Warning) + ".\n"
+			}
+		}
+		if len(view.Mailboxes) > 0 {
+			text += "\nWAITING\tMAILBOX\n"
+		}
+		for _, box := range view.Mailboxes {
+			text += fmt.Sprintf("%s\t%v\n", depthText(box.Notes, box.Estimate), box.Address)
+		}
+		answer := struct {
+			web.View
+			Waiting *admin.Wait `json:"waiting,omitempty"`
+		}{view, wait}
+		return emitStatus(cmd, answer, text, report.refusal())
+	})
+}

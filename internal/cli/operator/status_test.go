@@ -1,0 +1,30 @@
+package operator
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/outlook"
+	"noterelay.example/noterelay/internal/testnet/try"
+)
+
+func TestStatusTellsNobodyToStartANodeThatRuns(t *testing.T) {
+	var cards []format.Operator
+	for _, name := range []string{"waiting", "old", "down"} {
+		cards = append(cards, format.Operator{Name: name, Key: client.GenerateKey().Address()})
+	}
+	report := networkReport{network: try.Value(format.NewNetwork("test", 1, cards)), Refusals: outlook.Refusals{NoMajority: 1}}
+	for i, err := range []error{nil, wire.CheckClientVersion(wire.ClientVersion + 1), errors.New("connection refused")} {
+		report.operators = append(report.operators, reportOf(report.network, client.OperatorStatus{Operator: i, Err: err}))
+	}
+	text := report.describe("")
+	for _, want := range []string{"start their nodes: down.", "until they are upgraded: old."} {
+		if !strings.Contains(text, want) {
+			t.Errorf("no %q in:\n%s", want, text)
+		}
+	}
+}

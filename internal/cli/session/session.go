@@ -1,0 +1,202 @@
+// Package session connects a command to the network. [AsClient], [AsKeyHolder] and [AsAccountReader] give it
+// the client flags, and run it with a [Session]. That opens the key's state folder or finds
+// its running desk, and keeps the command from fencing that desk or turning a deposit away by accident.
+package session
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/cli/command"
+	"noterelay.example/noterelay/internal/format"
+)
+
+// The environment variables that stand in for flags.
+const (
+	NetworkVariable = "NOTERELAY_NETWORK"
+	TokenVariable   = "NOTERELAY_TOKEN"
+	stateVariable   = "NOTERELAY_STATE"
+)
+
+// Flags are the flags that every client command takes.
+type Flags struct {
+	Network, Token, state string
+	Via                   int
+	Timeout               time.Duration
+
+	// Once connected.
+	TokenExpires format.Expiry
+	TokenRate    uint32
+}
+
+func AddFlags(cmd *cobra.Command) *Flags {
+	f := &Flags{}
+	cmd.Flags().StringVar(&f.Network, "network", "", "the network `file` (default $"+NetworkVariable+")")
+	cmd.Flags().StringVar(&f.Token, "token", "", "the access token's `file` (default $"+TokenVariable+")")
+	cmd.Flags().StringVar(&f.state, "state", "", "this client's own `folder` (default $"+stateVariable+", or ~/.local/state/noterelay)")
+	cmd.Flags().IntVar(&f.Via, "via", 0, "talk to this `operator` only, from 0")
+	cmd.Flags().DurationVar(&f.Timeout, "timeout", 5*time.Second, "how long to keep trying")
+	return f
+}
+
+// StateDir returns the client's own folder. Inside it, each network and key has its own place.
+func (f *Flags) StateDir() (string, error) {
+	if dir := cmp.Or(f.state, os.Getenv(stateVariable)); dir != "" {
+		return dir, nil
+	}
+	return DefaultStateDir()
+}
+
+func DefaultStateDir() (string, error) {
+	if dir := os.Getenv("XDG_STATE_HOME"); filepath.IsAbs(dir) {
+		return filepath.Join(dir, "noterelay"), nil
+	}
+	home, err := os.UserHomeDir()
+	if err != nil {
+		return "", command.BadInput(fmt.Errorf("%w: give a folder with --state", err))
+	}
+	return filepath.Join(home, ".local", "state", "noterelay"), nil
+}
+
+// LoadFrom reads the file that a flag names, or else an environment variable.
+func LoadFrom[T any](kind command.Input[T], path, flag, variable string) (value T, err error) {
+	path = cmp.Or(path, os.Getenv(variable))
+	if path == "" {
+		return value, command.BadInput(fmt.Errorf("give --%s FILE, or set %s: %s, and 'noterelay dev up' makes one to try", flag, variable, kind.Source))
+	}
+	value, err = kind.Read(path)
+	return value, command.FlagError(flag, err)
+}
+
+func (f *Flags) Connect(cmd *cobra.Command) (*client.Client, error) {
+	network, networkErr := LoadFrom(command.NetworkInput, f.Network, "network", NetworkVariable)
+	token, tokenErr := LoadFrom(command.TokenInput, f.Token, "token", TokenVariable)
+	if err := errors.Join(networkErr, tokenErr); err != nil {
+		return nil, err
+	}
+	if f.Timeout <= 0 {
+		return nil, command.FlagError("timeout", errors.New("give a positive time, such as 5s"))
+	}
+	options := client.Options{Timeout: f.Timeout}
+	if cmd.Flags().Changed("via") {
+		if err := command.CheckIndex("--via", f.Via, len(network.Operators)); err != nil {
+			return nil, err
+		}
+		options.Via = []int{f.Via}
+	}
+	f.TokenExpires, f.TokenRate = token.Expires, token.Rate
+	if token.Bound() {
+		holder, err := holderOf(cmd, token)
+		if err != nil {
+			return nil, err
+		}
+		options.Holder = &holder
+	}
+	c, err := client.New(network, token, options)
+	return c, command.BadInput(err)
+}
+
+// holderOf reads the command's --key, for a token that is bound to an address.
+func holderOf(cmd *cobra.Command, token client.Token) (client.Key, error) {
+	flag := cmd.Flag("key")
+	if flag == nil || !flag.Changed {
+		return client.Key{}, command.FlagError("token", fmt.Errorf("it works only for commands that are given the --key of %v", token.Holder))
+	}
+	key, err := command.KeyInput.Read(flag.Value.String())
+	return key, command.FlagError("key", err)
+}
+
+// A Session is what a client command works with.
+type Session struct {
+	*client.Client
+	Cmd   *cobra.Command
+	Flags *Flags
+	Key   client.Key // if the command takes one
+
+	WritesFor client.Address  // that of the key, or of the desk that is recovered
+	writer    *client.Writer  // the last that it opened
+	displaced client.Presence // the desk that --take-over lets it fence
+}
+
+// AsClient gives cmd the client flags, and makes it run with a session.
+func AsClient(cmd *cobra.Command, run func(*Session) error) *cobra.Command {
+	flags := AddFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		c, err := flags.Connect(cmd)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		s := &Session{Client: c, Cmd: cmd, Flags: flags}
+		defer s.withdrawDisplaced()
+		return command.Explain(s.doubtOutage(run(s)))
+	}
+	return cmd
+}
+
+// AsKeyHolder is AsClient for a command that also needs --key.
+func AsKeyHolder(cmd *cobra.Command, whose string, run func(*Session) error) *cobra.Command {
+	loadKey := command.AddKeyFlag(cmd, whose)
+	return AsClient(cmd, func(s *Session) (err error) {
+		s.Key, err = loadKey()
+		if err != nil {
+			return err
+		}
+		s.WritesFor = s.Key.Address()
+		return run(s)
+	})
+}
+
+// AsAccountReader is AsKeyHolder for a command that also needs --account. It runs with the account's latest version.
+func AsAccountReader(cmd *cobra.Command, run func(*Session, *client.Account) error) *cobra.Command {
+	path := cmd.Flags().String("account", "", "the account's `file` (required)")
+	command.Require(cmd, "account")
+	return AsKeyHolder(cmd, "one of the account's desks or auditors", func(s *Session) error {
+		account, err := command.AccountInput.Read(*path)
+		if err != nil {
+			return command.FlagError("account", err)
+		}
+		latest, err := s.LatestAsMember(account)
+		if err != nil {
+			return err
+		}
+		return run(s, latest)
+	})
+}
+
+// LatestAsMember returns the latest version of the command's --account, which must list the session's key.
+func (s *Session) LatestAsMember(account *client.Account) (*client.Account, error) {
+	latest, err := s.Latest(s.Cmd.Context(), s.Key, account)
+	if err == nil && !latest.Admits(s.Key.Address()) {
+		err = command.FlagError("key", fmt.Errorf("%s does not list %v: use the key of one of its desks or auditors", s.Cmd.Flag("account").Value, s.Key.Address()))
+	}
+	return latest, err
+}
+
+// Offline lets cmd accept and ignore the client flags, so that a script can pass them to every command.
+func Offline(cmd *cobra.Command) *cobra.Command {
+	var unused cobra.Command
+	AddFlags(&unused)
+	unused.Flags().VisitAll(func(flag *pflag.Flag) {
+		flag.Hidden = true
+		cmd.Flags().AddFlag(flag)
+	})
+	return cmd
+}
+
+// AddNetworkFlag is for a command that reads the network file, and dials nothing.
+func AddNetworkFlag(cmd *cobra.Command) func() (*client.Network, error) {
+	flag := Offline(cmd).Flag("network")
+	flag.Hidden = false
+	return func() (*client.Network, error) {
+		return LoadFrom(command.NetworkInput, flag.Value.String(), "network", NetworkVariable)
+	}
+}
