@@ -70,7 +70,9 @@ type Conn struct {
 // startDial begins a connection, which takes the place of the operator's present one when it opens.
 func (o *operator) startDial(address string) {
 	p := o.pool
-	p.freeSocket()
+	if !p.freeSocket() {
+		return
+	}
 	c := &Conn{Operator: o.number, Address: address, DialTime: o.dialTime(), pool: p, owner: o, began: p.Now, open: map[uint64]*Attempt{}}
 	c.linger.fire = func() { c.Closed(errSilent) }
 	c.hungBefore = p.evicted

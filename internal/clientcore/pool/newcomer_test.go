@@ -59,6 +59,34 @@ func TestANewcomerThatIsShortOfCPUDoesNotBlameTheNode(t *testing.T) {
 	dialsOnceWhileHeld(t, unreached)
 }
 
+// A wakingSocket's goroutine gets its turn between two of the pool's looks at it.
+type wakingSocket struct {
+	Socket
+	pool  *Pool
+	looks int // before that
+}
+
+func (s *wakingSocket) Held() time.Time {
+	s.looks--
+	if s.looks >= 0 {
+		return time.Time{}
+	}
+	return s.pool.Now
+}
+
+func TestADialMayStopHangingJustAsItsSocketIsWanted(t *testing.T) {
+	for looks := range 40 {
+		r := newRig(t, 5, 5*time.Second)
+		r.frozen, r.Sockets = 0b1, 1
+		r.Post([]format.Note{{}}, false, func(int, Verdict) {})
+		r.conns[0].socket = &wakingSocket{r.conns[0].socket, r.Pool, looks}
+		r.run(100 * time.Millisecond)
+		if r.most != 1 {
+			t.Errorf("after %d looks, it held %d sockets", looks, r.most)
+		}
+	}
+}
+
 func dialsOnceWhileHeld(t *testing.T, r *rig) {
 	t.Helper()
 	r.Post([]format.Note{{}}, false, func(int, Verdict) {})

@@ -22,12 +22,16 @@ func (p *Pool) mostSockets() int {
 // hasFreeSocket reports whether a dial can start without closing anything that is of use.
 func (p *Pool) hasFreeSocket() bool { return len(p.conns) < p.mostSockets() || p.leastUseful() != nil }
 
-// freeSocket makes room for a dial, once hasFreeSocket has said that it can.
-func (p *Pool) freeSocket() {
+// freeSocket makes room for a dial, and reports whether it could. Sockets run beside the pool,
+// so one that hasFreeSocket has just found hanging may have come to life.
+func (p *Pool) freeSocket() bool {
 	if len(p.conns) < p.mostSockets() {
-		return
+		return true
 	}
 	c := p.leastUseful()
+	if c == nil {
+		return false
+	}
 	if c.cutOff() || c.idleAndUnwelcome() {
 		c.Closed(errUnused)
 	} else {
@@ -35,6 +39,7 @@ func (p *Pool) freeSocket() {
 		c.Closed(errEvicted)
 	}
 	p.evicted++
+	return true
 }
 
 // leastUseful returns the oldest socket that may be closed, or nil. One that owes answers
