@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"os"
@@ -77,6 +78,12 @@ func (m *machine) restartWith(change func(*node.Config)) {
 	m.awaitReady()
 }
 
+// callsItselfWhole is what `node ready` asks, before anyone gives up a disk.
+func (m *machine) callsItselfWhole() bool {
+	holding, err := m.admin().Holding(context.Background())
+	return err == nil && !holding.Owes && !holding.Unchecked
+}
+
 func shortWindow(c *node.Config) { c.HotWindow = 200 * time.Millisecond }
 
 // tiersItself begins with stores that hold all their history, as an earlier release's do. Each call of place gives a new, empty archive.
@@ -108,7 +115,11 @@ func tiersItself(t *testing.T, place func() string) {
 	if why := m.view().ArchiveError; !strings.Contains(why, "another operator") || !c.needsArchive(m) {
 		t.Fatalf("with another operator's archive the node says %q, or still has its first transition", why)
 	}
+	if m.callsItselfWhole() {
+		t.Fatal("a node that cannot use its archive says that it has all its history")
+	}
 	m.restartWith(func(c *node.Config) { c.Archive = own })
+	r.await("the node has checked its own archive", m.callsItselfWhole)
 	c.remembered(1)
 
 	r.first(3).restartWith(func(c *node.Config) { c.Archive = place() })

@@ -81,6 +81,8 @@ func nodeReadyCommand(path *string) *cobra.Command {
 			why = cmp.Or(why, err)
 			if why == nil && holding.Owes {
 				why = errors.New("it votes, but still owes history, and counts as a lost disk until it has fetched that")
+			} else if why == nil && holding.Unchecked {
+				why = errors.New("it votes, but has not been able to check its archive yet, and counts as a lost disk until it has")
 			}
 			if why == nil {
 				return command.Emit(cmd, map[string]bool{"ready": true}, "The node is ready.")

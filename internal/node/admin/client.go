@@ -24,6 +24,7 @@ type Holding struct {
 	Shards     int  `json:"shards"`
 	SafeToStop bool `json:"safe_to_stop"`
 	Owes       bool `json:"owes_history,omitempty"`
+	Unchecked  bool `json:"archive_unchecked,omitempty"` // so it may owe history without knowing
 }
 
 // A Wait says why a node cannot vote yet.

@@ -19,6 +19,7 @@ import (
 	"noterelay.example/noterelay/internal/node/web"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/access"
+	"noterelay.example/noterelay/internal/protocol/tier"
 )
 
 const majorityPatience = 3 * time.Second // for the voters to say what is revoked
@@ -109,8 +110,11 @@ func (n *Node) serveHolding(r *http.Request) (any, error) {
 	shards, safe := n.Cluster.Holding()
 	ctx, cancel := context.WithTimeout(r.Context(), majorityPatience) // the loop may be stuck
 	defer cancel()
-	whole := loop.Get(ctx, n.Loop, func(core *protocol.Core) bool { return n.storage(core).owed == 0 })
-	return admin.Holding{Operator: int(n.Self.Operator), Shards: shards, SafeToStop: safe, Owes: !whole}, nil
+	holding := admin.Holding{Operator: int(n.Self.Operator), Shards: shards, SafeToStop: safe, Unchecked: true}
+	if f := loop.Get(ctx, n.Loop, func(core *protocol.Core) *tier.Figures { return new(core.Archive()) }); f != nil {
+		holding.Owes, holding.Unchecked = f.Owed+f.Gone > 0, f.Unchecked
+	}
+	return holding, nil
 }
 
 func (n *Node) serveRetire(r *http.Request) (any, error) {

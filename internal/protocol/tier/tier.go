@@ -265,6 +265,7 @@ type Figures struct {
 	Gone         int   // packs that are missing or damaged, and not yet counted in Owed
 	Owed         int   // chains, of which some history is owed
 	Trouble      error // why the last check or write failed, or nil
+	Unchecked    bool  // there are packs, and Gone may not count them all
 }
 
 // Figures returns them.
@@ -273,6 +274,7 @@ func (k *Keeper) Figures() Figures {
 	if k.hungAt != 0 && k.h.Now >= k.hungAt {
 		f.Trouble = host.ErrArchiveHung
 	}
+	f.Unchecked = f.Packs > 0 && (!k.checked || f.Trouble != nil)
 	for _, chains := range k.owed {
 		f.Owed += chains
 	}
