@@ -21,7 +21,7 @@ func accountHandOverCommand() *cobra.Command {
 wallets, to another desk of its account. Stop the desk first. Repeating this is safe.
 
 This cannot be undone: the desk takes no payments afterwards. Remove it from the account
-as soon as the other desk has received, since wallets cannot spend that money until then.`,
+as soon as the other desk has received, since payments to it wait until then.`,
 		Example: "  noterelay account hand-over --key fx.key --to \"$(noterelay address --key rates.key)\"",
 	}
 	to := cmd.Flags().String("to", "", "the `address` of the desk that takes over (required)")

@@ -99,8 +99,8 @@ func deskCarryOverCommand() *cobra.Command {
 		Use:   "carry-over --key FILE --account FILE TALLY...",
 		Short: "Let wallets spend what the desk paid them under the first release",
 		Long: `Record that the desk owes each wallet what it paid under the first release, less what that
-wallet has spent at any desk. Each wallet gets a message, and can spend the money anywhere
-once it has collected that. No balance changes.
+wallet has spent at any desk. Each wallet gets a message, and can spend the money
+once the desk has moved it to the wallet's teller. No desk's balance changes.
 
 Give the file from 'desk tally' of every desk of the account, also of those that have left,
 and give every desk the same files. Stop the desk first. Each wallet's sum is recorded once,

@@ -58,7 +58,7 @@ func saveReceiptCommand() *cobra.Command {
 	return session.WithOutbox(cmd, func(s *session.Session, outbox *client.Outbox) error {
 		sent, err := outbox.Get(*id)
 		if err != nil {
-			return fmt.Errorf("%w\nA payment made with 'pay' has no receipt: use 'noterelay save certificate'", err)
+			return fmt.Errorf("%w\nA payment made with 'pay' has no receipt. For a desk's, use 'noterelay save certificate'", err)
 		}
 		if sent.Outcome != client.Saved {
 			return fmt.Errorf("the note has no receipt: %w\n'noterelay outbox retry' settles one that is in doubt", sent.Err)

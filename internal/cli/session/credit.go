@@ -22,9 +22,9 @@ const (
 	stopCreditFlag = "stop-crediting"
 )
 
-const CreditHelp = `Anyone can put any amount in a note. So a desk credits only its account's banks and
-desks, which includes what wallets spend of the money that those desks paid them. A wallet
-credits only what the desks of the network file's trusted_accounts pay. --credit-from, or a
+const CreditHelp = `Anyone can put any amount in a note. So a desk credits only its account's banks,
+desks and tellers, which includes what wallets pay through those tellers. A wallet
+believes only the tellers of the network file's trusted_accounts. --credit-from, or a
 line "# credit-from: ADDRESS" in the key file, adds senders. The chain remembers them, so
 a later run or a standby needs neither. --stop-crediting removes one, and
 --credit-from none removes all. What was removed, only a flag lists again.
