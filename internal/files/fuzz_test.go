@@ -1,6 +1,7 @@
 package files
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -20,7 +21,8 @@ func FuzzPeoplesFiles(f *testing.F) {
 	}
 	path := filepath.Join(f.TempDir(), "fuzzed")
 	f.Fuzz(func(t *testing.T, text []byte) {
-		if err := os.WriteFile(path, text, 0o600); err != nil {
+		// Each input gets a new file, since ext4 sends one that is overwritten to the disk.
+		if err := errors.Join(os.RemoveAll(path), os.WriteFile(path, text, 0o600)); err != nil {
 			t.Fatal(err)
 		}
 		_, networkErr := ReadNetwork(path)
