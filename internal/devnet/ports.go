@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	firstPort      = 10000
+	firstPort      = 10000 // earlier releases share the counter, so this cannot change
+	barredPort     = 10080 // browsers and Node.js refuse to connect to it
 	usualEphemeral = 32768 // no system's ephemeral range begins lower, unless it was set to
 	fewestPorts    = 4000  // for the largest network
 )
@@ -52,7 +53,7 @@ func FreeAddresses(ctx context.Context, count int) ([]string, error) {
 	}
 	var found []string
 	for range portCount {
-		next = (next + 1) % portCount
+		next = following(next, portCount)
 		if address := fmt.Sprintf("127.0.0.1:%d", firstPort+next); isFree(address) {
 			found = append(found, address)
 		}
@@ -61,6 +62,15 @@ func FreeAddresses(ctx context.Context, count int) ([]string, error) {
 		}
 	}
 	return nil, errors.New("too few free loopback ports: stop some networks, or ask for fewer nodes")
+}
+
+// following returns the counter's next value.
+func following(last, portCount uint64) uint64 {
+	next := (last + 1) % portCount
+	if firstPort+next == barredPort {
+		next++
+	}
+	return next
 }
 
 func isFree(address string) bool {

@@ -18,3 +18,12 @@ func TestPortsStayBelowTheEphemeralRange(t *testing.T) {
 		}
 	}
 }
+
+func TestNoPortIsOneThatBrowsersRefuse(t *testing.T) {
+	count := portsBelow(nil)
+	for last := range count {
+		if port := firstPort + following(last, count); port == 10080 { // the Fetch standard's only bad port in the range
+			t.Errorf("a node could serve its pages at port %d", port)
+		}
+	}
+}
