@@ -18,6 +18,7 @@ const (
 	payroll    = 0 // the desk that stops; it is the busiest shop too, so that it comes back to a backlog
 	actSeconds = 4
 	patience   = 30 * time.Second // for any one step, on a slow machine
+	startLimit = 2 * time.Minute  // for the many steps of the network's start, as in 'dev up'
 )
 
 // A Summary is what a demo that passed its checks did.
@@ -47,10 +48,10 @@ func Run(ctx context.Context, out io.Writer, keep bool) (summary Summary, err er
 		return summary, err
 	}
 	defer func() { err = errors.Join(err, s.local.Close()) }()
-	starting, cancel := context.WithTimeout(ctx, patience)
+	starting, cancel := context.WithTimeout(ctx, startLimit)
 	defer cancel()
 	if err := s.local.Up(starting); err != nil {
-		return summary, err
+		return summary, fmt.Errorf("start the network: %w", err)
 	}
 	s.market, err = openMarket(ctx, s.local)
 	if err != nil {
