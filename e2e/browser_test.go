@@ -90,19 +90,24 @@ func (b *browser) open(url string) {
 // pageGone matches Chromium's answers to a question that a page's reload has cut short.
 var pageGone = regexp.MustCompile("target navigated|context was destroyed|Cannot find context")
 
-// text returns the visible text of all that match a CSS selector. If the page is reloading, it reads the new one.
-func (b *browser) text(selector string) string {
+// ask returns an expression's value. If the page is reloading, it asks the new one.
+func ask[T any](b *browser, expression string) T {
 	b.Helper()
-	read := fmt.Sprintf(`[...document.querySelectorAll(%q)].filter(e => e.checkVisibility()).map(e => e.innerText ?? e.textContent).join("\n")`, selector)
 	ctx, cancel := context.WithTimeout(b.ctx, patience)
 	defer cancel()
 	for {
-		text, err := chromedp.Run(ctx, chromedp.Evaluate[string](read))
+		value, err := chromedp.Run(ctx, chromedp.Evaluate[T](expression))
 		if err == nil || !pageGone.MatchString(err.Error()) {
 			try.OK(b.T, err)
-			return text
+			return value
 		}
 	}
+}
+
+// text returns the visible text of all that match a CSS selector.
+func (b *browser) text(selector string) string {
+	b.Helper()
+	return ask[string](b, fmt.Sprintf(`[...document.querySelectorAll(%q)].filter(e => e.checkVisibility()).map(e => e.innerText ?? e.textContent).join("\n")`, selector))
 }
 
 // shows waits until what matches the selector shows this text.
@@ -147,12 +152,8 @@ func (b *browser) onScreen(selector string) bool {
 // doubleClick clicks twice on one spot, whatever the first click brings up there.
 func (b *browser) doubleClick(selector string) {
 	b.Helper()
-	act(b, chromedp.Steps(chromedp.WaitVisible(chromedp.CSS(selector)), chromedp.ScrollIntoView(chromedp.CSS(selector))))
-	spot := eval[[]float64](b, fmt.Sprintf(`{
-		const box = document.querySelector(%q).getBoundingClientRect();
-		[box.x + box.width / 2, box.y + box.height / 2]
-	}`, selector))
-	act(b, chromedp.Steps(chromedp.MouseClickXY(spot[0], spot[1]), chromedp.MouseClickXY(spot[0], spot[1], chromedp.ClickCount(2))))
+	x, y := b.click(selector)
+	act(b, chromedp.MouseClickXY(x, y, chromedp.ClickCount(2)))
 }
 
 // download clicks a button, and returns the path of the file that it saves.
@@ -181,10 +182,35 @@ func (b *browser) fill(selector, text string) {
 	act(b, chromedp.SendKeys(chromedp.CSS(selector), string(keys[pasted:])))
 }
 
-func (b *browser) click(selector string) {
+// aim returns the middle of an element, if it can be clicked. Until a click has reached it, none reaches another.
+const aim = `(selector => {
+	const element = document.querySelector(selector);
+	if (!element?.checkVisibility() || element.matches(":disabled")) return [];
+	window.aimedAt = selector;
+	window.dropMiss ??= event => {
+		if (!aimedAt || !event.isTrusted) return;
+		if (!document.querySelector(aimedAt)?.contains(event.target)) event.preventDefault(), event.stopPropagation();
+		else if (event.type === "click") aimedAt = "";
+	};
+	for (const type of ["mousedown", "click"]) addEventListener(type, dropMiss, true);
+	element.scrollIntoViewIfNeeded();
+	const box = element.getClientRects()[0];
+	return [box.x + box.width / 2, box.y + box.height / 2];
+})(%q)`
+
+// click clicks an element once with the mouse, and returns where. It aims again if a refresh of the page has moved or redrawn it.
+func (b *browser) click(selector string) (x, y float64) {
 	b.Helper()
-	act(b, chromedp.WaitVisible(chromedp.CSS(selector+":not(:disabled)")))
-	act(b, chromedp.Click(chromedp.CSS(selector)))
+	eventually(b.T, selector+" is clicked", func() bool {
+		spot := ask[[]float64](b, fmt.Sprintf(aim, selector))
+		if len(spot) == 0 {
+			return false
+		}
+		x, y = spot[0], spot[1]
+		act(b, chromedp.MouseClickXY(x, y))
+		return ask[bool](b, "!window.aimedAt")
+	})
+	return x, y
 }
 
 // screenshot saves the whole page as a PNG in the test's artifact folder, which `go test -artifacts` keeps.

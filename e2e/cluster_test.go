@@ -78,7 +78,7 @@ func TestAPausedNodeThatWasReplacedIsHarmless(t *testing.T) {
 	}
 
 	send(anyone)
-	try.OK(t, net.Signal(syscall.SIGSTOP, paused))
+	try.OK(t, net.Pause(ctx, paused))
 	eventually(t, "the sibling has taken over", func() bool { return holdsAll() && control.Ready(ctx) == nil })
 	send(anyone)
 	try.OK(t, net.Kill(ctx, net.Operators(3, 4)...)) // from here on, nothing works without operator 0

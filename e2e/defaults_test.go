@@ -25,7 +25,7 @@ func TestReceiveCreditsWhatARunningDeskWould(t *testing.T) {
 	n := newNetwork(t)
 	fx, rates, bank := n.newDesk("fx"), n.newDesk("rates"), n.desk(0)
 	n.sub("account", "found", "--name", "t", "--out", "t.toml", "fx.card", "rates.card").exits(0)
-	n.client("audit", "--account", "t.toml", "--key", fx, "--timeout", "1s").exits(1, "nothing was checked", "account join")
+	n.auditBriefly("t.toml", fx).exits(1, "nothing was checked", "account join")
 	n.sub("account", "join", "--account", "t.toml", "--key", rates).exits(0)
 
 	deposit := n.transfer("send", bank, fx, 100)

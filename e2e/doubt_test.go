@@ -67,7 +67,8 @@ func TestARecoveryThatExitsAsRefusedHasStoppedNoKey(t *testing.T) {
 		if ended.status != 3 && ended.status != 1 {
 			if ended.status != 0 {
 				ended.exits(4, "in doubt")
-				attempt().exits(4, "in doubt") // the line is still dead
+				passed.Store(reads) // the line is dead, even if it was time that ran out first
+				attempt().exits(4, "in doubt")
 			}
 			return
 		}

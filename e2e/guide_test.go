@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/prometheus/procfs"
+
 	"noterelay.example/noterelay/internal/devnet"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
@@ -83,12 +85,9 @@ func (u *user) runScript(name, script string) result {
 	}
 	cmd := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", script)
 	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = u.home, u.env, outputs[0], outputs[1]
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	u.Cleanup(u.stopLocalNetworks)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: u.processGroup()}
 	try.OK(u.T, cmd.Start())
-	u.Cleanup(func() {
-		_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // fails if no job is left
-		u.stopLocalNetworks()
-	})
 	_ = cmd.Wait() // the status says it all
 	var printed [2]string
 	for i, file := range outputs {
@@ -97,6 +96,24 @@ func (u *user) runScript(name, script string) result {
 		printed[i] = string(text)
 	}
 	return result{u.T, name, cmd.ProcessState.ExitCode(), printed[0], printed[1]}
+}
+
+// processGroup returns a new one, whose processes end with the test.
+func (u *user) processGroup() int {
+	leader := exec.Command("true")
+	leader.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	try.OK(u.T, leader.Start())
+	group := leader.Process.Pid
+	u.Cleanup(func() {
+		try.OK(u.T, syscall.Kill(-group, syscall.SIGKILL))
+		for _, process := range try.Value(procfs.AllProcs()) {
+			if its, _ := syscall.Getpgid(process.PID); its == group {
+				eventually(u.T, "the script's jobs are gone", func() bool { return devnet.Gone(process.PID) })
+			}
+		}
+		_ = leader.Wait() // only now, so that no other test's process gets the group's id
+	})
+	return group
 }
 
 func (u *user) stopLocalNetworks() {

@@ -82,10 +82,15 @@ func (u *user) startProgram(name string, args ...string) *process {
 	u.Cleanup(cancel)
 	p := &process{t: u.T, cmd: exec.CommandContext(ctx, name, args...)}
 	p.cmd.Dir, p.cmd.Env, p.cmd.Stderr = u.home, u.env, &p.stderr
+	p.cmd.WaitDelay = patience // a child of its own may hold the pipe
 	stdout, err := p.cmd.StdoutPipe()
 	try.OK(u.T, err)
 	p.stdout = bufio.NewReader(stdout)
 	try.OK(u.T, p.cmd.Start())
+	u.Cleanup(func() { // or it could write to its folder while that is being removed
+		cancel()
+		_ = p.cmd.Wait() // the test may have waited already
+	})
 	return p
 }
 

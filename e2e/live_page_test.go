@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"net"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -28,11 +27,7 @@ func (n *network) liveLink(flags ...string) string {
 
 // phoneAt opens a link on a phone, once its node listens.
 func phoneAt(t *testing.T, link string) *browser {
-	address := try.Value(url.Parse(link)).Host
-	eventually(t, "the node listens", func() bool {
-		conn, err := net.Dial("tcp", address)
-		return err == nil && conn.Close() == nil
-	})
+	awaitListener(t, try.Value(url.Parse(link)).Host)
 	b := newBrowser(t)
 	b.phone()
 	b.open(link)

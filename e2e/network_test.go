@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -147,11 +148,23 @@ func (n *network) killNode(operator, index int) {
 	n.signalNode(syscall.SIGKILL, operator, index)
 }
 
+// restart returns once the operators listen. They may not vote yet.
 func (n *network) restart(operators ...int) {
 	n.Helper()
 	for _, operator := range operators {
 		n.run("dev", "start", "--dir", n.dir, "--operator", strconv.Itoa(operator)).exits(0)
 	}
+	for _, operator := range operators {
+		awaitListener(n.T, n.settings(operator).Web.Address) // the last port that a node opens
+	}
+}
+
+func awaitListener(t *testing.T, address string) {
+	t.Helper()
+	eventually(t, "a node listens at "+address, func() bool {
+		conn, err := net.Dial("tcp", address)
+		return err == nil && conn.Close() == nil
+	})
 }
 
 // awaitVoters waits until status shows just these operators as voting.

@@ -204,12 +204,22 @@ func TestATotalFallsByAPayoutAndSurvivesAHandOver(t *testing.T) {
 	expect("500 300 800", 0, 1)
 }
 
+// auditBriefly waits a second for a first root. That is the limit for each read too, so it asks until the operators have answered.
+func (n *network) auditBriefly(account, key string) (got result) {
+	n.Helper()
+	eventually(n.T, "the operators answer an audit", func() bool {
+		got = n.client("audit", "--account", account, "--key", key, "--timeout", "1s")
+		return got.status != 3
+	})
+	return got
+}
+
 func TestAnAccountFileThatWasReorderedPassesNoCheck(t *testing.T) {
 	n := newNetwork(t)
 	first, second := n.address(n.desk(0)), n.address(n.desk(1))
 	text := strings.NewReplacer(first, second, second, first).Replace(readText(t, filepath.Join(n.dir, "treasury.toml")))
 	try.OK(t, os.WriteFile(filepath.Join(n.home, "tidied.toml"), []byte(text), 0o600))
-	n.client("audit", "--account", "tidied.toml", "--key", n.desk(0), "--timeout", "1s").exits(1, "nothing was checked")
+	n.auditBriefly("tidied.toml", n.desk(0)).exits(1, "nothing was checked")
 	n.client("save", "root", "--account", "tidied.toml", "--key", n.desk(0), "--out", "empty").exits(0)
 	n.client("verify", "--account", "tidied.toml", "empty").exits(1, "root is empty")
 }
