@@ -110,23 +110,29 @@ func (b *browser) text(selector string) string {
 	return ask[string](b, fmt.Sprintf(`[...document.querySelectorAll(%q)].filter(e => e.checkVisibility()).map(e => e.innerText ?? e.textContent).join("\n")`, selector))
 }
 
-// shows waits until what matches the selector shows this text.
-func (b *browser) shows(selector, want string) {
+// until is eventually, and logs the page if that fails.
+func (b *browser) until(what string, holds func() bool) {
 	b.Helper()
-	shown := false
+	held := false
 	defer func() {
-		if !shown {
+		if !held {
 			b.Logf("the page shows:\n%s", b.text("body"))
 		}
 	}()
-	eventually(b.T, fmt.Sprintf("%s shows %q", selector, want), func() bool { return strings.Contains(b.text(selector), want) })
-	shown = true
+	eventually(b.T, what, holds)
+	held = true
+}
+
+// shows waits until what matches the selector shows this text.
+func (b *browser) shows(selector, want string) {
+	b.Helper()
+	b.until(fmt.Sprintf("%s shows %q", selector, want), func() bool { return strings.Contains(b.text(selector), want) })
 }
 
 // hides waits until what matches the selector shows nothing.
 func (b *browser) hides(selector string) {
 	b.Helper()
-	eventually(b.T, selector+" shows nothing", func() bool { return b.text(selector) == "" })
+	b.until(selector+" shows nothing", func() bool { return b.text(selector) == "" })
 }
 
 func (b *browser) count(selector string) int {
@@ -201,7 +207,7 @@ const aim = `(selector => {
 // click clicks an element once with the mouse, and returns where. It aims again if a refresh of the page has moved or redrawn it.
 func (b *browser) click(selector string) (x, y float64) {
 	b.Helper()
-	eventually(b.T, selector+" is clicked", func() bool {
+	b.until(selector+" is clicked", func() bool {
 		spot := ask[[]float64](b, fmt.Sprintf(aim, selector))
 		if len(spot) == 0 {
 			return false
