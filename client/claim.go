@@ -97,7 +97,7 @@ func passing(err error) bool { return errors.Is(err, link.ErrTimeout) }
 // Read implements writer.Host.
 func (w host) Read(c *writer.CatchUp) {
 	go func() {
-		err := w.catchUp(c)
+		err := w.retraced.try(func() error { return w.catchUp(c) })
 		w.Later(func() { w.core.CaughtUp(err) })
 	}()
 }

@@ -126,6 +126,9 @@ func (w *Writer) takeOver(base, head uint64, account *Account) (*recovered, erro
 
 // caughtUpTo reports a step of a catch-up, which gives those who wait for it more time.
 func (w *Writer) caughtUpTo(done, total uint64) {
+	if !w.retraced.isNew(done, total) {
+		return
+	}
 	w.post(w.core.Advanced)
 	if w.options.Progress != nil {
 		w.options.Progress(done, total)

@@ -298,3 +298,51 @@ func TestAnAuditFindsBrokenHistories(t *testing.T) {
 		})
 	}
 }
+
+func TestACatchUpThatKeepsFailingGivesAPaymentNoMoreTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, key := newPipedStage(t), client.GenerateKey()
+		changes := map[uint64][]byte{}
+		_, committed := s.chain(key, func(step *format.Transition) codec.Value {
+			changes[step.Number] = step.Change
+			return nil
+		})
+		first := try.Value(s.connect(brief).OpenWriter(t.Context(), key, client.WriterOptions{State: t.TempDir()}))
+		for _, id := range []string{"a", "b", "c"} {
+			expect(t, result(first.Pay(t.Context(), id, usd(key, 0))), client.Saved)
+		}
+		try.OK(t, first.Close())
+
+		// Operators have the chain's first transition and its last, and owe the one between.
+		head, tries := uint64(len(*committed)), make(chan struct{}, 1000)
+		s.play(func(_ int, body codec.Value) codec.Value {
+			read, isRead := body.(*wire.ReadChain)
+			switch {
+			case !isRead:
+				tries <- struct{}{}
+				return &wire.Claimed{Head: *s.certify(key.Address(), (*committed)[head-1])}
+			case read.From != 1 && read.From != head:
+				return decline(wire.NoMajority)
+			}
+			return &wire.History{Head: head, Stretch: *s.certify(key.Address(), (*committed)[read.From-1]), Changes: [][]byte{changes[read.From]}}
+		})
+		var steps [][2]uint64 // each gives the payments that wait a new timeout
+		options := client.WriterOptions{State: t.TempDir(), Progress: func(done, total uint64) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			steps = append(steps, [2]uint64{done, total})
+		}}
+		second := try.Value(s.connect(brief).OpenWriter(t.Context(), key, options))
+		defer func() { _ = second.Close() }()
+		for len(tries) < 4 {
+			if err := second.Claim(t.Context()); err == nil || second.Err() != nil {
+				t.Fatalf("the claim ends with %v", err)
+			}
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if len(steps) == 0 || slices.Contains(steps[1:], steps[0]) {
+			t.Errorf("the steps are %v, want each once", steps)
+		}
+	})
+}

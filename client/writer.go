@@ -122,6 +122,7 @@ type Writer struct {
 	wallet   wallet
 	ordering ordering
 	sourcing sourcing
+	retraced retraced
 	refs     func() cipher.Block
 
 	bookmarking sync.Mutex
