@@ -19,6 +19,8 @@ type State struct {
 	Balances Balances  `json:"balances"`
 	Accounts []Holding `json:"accounts,omitempty"`
 	Dues     []Due     `json:"-"` // on their way from desks that have yet to sweep, and not in Balances
+	// MayBeOld says that advices may be missing, as when the mailbox is full, and that the teller has not confirmed the Balances.
+	MayBeOld bool `json:"may_be_old,omitempty"`
 }
 
 // A Holding is a wallet's account in one treasury.
@@ -36,8 +38,8 @@ func (c *Client) Balance(ctx context.Context, key Key) (State, error) {
 	if err != nil {
 		return State{}, err
 	}
-	if e.Account == (Hash{}) {
-		if err := c.checkMailboxForTellers(ctx, key); err != nil {
+	if e.Account == (Hash{}) && c.mayMissAccounts(isNothing(e.Balances)) {
+		if err := c.checkAccountsListed(ctx, key); err != nil {
 			return State{}, err
 		}
 	}

@@ -69,15 +69,19 @@ type glance struct {
 	fresh   []Incoming // from tellers, and not yet seen
 	earlier []Hash     // treasuries whose payments from before there were tellers wait
 	partial bool       // it did not read all
+	bytes   int        // that it read
 	whole   *wire.Page // the mailbox, if one page held it
 }
+
+// mayLackAdvices reports whether some were left unread, or so much waits that a teller may have omitted some.
+func (g *glance) mayLackAdvices() bool { return g.partial || g.bytes >= crowdedBytes }
 
 // look reads about so many bytes of the mailbox, or for 0 all, and the chain if that has moved. The caller holds w.reading.
 func (w *wallet) look(ctx context.Context, limit int, atLeast uint64) (g glance, err error) {
 	c, before, waiting := w.client, w.copy(), map[mark]bool{}
 	var notes, fromDesks []*Note
 	last, err := c.skim(ctx, w.key, limit, func(page *wire.Page) {
-		g.whole = cmp.Or(g.whole, page)
+		g.whole, g.bytes = cmp.Or(g.whole, page), g.bytes+sizeOf(page)
 		for _, n := range notesOf(page, func(n *Note) bool { return n.Stamp != nil }) {
 			if isFromTeller(c.net, n) && !waiting[markOf(n.ID)] {
 				notes, waiting[markOf(n.ID)] = append(notes, n), true
@@ -141,12 +145,14 @@ func (w *wallet) survey(ctx context.Context, limit int, atLeast uint64) (State, 
 		return state, g, err
 	}
 	var inquiries sync.WaitGroup
-	for _, treasury := range unsure {
-		inquiries.Go(func() { w.inquire(ctx, treasury, state.Dues) })
+	answered := make([]bool, len(unsure))
+	for i, treasury := range unsure {
+		inquiries.Go(func() { answered[i] = w.inquire(ctx, treasury, state.Dues) })
 	}
 	inquiries.Wait()
 	p = w.copy()
 	state, err = p.state(ctx, w.client, w.key)
+	state.MayBeOld = slices.Contains(answered, false) && (g.mayLackAdvices() || slices.ContainsFunc(state.Accounts, func(h Holding) bool { return h.stale }))
 	return state, g, err
 }
 
@@ -162,12 +168,12 @@ func (w *wallet) unsure(p *purse, state *State, g *glance) []Hash {
 		case i < 0: // a sweep advises only an account that is open
 			return p.number == 0 && !slices.Contains(g.earlier, treasury)
 		}
-		return state.Accounts[i].Open && !state.Accounts[i].stale
+		return state.Accounts[i].Open && !state.Accounts[i].stale && !g.mayLackAdvices()
 	})
 }
 
-// inquire opens an account, and learns its balances. If its teller does not answer, the purse shows that.
-func (w *wallet) inquire(ctx context.Context, treasury Hash, dues []Due) {
+// inquire opens an account, and learns its balances. It reports whether its teller has answered.
+func (w *wallet) inquire(ctx context.Context, treasury Hash, dues []Due) bool {
 	ctx, cancel := context.WithTimeout(ctx, inquiryPatience)
 	defer cancel()
 	q := &slip.Inquiry{Ref: keyed.NewSource(treasury, w.client.now()).Ref}
@@ -176,10 +182,10 @@ func (w *wallet) inquire(ctx context.Context, treasury Hash, dues []Due) {
 			q.Desks = append(q.Desks, due.Desk)
 		}
 	}
-	w.ask(ctx, &request{
+	return w.ask(ctx, &request{
 		key: w.key, teller: w.client.homeOf(treasury, w.key.Address()), kind: KindInquiry, ref: q.Ref,
 		slip: func() slip.Slip { return q }, isDone: func(n *Incoming) bool { return n.Advice != nil },
-	})
+	}).answer != nil
 }
 
 // ask is Client.ask that puts the answer in the purse.

@@ -78,3 +78,14 @@ func TestKnownOmittedCreditsAreMissingFromTheHistory(t *testing.T) {
 		t.Errorf("the history lists %d of %d, so the known issue is gone", listed, want)
 	}
 }
+
+func TestTheBalanceOfAFullMailboxIsNotCalledCurrent(t *testing.T) {
+	tr, wallet, want, catchUp := overfill(t)
+	if state := try.Value(tr.client.Balance(t.Context(), wallet)); !state.MayBeOld && !state.Balances.Of("USD").Equals64(want) {
+		t.Errorf("Go says %+v, and the wallet has %d", state, want)
+	}
+	if answer := tr.newDevice().call("balance", wallet, "", client.Payment{}); !answer.MayBeOld && answer.USD != want {
+		t.Errorf("TypeScript says %+v, and the wallet has %d", answer, want)
+	}
+	catchUp(want)
+}

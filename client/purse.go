@@ -97,40 +97,49 @@ func (c *Client) purseAt(ctx context.Context, key Key, e *Event, register money.
 	return p, d.Err()
 }
 
-// readPurse returns the purse that key's chain makes, at some transition no earlier than atLeast. That is most often one call.
+// readPurse returns the purse that key's chain makes, at some transition no earlier than atLeast.
 func (c *Client) readPurse(ctx context.Context, key Key, atLeast uint64) (purse, error) {
+	e, register, err := c.readRecords(ctx, key, atLeast)
+	if err != nil {
+		return purse{}, err
+	}
+	return c.purseAt(ctx, key, e, register)
+}
+
+// readRecords returns a transition of key's chain no earlier than atLeast, and a wallet's register after it. That is most often one call.
+func (c *Client) readRecords(ctx context.Context, key Key, atLeast uint64) (*Event, records, error) {
 	request, register := wire.ReadChain{Partition: key.Address(), From: wire.FromSnapshot, Changes: true}, records{}
 	page, err := c.readChain(ctx, key, request, 0)
 	if err != nil {
-		return purse{}, err
+		return nil, nil, err
 	}
 	pages := func(yield func(*wire.History, error) bool) { yield(page, nil) }
 	e := c.headOfSnapshot(key, page)
 	if e == nil || e.Number < atLeast {
 		e, err = c.rebuild(ctx, key, 0, nil)
 		if err != nil {
-			return purse{}, err
+			return nil, nil, err
 		}
 		request.From = max(e.snapshot, 1)
 		pages = c.walk(ctx, key, request, e.Number)
 	}
 	if e.Account != (Hash{}) || !e.registered {
-		return c.purseAt(ctx, key, e, register)
+		return e, register, nil
 	}
 	for page, err := range pages {
 		if err != nil {
-			return purse{}, err
+			return nil, nil, err
 		}
 		for i, sealed := range page.Changes {
 			change, err := ledger.OpenChange(c.net, key, &page.Stretch.Headers[i], sealed)
 			if err != nil {
-				return purse{}, err
+				return nil, nil, err
 			} else if page.Stretch.Headers[i].Number <= e.Number {
 				maps.Copy(register, editsOf(change))
 			}
 		}
 	}
-	return c.purseAt(ctx, key, e, register)
+	return e, register, nil
 }
 
 // hear takes in the advices among some notes.

@@ -215,7 +215,7 @@ func (w *Writer) fetch(ctx, pass context.Context, box *mailbox, follow bool, pag
 // open fills in a.opened for notes that are yet to be judged.
 func (w *Writer) open(ctx context.Context, a *arrivals, opener *noteOpener, silent *silences) error {
 	w.unseal(a, opener)
-	if err := w.client.checkTellersListed(a.opened); err != nil && w.account.Load() == nil {
+	if err := checkNoAdvice(a.opened, w.client.lacksTellers); err != nil && w.account.Load() == nil {
 		return err
 	}
 	w.meetBanks(ctx, a.opened, silent)

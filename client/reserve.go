@@ -119,6 +119,11 @@ func (c *Client) reserve(ctx context.Context, key Key, id string, wanted *keyed.
 }
 
 func (w *Writer) reserveOne(p *writer.Payment, earlier bool) (then func(), err error) {
+	if err := w.checkNoHiddenFunds(p.Content.([]Outgoing)); errors.Is(err, ErrInvalid) {
+		return func() { w.core.Withdraw(p, writer.Result{Outcome: writer.Refused, Cause: err}) }, nil
+	} else if err != nil {
+		return nil, err
+	}
 	first, err := w.client.reserve(w.life, w.key, p.ID, &keyed.Record{Paid: true, Terms: p.Terms, To: p.To}, earlier)
 	return func() {
 		switch {

@@ -37,7 +37,8 @@ type deviceAnswer struct {
 	Rejected        string
 	Entries         []string
 	NoteID          client.NoteID
-	Number          uint64
+	Number, USD     uint64
+	MayBeOld        bool
 	Parts           []client.Part
 	Credited        []uint64
 	Fates           []client.Fate

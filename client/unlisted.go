@@ -3,38 +3,96 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
+	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
 )
 
-// A network file from before a treasury had tellers cannot tell their advices from forgeries. To consume
-// one as such would lose its memo, and leave the balance wrong on every device. So the wallet stops.
+// A network file from before a treasury was trusted, or had tellers, cannot read a wallet's account there. It must not
+// call that wallet empty, or close a payment's id as an overdraft. Nor may it consume a trusted treasury's advice
+// as a forgery, which would lose its memo. So the wallet stops, and asks for the new file.
+
+func errUnlisted(treasury Hash) error {
+	return invalid(fmt.Errorf("the treasury %v keeps this wallet's money at tellers, which the network file does not list: get the new network file from your operator", treasury))
+}
 
 func (c *Client) lacksTellers(treasury Hash) bool {
 	return len(c.net.Tellers[treasury]) == 0 && slices.Contains(c.net.Trusted, treasury)
 }
 
-// checkTellersListed returns an ErrInvalid for an advice from a trusted treasury whose tellers the network file lacks.
-func (c *Client) checkTellersListed(notes []Incoming) error {
+// predates reports whether the network file seems older than a treasury's tellers. One that trusts only others has made its choice.
+func (c *Client) predates(treasury Hash) bool {
+	return len(c.net.Trusted) == 0 && treasury != Hash{} || c.lacksTellers(treasury)
+}
+
+// mayMissAccounts reports whether checkAccountsListed is due. Anyone can found a treasury and send advices,
+// so a file that trusts none stops only a key whose own balance falls short.
+func (c *Client) mayMissAccounts(fallsShort bool) bool {
+	return len(c.net.Trusted) == 0 && fallsShort || slices.ContainsFunc(c.net.Trusted, c.lacksTellers)
+}
+
+// checkNoAdvice returns an ErrInvalid for an advice from an unlisted treasury.
+func checkNoAdvice(notes []Incoming, isUnlisted func(treasury Hash) bool) error {
 	for i := range notes {
-		if n := &notes[i]; n.Kind == KindAdvice && c.lacksTellers(n.Stamp.Account) {
-			return invalid(fmt.Errorf("the treasury %v now keeps this wallet's money at tellers, which the network file does not list: get its new network file", n.Stamp.Account))
+		if n := &notes[i]; n.Kind == KindAdvice && isUnlisted(n.Stamp.Account) {
+			return errUnlisted(n.Stamp.Account)
 		}
 	}
 	return nil
 }
 
-// checkMailboxForTellers is checkTellersListed for the notes that wait.
-func (c *Client) checkMailboxForTellers(ctx context.Context, key Key) (unlisted error) {
-	if !slices.ContainsFunc(c.net.Trusted, c.lacksTellers) {
+// checkAccountsListed returns an ErrInvalid if a wallet's mailbox or chain shows an account that the network file predates.
+func (c *Client) checkAccountsListed(ctx context.Context, key Key) (unlisted error) {
+	opener := lazyOpener(c.net, key)
+	last, err := c.skim(ctx, key, skimBytes, func(page *wire.Page) {
+		notes := notesOf(page, func(n *Note) bool { return n.Stamp != nil && seal.IsSlip(n) && c.predates(n.Stamp.Account) })
+		unlisted = cmp.Or(unlisted, checkNoAdvice(openAll(opener, notes), c.predates))
+	})
+	if err := cmp.Or(err, unlisted); err != nil {
+		return err
+	}
+	head, register, err := c.readRecords(ctx, key, last.Number)
+	if err != nil || head.Account != (Hash{}) {
+		return err
+	}
+	d, _ := c.trial(key, register, nil)
+	for name := range register {
+		if id, is := strings.CutPrefix(name, money.ViewTable); is && len(id) == len(Hash{}) {
+			if treasury := Hash([]byte(id)); c.predates(treasury) && !isNothing(d.View(treasury).Balances) {
+				return errUnlisted(treasury)
+			}
+		}
+	}
+	return nil
+}
+
+func isNothing(balances Balances) bool {
+	for _, b := range balances {
+		if !b.Amount.IsZero() {
+			return false
+		}
+	}
+	return true
+}
+
+// checkNoHiddenFunds is checkAccountsListed for a new id that the key's own balance would refuse as an overdraft.
+func (w *Writer) checkNoHiddenFunds(batch []Outgoing) error {
+	c, p := w.client, &batch[0]
+	if len(batch) > 1 || w.options.Opaque || w.account.Load() != nil || !c.mayMissAccounts(true) || w.State().Balances.Of(p.Asset).Cmp64(p.Amount) >= 0 {
 		return nil
 	}
-	opener := lazyOpener(c.net, key)
-	_, err := c.skim(ctx, key, skimBytes, func(page *wire.Page) {
-		notes := notesOf(page, func(n *Note) bool { return n.Stamp != nil && c.lacksTellers(n.Stamp.Account) })
-		unlisted = cmp.Or(unlisted, c.checkTellersListed(openAll(opener, notes)))
-	})
-	return cmp.Or(err, unlisted)
+	unlisted := c.checkAccountsListed(w.life, w.key)
+	if !errors.Is(unlisted, ErrInvalid) {
+		return unlisted
+	}
+	// Whoever hears that a paid id is bad input may pay again under another.
+	if record, err := c.findRecord(w.life, w.key, p.ID); record != nil || err != nil {
+		return err
+	}
+	return unlisted
 }

@@ -93,3 +93,44 @@ func TestADeviceThatKnowsNoTellersDoesNotPayADrawnIDAgain(t *testing.T) {
 	}
 	tr.expectBalance(wallet, 140)
 }
+
+func TestANetworkFileThatLacksTheTreasuryCallsNoWalletEmptyAndClosesNoID(t *testing.T) {
+	tr := newTreasury(newWorld(t, withWeb), 1)
+	wallet, p, left := tr.paidWallet(100), usd(tr.desks[0], 1), uint64(99)
+	expect(t, result(tr.device(wallet).Pay(t.Context(), "paid", p)), client.Saved)
+	for _, where := range []string{"mailbox", "chain"} {
+		for _, trusted := range [][]client.Hash{nil, tr.Network.Trusted} {
+			if where == "chain" {
+				tr.expectBalance(wallet, left) // so the last verdict is there to consume
+				tr.receiveAll(wallet)
+			}
+			late, id := tr.distrustful(trusted...), fmt.Sprint(where, len(trusted))
+			writer, phone := late.open(late.client, wallet, client.WriterOptions{}), late.newDevice()
+			_, balance := late.client.Balance(t.Context(), wallet)
+			_, payment := writer.Pay(t.Context(), id, p)
+			if !errors.Is(balance, client.ErrInvalid) || !errors.Is(payment, client.ErrInvalid) {
+				t.Errorf("%s: Go says %v, and %v", id, balance, payment)
+			}
+			expect(t, result(writer.Pay(t.Context(), "paid", p)), client.InDoubt)
+			try.OK(t, writer.Close())
+			for _, call := range []string{"balance", "pay"} {
+				if answer := phone.ask(call, wallet, id, p); !strings.Contains(answer.Rejected, "network file") {
+					t.Errorf("%s: TypeScript's %s says %+v", id, call, answer)
+				}
+			}
+			if answer := phone.ask("pay", wallet, "paid", p); answer.Outcome != "in_doubt" {
+				t.Errorf("%s: TypeScript's repeat says %+v", id, answer)
+			}
+			late.expectBalance(client.GenerateKey(), 0)
+			phone.call("balance", client.GenerateKey(), "", p)
+
+			expect(t, result(tr.device(wallet).Pay(t.Context(), id, p)), client.Saved)
+			left--
+		}
+	}
+}
+
+func (tr *treasury) receiveAll(wallet client.Key) {
+	writer := tr.device(wallet)
+	try.OK(tr.t, errors.Join(writer.Receive(tr.t.Context()), writer.Close()))
+}

@@ -12,6 +12,10 @@ const calls = {
   },
   pay: (wallet, { id, to, amount }) => wallet.pay(id, { to, asset: "USD", amount: BigInt(amount) }),
   send: (wallet, { id, to, amount }) => wallet.send(id, { to, asset: "USD", amount: BigInt(amount) }),
+  async balance(wallet) {
+    const { balances, mayBeOld } = await wallet.balance();
+    return { usd: balances.get("USD"), mayBeOld };
+  },
   async history(wallet) {
     const movements = await wallet.history(0n, (await wallet.balance()).number);
     return { entries: movements.flatMap(({ entries }) => entries.map(({ kind, party, amount, id = "" }) => `${kind} ${party} ${amount} ${id}`)) };

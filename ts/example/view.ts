@@ -62,9 +62,10 @@ export function showBalances(reading: Reading<Holdings>): void {
   const lines = (amounts.length > 0 ? amounts : [instead]).map((textContent) => make("li", { textContent }));
   show("#balances", lines);
   show("#on-its-way", onItsWay(value?.onItsWay ?? []));
-  say("#balance-title", value && !current ? "Last known balance" : "Balance");
-  say("#balance-age", age(reading));
-  find(".purse").classList.toggle("old", !current);
+  const old = !current || value?.mayBeOld === true;
+  say("#balance-title", value && old ? "Last known balance" : "Balance");
+  say("#balance-age", current && old ? "Your teller has not confirmed it. If notes wait, press Collect to make room." : age(reading));
+  find(".purse").classList.toggle("old", old);
 }
 
 function onItsWay(dues: Holdings["onItsWay"]): HTMLElement[] {

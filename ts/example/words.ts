@@ -23,6 +23,8 @@ export const obstacles: Partial<Record<Obstacle, string>> = {
   disks_full: "The operators' disks are too full.",
   rival: "This wallet was used on another device at the same moment.",
   no_policy: "This network names no treasury to trust, so nothing can be collected. Tell your operator.",
+  unlisted_treasury:
+    "This page's network file does not list the tellers that keep your money, so it cannot show or spend it. Tell its operator, or use another's page.",
   overdraft: "The balance is too low. Collect any notes that wait, or pay less.",
 };
 

@@ -17,6 +17,7 @@ import { sealSlip } from "./slips/sealing.js";
 import { events, type Slip } from "./slips/slip.js";
 import { newRef } from "./slips/source.js";
 import { earlyMs, type Tellers } from "./teller.js";
+import { checkListed, mayMissAccounts, predates } from "./unlisted.js";
 import type { Writer } from "./writer.js";
 
 /** How long a balance waits for the answer to an inquiry. */
@@ -33,6 +34,8 @@ export interface Holdings {
   accounts: { treasury: string; balances: Balances; open: boolean; changes: bigint }[];
   /** What desks owed the wallet before there were tellers, and have not yet moved to its account. It cannot be spent until then. */
   onItsWay: { desk: string; asset: string; amount: bigint }[];
+  /** Is set if advices may be missing, as when the mailbox is full, and the teller has not confirmed the balances. */
+  mayBeOld?: true;
 }
 
 /** The chain's head, and the waiting notes that bear on the balance. */
@@ -67,7 +70,9 @@ export class Accounts {
     const look = await this.look(true);
     const { number, bound } = look.head;
     if (bound || this.pool.login.key.forDesk) return { number, balances: look.head.balances, accounts: [], onItsWay: [] };
-    const { books, edits } = await this.#statedAt(look);
+    const hasNothing = [...look.head.balances.values()].every((amount) => amount === 0n);
+    if (mayMissAccounts(this.pool.login.network, hasNothing)) checkListed(!(await this.hasUnlisted()));
+    const { books, edits, mayBeOld } = await this.#statedAt(look);
     const views = this.pool.login.network.trustedAccounts.map((treasury) => ({ treasury, ...books.view(hexToBytes(treasury)) }));
     const accounts = views
       .filter((view) => view.number > 0n)
@@ -75,7 +80,19 @@ export class Accounts {
     const balances = new Map(books.balances);
     for (const [asset, amount] of accounts.flatMap((account) => [...account.balances]))
       balances.set(asset, (balances.get(asset) ?? 0n) + amount);
-    return { number, balances, accounts, onItsWay: duesIn(edits).map((due) => ({ ...due, desk: formatAddress(due.desk) })) };
+    const onItsWay = duesIn(edits).map((due) => ({ ...due, desk: formatAddress(due.desk) }));
+    return { number, balances, accounts, onItsWay, ...(mayBeOld && { mayBeOld }) };
+  }
+
+  /** Reports whether the mailbox or the chain shows an account that the network file predates. */
+  async hasUnlisted(): Promise<boolean> {
+    const { network, key } = this.pool.login;
+    const isUnlisted = (treasury: Uint8Array) => predates(network, bytesToHex(treasury));
+    if (await this.tellers.hasAdviceFrom(isUnlisted)) return true;
+    const edits = new Edits({ ...emptyRegister(), records: await this.writer.recordsAt(await this.chain.head()) });
+    const books = new Books(factsOf(network, key), edits, new Map());
+    const viewed = edits.keys("W").map((name) => hexToBytes(name).subarray(1));
+    return viewed.some((treasury) => isUnlisted(treasury) && books.view(treasury).balances.size > 0);
   }
 
   /** Returns the treasury that a new payment should come from, or zero for the key's own balance. */
@@ -125,11 +142,14 @@ export class Accounts {
   }
 
   /** The same, with what the tellers add when they are asked. If one cannot make up for an unread mailbox, it reads that after all. */
-  async #statedAt(look: Look): Promise<{ books: Books; edits: Edits }> {
+  async #statedAt(look: Look): Promise<{ books: Books; edits: Edits; mayBeOld: boolean }> {
     const { books, edits } = await this.#booksAt(look);
     const inquire = (treasury: string) => this.#inquire(hexToBytes(treasury), books, edits, look);
     const known = await Promise.all(this.pool.login.network.trustedAccounts.map(inquire));
-    return look.whole || known.every(Boolean) ? { books, edits } : this.#booksAt(await this.look(false));
+    if (known.every(Boolean)) return { books, edits, mayBeOld: false };
+    const read = look.whole ? { books, edits } : await this.#booksAt(await this.look(false));
+    const isStale = (treasury: string) => read.books.view(hexToBytes(treasury)).stale;
+    return { ...read, mayBeOld: this.tellers.mayOmit || this.pool.login.network.trustedAccounts.some(isStale) };
   }
 
   /** Reports whether all is known that the teller could add. A key with no sign of money asks nothing, since tellers pace strangers. */
@@ -138,9 +158,10 @@ export class Accounts {
     const [view, desks] = [books.view(treasury), duesIn(edits).map(({ desk }) => desk)];
     const isEarlierPayment = ({ stamp, plain }: Waiting) => plain && stamp && isOfAccount(stamp) && bytesToHex(stamp.account) === name;
     const mayHaveMoney = view.number > 0n || head.number > 0n || waiting.some(isEarlierPayment);
-    if (!teller || !(!whole || view.stale || desks.length > 0 || (!view.open && mayHaveMoney))) return true;
+    const mayOmit = this.tellers.mayOmit && view.number > 0n;
+    if (!teller || !(!whole || mayOmit || view.stale || desks.length > 0 || (!view.open && mayHaveMoney))) return true;
 
-    const question = `${name} ${whole} ${view.open && !view.stale ? "dues" : view.number}`;
+    const question = `${name} ${whole} ${mayOmit} ${view.open && !view.stale ? "dues" : view.number}`;
     let inquiry = this.#inquiries.get(question);
     if (!inquiry || performance.now() - inquiry.at > (whole ? askAgainMs : earlyMs)) {
       const ref = newRef();

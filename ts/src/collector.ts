@@ -17,6 +17,7 @@ import { hashOf } from "./proof.js";
 import { markReplacedKeys } from "./replaced.js";
 import type { Unanswered } from "./request.js";
 import type { Store } from "./store.js";
+import { checkListed, lacksTellers } from "./unlisted.js";
 import { Reason, type Problem } from "./wire.js";
 import { unconfirmed, type Writer } from "./writer.js";
 
@@ -100,11 +101,8 @@ export class Collector {
   async #openFor(draft: Draft, sealed: Sealed[], unanswered: Map<string, Unanswered>): Promise<Waiting[]> {
     const page = await this.opener.open(sealed);
     // To consume such an advice as a forgery would lose its memo, and leave the balance wrong on every device.
-    const { tellers } = this.pool.login.network;
-    const unlisted = page.some(
-      ({ slip, stamp }) => slip?.type === "advice" && stamp && tellers.get(bytesToHex(stamp.account))?.length === 0,
-    );
-    check(!unlisted, "wrong_network", "the treasury now keeps this wallet's money at tellers, which this network file does not list");
+    const { network } = this.pool.login;
+    checkListed(!page.some(({ slip, stamp }) => slip?.type === "advice" && stamp && lacksTellers(network, bytesToHex(stamp.account))));
     if (page.some((waiting) => draft.lacksPolicyFor(waiting))) draft.adopt(await this.writer.earlyPolicy());
     return markReplacedKeys(page, draft.policy, (mailbox, note) => isConsumed(this.pool, mailbox, note), unanswered);
   }

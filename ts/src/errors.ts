@@ -27,6 +27,7 @@ export type FailureClass =
   | "no_policy"
   | "other_payment"
   | "other_treasury"
+  | "unlisted_treasury"
   | "bad_reply";
 
 /** Input, from the caller or from an operator, that breaks a rule. */

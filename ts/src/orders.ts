@@ -21,6 +21,7 @@ import { answers, events, type Slip } from "./slips/slip.js";
 import { idOf, namesSource, newRef, noteIDOf, otherTreasury, sourceOf, type Source } from "./slips/source.js";
 import type { Tellers } from "./teller.js";
 import { expiryIn } from "./till.js";
+import { checkListed } from "./unlisted.js";
 
 /** A teller refuses an order that is older, so that nobody is charged long after leaving the till. */
 const lifeMs = 5 * 60_000;
@@ -67,6 +68,7 @@ export class Orders {
         const known = await this.payer.lookUp(paying, paying.header || (isPayID(paying.id) && head.number > 0n) ? undefined : head);
         if (known) return known;
       }
+      await this.#checkNoHiddenFunds(paying, head);
       source = await this.#bind(paying, head);
       replaced = await this.#isReplaced(paying, source);
       if (replaced && !paying.repeat) return await this.#tellOfOthers(paying);
@@ -84,6 +86,14 @@ export class Orders {
     return entries.some(
       (entry) => entry.treasury === treasury && entry.ref === ref && entry.kind === (outcome === "saved" ? "paid" : "refused"),
     );
+  }
+
+  /** Rejects a new id that the key's own balance would refuse as an overdraft, if the network file cannot read the wallet's account. */
+  async #checkNoHiddenFunds({ id, order, own }: Paying, head: Head): Promise<void> {
+    const hasTellers = [...this.pool.login.network.tellers.values()].some((tellers) => tellers.length > 0);
+    if (hasTellers || (!own && namesSource(id)) || (head.balances.get(order.asset) ?? 0n) >= order.amount) return;
+    // Whoever hears that a paid id is bad input may pay again under another.
+    checkListed(!(await this.accounts.hasUnlisted()) || (!own && (await this.payer.wasUsed(id, order))));
   }
 
   /** Returns the id's source. Of an id that names none, the first record on its side chain decides. */

@@ -236,7 +236,8 @@ export class Outbox {
     const verdict = await (letter.sent.direct ? this.#send(letter, own) : this.#pay(letter, own, kind === "repeat"));
     const { sent } = letter;
     const obstacle = verdict.obstacle === "other_payment" ? "id_reused" : verdict.obstacle;
-    if (obstacle === "id_reused" || obstacle === "desk_key" || (obstacle === "paid_since" && kind !== "repeat")) {
+    const isUntried = obstacle === "paid_since" || obstacle === "unlisted_treasury";
+    if (obstacle === "id_reused" || obstacle === "desk_key" || (isUntried && kind !== "repeat")) {
       await this.store.delete(placeOf(sent.id)); // so that the id is free, or its first payment can still be repeated here
       throw new Rejected(obstacle, verdict.reason ?? reused);
     }

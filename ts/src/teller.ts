@@ -1,14 +1,14 @@
 // Sends a slip to a teller, and waits for its answer.
 import { equalBytes } from "@noble/curves/utils.js";
 import { isConsumed, post } from "./direct.js";
-import type { Note } from "./format.js";
+import { isOfAccount, type Note } from "./format.js";
 import type { Inbox } from "./inbox.js";
 import { Key } from "./keys.js";
 import { checkPage, type Sealed } from "./mailbox.js";
 import { Opener, type Waiting } from "./opening.js";
 import type { Pool } from "./pool.js";
 import { ask, TellerSilent, Unanswered } from "./request.js";
-import { sealSlip } from "./slips/sealing.js";
+import { isSlip, sealSlip } from "./slips/sealing.js";
 import type { Slip, SlipOf } from "./slips/slip.js";
 
 export interface Errand {
@@ -23,6 +23,9 @@ export interface Errand {
 
 /** An answer can come this long before a fetch shows it. */
 export const earlyMs = 5000;
+
+/** How much of a mailbox is searched for a sign of an account. */
+const skimBytes = 2 ** 20;
 
 export class Tellers {
   #early: { answer: Waiting; at: number }[] = [];
@@ -91,6 +94,23 @@ export class Tellers {
     const { notes, ...look } = await this.inbox.ofBalance(hasty);
     this.#early = this.#stillEarly().filter(({ answer }) => !notes.some(({ note }) => equalBytes(note.id, answer.id)));
     return { notes: [...this.#early.map(({ answer }) => answer), ...(await this.opener.open(notes))], ...look };
+  }
+
+  /** The last look found so much that a teller may have omitted advices. */
+  get mayOmit(): boolean {
+    return this.inbox.isCrowded;
+  }
+
+  /** Reports whether what claims to be an advice from some treasuries waits near the front of the mailbox. */
+  async hasAdviceFrom(isWanted: (treasury: Uint8Array) => boolean): Promise<boolean> {
+    let bytes = 0;
+    for await (const page of this.inbox.pages()) {
+      const slips = page.filter(({ note }) => note.stamp && isOfAccount(note.stamp) && isSlip(note) && isWanted(note.stamp.account));
+      if ((await this.opener.open(slips)).some(({ slip }) => slip?.type === "advice")) return true;
+      bytes += page.reduce((sum, { note }) => sum + note.sealed.length, 0);
+      if (bytes >= skimBytes) break;
+    }
+    return false;
   }
 
   #stillEarly() {

@@ -39,6 +39,10 @@ is new, this opens it, and from then on no payer can recall what it paid.`,
 		if len(state.Accounts) > 0 {
 			lines[0] = fmt.Sprintf("After transition %d, and the advices since:", state.Number)
 		}
+		if state.MayBeOld {
+			lines[0] = "The last known balance, which may be old:"
+			command.Progress(cmd, "The wallet's teller has not confirmed this, and cannot while the mailbox is full. 'noterelay receive' makes room.")
+		}
 		if slices.ContainsFunc(state.Accounts, func(h client.Holding) bool { return !h.Open }) {
 			command.Progress(cmd, "The wallet's teller has not answered, so its account is not open yet, and a payer may still recall this money. Run this again later.")
 		}
