@@ -7,11 +7,9 @@ import (
 	"maps"
 	"math/big"
 	"slices"
-	"strings"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/movement"
 	"noterelay.example/noterelay/internal/format/slip"
@@ -198,7 +196,11 @@ func (c *Client) Postings(ctx context.Context, key Key, after, upTo uint64) iter
 				if h.Number > upTo {
 					return
 				}
-				if posting, err := r.read(h, sealed); !yield(posting, err) || err != nil {
+				posting, err := r.read(h, sealed)
+				if err == nil {
+					err = r.explain(ctx, c, posting)
+				}
+				if !yield(posting, err) || err != nil {
 					return
 				}
 			}
@@ -216,6 +218,17 @@ type postingReader struct {
 	views    map[string]Balances   // of a wallet's accounts, by their records' keys
 	unviewed map[string][]Movement // what devices that do not trust a treasury have recorded since its view was whole
 	whole    bool                  // it reads from the chain's start
+
+	overtaken overtaken // nil until an adjustment needs it
+}
+
+// explain takes out of a wallet's adjustments what its overtaken advices account for.
+func (r *postingReader) explain(ctx context.Context, c *Client, p *Posting) (err error) {
+	if len(p.Adjusted) > 0 && len(r.views) > 0 && r.overtaken == nil {
+		r.overtaken, err = c.readOvertaken(ctx, r.key)
+	}
+	r.overtaken.explain(p)
+	return err
 }
 
 // An accountEntry names one change to a wallet's account. A repeated order is advised of it again.
@@ -291,12 +304,7 @@ func (r *postingReader) read(h *Header, sealed []byte) (*Posting, error) {
 // follow takes the balances past a transition, and returns what it did to them that these movements do not explain.
 func (r *postingReader) follow(h *Header, change *ledger.Change, movements []Movement) map[string]*big.Int {
 	unexplained := map[string]*big.Int{}
-	add := func(asset string, sign int, amount *big.Int) {
-		if unexplained[asset] == nil {
-			unexplained[asset] = new(big.Int)
-		}
-		unexplained[asset].Add(unexplained[asset], amount.Mul(amount, big.NewInt(int64(sign))))
-	}
+	add := func(asset string, sign int, amount *big.Int) { addSigned(unexplained, asset, sign, amount) }
 	if h.Checkpoint == h.Number {
 		for asset, amount := range r.balances {
 			add(asset, -1, amount.Big())
@@ -324,8 +332,8 @@ func (r *postingReader) follow(h *Header, change *ledger.Change, movements []Mov
 // followViews adds what some edits did to a wallet's accounts, where it knows what those held before.
 func (r *postingReader) followViews(edits []ledger.Edit, add func(asset string, sign int, amount *big.Int)) {
 	for _, edit := range edits {
-		var view money.View
-		if !strings.HasPrefix(edit.Key, money.ViewTable) || codec.Decode(edit.Value, &view) != nil {
+		view, is := viewIn(edit)
+		if !is {
 			continue
 		}
 		var caughtUp []Movement
