@@ -59,7 +59,7 @@ type run struct {
 	sightings           history.Table[figures.Sighting]
 	dropped, spentTwice atomic.Int64
 	doomed              history.Table[history.Step] // what wallets' doomed sessions signed
-	lastConsumed        atomic.Uint64               // the history.Time at which a desk or a teller last did
+	lastConsumed        atomic.Uint64               // the history.Time at which a desk or a teller last did, or wages arrived
 	repeats             history.Table[repeat]
 
 	collections, polls history.Table[figures.Errand]

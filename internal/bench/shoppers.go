@@ -168,6 +168,7 @@ func (w *wallet) collectUpTo(ctx context.Context, total uint64, thenClear bool) 
 		}
 		err = s.collect(ctx)
 	}
+	w.run.lastConsumed.Store(uint64(history.Now())) // a process that runs no teller sees no other progress
 	if thenClear {
 		return insist(ctx, s.clear)
 	}
