@@ -39,15 +39,19 @@ func TestLivePageFollowsTheDemo(t *testing.T) {
 	b.shows("#mailboxes", "desk 0")
 	b.shows("#p99", "s")
 	number := func(selector string) int {
-		value, err := strconv.Atoi(strings.ReplaceAll(b.text(selector), ",", ""))
+		text := b.text(selector)
+		if text == "–" { // a sample that an operator has missed has no rates
+			return 0
+		}
+		value, err := strconv.Atoi(strings.ReplaceAll(text, ",", ""))
 		try.OK(t, err)
 		return value
 	}
 	height := number("#height")
-	eventually(t, "transitions are committed, and the root advances", func() bool { return number("#committed") > 0 && number("#height") > height })
-	eventually(t, "the demo's payments are counted", func() bool { return number("#notes") > 0 })
-	eventually(t, "an operator's tile counts them", func() bool { return strings.Trim(b.text("#operators .rate"), "0\n") != "" })
-	eventually(t, "both plots have lines", func() bool {
+	b.until("transitions are committed, and the root advances", func() bool { return number("#committed") > 0 && number("#height") > height })
+	b.until("the demo's payments are counted", func() bool { return number("#notes") > 0 })
+	b.until("an operator's tile counts them", func() bool { return strings.Trim(b.text("#operators .rate"), "0\n") != "" })
+	b.until("both plots have lines", func() bool {
 		return eval[bool](b, `["throughput", "latency"].every(id => document.querySelector("#" + id + " polyline")?.points.length > 2)`)
 	})
 	b.screenshot("live")
