@@ -1,6 +1,11 @@
 package client
 
-import "context"
+import (
+	"context"
+	"slices"
+
+	"noterelay.example/noterelay/internal/clientcore/writer"
+)
 
 // Confirm returns nil if no newer writer had claimed the chain when it was called, and otherwise ErrFenced. Call it after Claim.
 func (w *Writer) Confirm(ctx context.Context) error {
@@ -20,4 +25,21 @@ func (w *Writer) HasClaimed() (granted bool) {
 		return w.core.Granted()
 	}
 	return granted
+}
+
+// checkNoOtherWrote returns nil if the chain ends in a transition that this writer knows. Unlike Confirm, that holds up no payment.
+func (w *Writer) checkNoOtherWrote(ctx context.Context) error {
+	head, err := w.client.Head(ctx, w.key, w.key.Address())
+	if err != nil {
+		return err
+	}
+	hash, known := head.Hash(w.client.net), false
+	w.inLoop(func() {
+		stored, _ := w.book.head()
+		known = head.Number <= stored.Number || slices.ContainsFunc(w.core.Pipeline(), func(t *writer.Transition) bool { return t.Hash == hash })
+	})
+	if known {
+		return nil
+	}
+	return w.Confirm(ctx)
 }

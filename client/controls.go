@@ -73,7 +73,7 @@ func (c *Client) Controls(ctx context.Context, teller Key, wallet Address) (Cont
 }
 
 // SetControls has a running teller record a wallet's, and fences none of its hosts. Give it what Controls returned, with
-// your changes. If another call has set them since, it is ErrRefused. After ErrInDoubt, read and set them again.
+// your changes. If another call has set them since, it is ErrRefused, though a freeze in it may hold. After ErrInDoubt, read and set them again.
 func (c *Client) SetControls(ctx context.Context, teller Key, wallet Address, controls Controls) error {
 	if err := CheckLimits(controls.Limits); err != nil {
 		return err

@@ -117,11 +117,23 @@ func (w *Writer) Sale(ctx context.Context, reference string) (Sale, error) {
 	if err := w.Err(); err != nil {
 		return Sale{}, err
 	}
-	if !w.HasClaimed() {
+	claimed := w.HasClaimed()
+	if !claimed {
 		if _, err := w.readRegister(ctx); err != nil {
 			return Sale{}, err
 		}
 	}
+	sale, err := w.storedSale(ctx, reference)
+	if !claimed || !errors.Is(err, ErrNotPaid) {
+		return sale, err
+	}
+	if err := w.checkNoOtherWrote(ctx); err != nil { // a standby may have credited it
+		return Sale{}, err
+	}
+	return w.storedSale(ctx, reference) // a catch-up may have ended meanwhile
+}
+
+func (w *Writer) storedSale(ctx context.Context, reference string) (Sale, error) {
 	books := money.NewDraft(&money.Facts{Recovered: wasRecovered(w.key)}, readFunc(func(key string) ([]byte, error) {
 		if value, err := w.book.register.Get(key); value != nil || err != nil {
 			return value, err
@@ -132,10 +144,10 @@ func (w *Writer) Sale(ctx context.Context, reference string) (Sale, error) {
 		return w.book.register.Get(key)
 	}), nil)
 	sale, paid := books.Sale(reference)
-	if !paid && books.Err() == nil {
-		return sale, fmt.Errorf("%w: %q", ErrNotPaid, reference)
+	if paid || books.Err() != nil {
+		return sale, books.Err()
 	}
-	return sale, books.Err()
+	return sale, fmt.Errorf("%w: %q", ErrNotPaid, reference)
 }
 
 // RefundID returns the idempotency key of the payment that Refund makes under an id.

@@ -86,10 +86,14 @@ func (d *Draft) control(from format.Address, c *slip.Control) Verdict {
 	}
 	a, answer := d.account(slip.WalletOf(c.Wallet)), slip.ControlsSet
 	switch now := a.Controls; {
-	case c.Version == now.Version+1, c.Version == now.Version && c.Frozen && !now.Frozen: // of two rivals, the freeze stands
+	case c.Version == now.Version+1:
 		a.Controls = c.Controls
 		d.put(AccountKey(a.wallet), &a.Account)
-	case c.Version != now.Version || c.Frozen != now.Frozen || !slices.Equal(c.Limits, now.Limits):
+	case c.Version == now.Version && c.Frozen && !now.Frozen: // a freeze stands beside its rival, whose limits it has not seen
+		a.Controls.Frozen = true
+		d.put(AccountKey(a.wallet), &a.Account)
+	}
+	if now := a.Controls; c.Version != now.Version || c.Frozen != now.Frozen || !slices.Equal(c.Limits, now.Limits) {
 		answer = slip.ControlsChanged
 	}
 	if !d.facts.Full(from) {

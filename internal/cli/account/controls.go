@@ -13,6 +13,7 @@ import (
 	"noterelay.example/noterelay/internal/cli/command"
 	"noterelay.example/noterelay/internal/cli/session"
 	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/format/slip"
 )
 
 const maxPaymentFlag, maxDailyFlag = "max-payment", "max-daily"
@@ -70,7 +71,7 @@ with 4, the change may yet take effect: repeat it.`,
 	addLimitFlags(cmd)
 	command.Require(cmd, "key", "wallet")
 	cmd.MarkFlagsMutuallyExclusive("freeze", "thaw")
-	return session.AsClient(cmd, func(s *session.Session) error {
+	change := func(s *session.Session) error {
 		wallet, walletErr := client.ParseAddress(*address)
 		keys, keyErr := readTellerKeys(cmd, *keyPath)
 		given, limitErr := withLimitFlags(cmd, nil)
@@ -95,6 +96,14 @@ with 4, the change may yet take effect: repeat it.`,
 			return err
 		}
 		return emitControls(cmd, controls)
+	}
+	return session.AsClient(cmd, func(s *session.Session) error {
+		for { // a freeze does not yield to a rival, but is made again on top of it
+			err := change(s)
+			if !*freeze || !errors.Is(err, slip.ControlsChanged) {
+				return err
+			}
+		}
 	})
 }
 

@@ -55,8 +55,12 @@ func (e *economy) control() {
 
 func (j judge) control(c *slip.Control) {
 	a := &j.account(j.p, c.Wallet).allowance
-	if c.Tag == money.ControlTag(j.facts.OutputKey, j.arrival.from.address, *c) && (c.Version == a.Version+1 || c.Version == a.Version && c.Frozen && !a.Frozen) {
+	switch {
+	case c.Tag != money.ControlTag(j.facts.OutputKey, j.arrival.from.address, *c):
+	case c.Version == a.Version+1:
 		a.Controls = c.Controls
+	case c.Version == a.Version && c.Frozen:
+		a.Frozen = true
 	}
 }
 
