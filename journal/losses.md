@@ -46,6 +46,17 @@ A notice from the wallet to the desk would have needed no record, but costs a no
 | A cleaned id | [Four options](spelling-of-ids.md), which all overlooked that the folder has the ids in full. | The folder looks once, and the clean id stands for the one that it paid. |
 | Whose debt an heir returns | Its word | Suspense, unless a tag proves it. |
 
+## Wrong answers of the clients
+
+| what was wrong | turned down | chosen |
+| --- | --- | --- |
+| A network file that trusts no treasury called a wallet empty, and closed its id. | Stop at any such advice: a stranger could stop a bank. | Stop only if the key's own balance falls short, and the mailbox or the chain shows an account. A file that trusts only another treasury is still believed. |
+| A full mailbox's old balance passed for current. | An error: 128 KiB of junk and a silent teller would hide any balance. | Ask the teller once that much waits, and mark the balance if it is silent. TypeScript asks once a minute. |
+| A takeover that met an owed past read the same pages again, and each renewed its payments' time. | No renewal, which fails a long takeover. | Only a step past the failed tries counts. |
+| A statement counted an advice twice if later ones were cleared first. | Clear in order: one long memo would stop all clearing. | The reader matches it with the view that overtook it. |
+| A freeze erased the limits of a rival change. | | It sets only the freeze, and the command repeats the rest. |
+| A replaced desk called a paid sale unpaid. | Claim again, which holds up payments at each poll. | Read the chain's head first. So a new request needs the operators too. |
+
 ## Left open
 
 - **Another device can miss a verdict for a moment.** An await answers from one operator's copy. Waiting for a majority would add a survey to every purchase, and an inquiry for each read would add a note. No money depends on it.

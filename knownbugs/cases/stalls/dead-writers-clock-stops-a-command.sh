@@ -16,7 +16,7 @@ command=$!
 sleep 1
 wire wallet.key "$([ -n "${CONTROL:-}" ] && echo 0 || echo 3)" <<'PY' || broken "the dead writer's claim failed"
 counter = int((time.time() + int(sys.argv[2])) * 1e6)
-assert Link(0).call(b"\4" + uint(counter) + uint(1), load_key(sys.argv[1]))[0] != PROBLEM
+assert Link(0).call(b"\4" + uint(counter) + uint(1) + b"\0", load_key(sys.argv[1]))[0] != PROBLEM
 PY
 kill -STOP $nodes
 exec 9<&-
