@@ -25,8 +25,9 @@ const (
 
 	// The node's own cores are filling. As they do, a longer tick keeps time free for a collection or a burst.
 	// It grows from the shortest to busyTick, between these shares of them.
+	// A write waits for about three ticks, so a longer one costs more than it frees. See journal/peak.md.
 	leastBusy, mostBusy = 0.3, 0.55
-	busyTick            = 4 * time.Millisecond
+	busyTick            = 2 * time.Millisecond
 
 	// Each tick may write to every sibling.
 	tickPerSibling = 250 * time.Microsecond

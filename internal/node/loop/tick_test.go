@@ -15,7 +15,7 @@ func TestANodeThatCanAffordItHasTheShortestTick(t *testing.T) {
 
 func TestEachStrainLengthensTheTickWithinItsLimit(t *testing.T) {
 	for s, limit := range map[strain]int64{
-		{nodes: 1, busy: 1.2}:        int64(4 * time.Millisecond),
+		{nodes: 1, busy: 1.2}:        int64(2 * time.Millisecond),
 		{nodes: 200}:                 int64(mostLinkedTick),
 		{nodes: 20, crowding: 1e3}:   int64(20 * crowdingPerNode),
 		{nodes: 1000, crowding: 1e3}: int64(longestTick),
