@@ -29,7 +29,7 @@ At the 135 µs of a direct note that alone would be 345 µs, so the goal leaves 
 | A teller with many notes in hand polls every 40 ms, and not 10. | 300 transitions and 300 fetches a second |
 | A wallet forgets an answer once it has fetched it. It used to search for it after clearing it. | 400 searches a second, with 20,000 wallets |
 | A peer answers a read's barrier from its feed, if the asker has followed that and the chain has not changed since. | Two of a fetch's three reads of the chain's record. That is under 1% with 20,000 wallets, and was a third of the loop in one profile with 400,000. |
-| The tick is 4 ms from 55% of the cores, and not from 80%. | 5%, 8% and 4% of the nodes' CPU, in one pair each without faults, with two lost, and of visits. The host starved the first two runs before it. |
+| The tick is 4 ms from 55% of the cores, and not from 80%. It was [later held to 2 ms](peak.md#the-tick-is-held-to-2-ms). | 5%, 8% and 4% of the nodes' CPU, in one pair each without faults, with two lost, and of visits. The host starved the first two runs before it. |
 | Clearing uses the page that the wallet has just read. | One fetch of 16 advices for each clearing. Not timed by itself. |
 
 A fixed spacing of 20 ms would make a program that pays one at a time five times slower. Only the node knows whether waiting saves anything, so the node sets it.

@@ -119,4 +119,75 @@ These are of `peak-two-lost`, in ms. The last three runs of 47dd3ee were in turn
 | 871c664 | 1,854*, 55, 83* | 1,361*, 102, 150* | 96*, 15, 19* |
 | 47dd3ee | 97*, 255, 83, 69, 74, 108* | 144*, 267, 150, 142, 125, 188* | 27*, 22, 23, 22, 22, 33* |
 
-**It is still worse than 871c664.** A calm second's p99 is now about 38 ms, against 20. The suspects are [the longer tick and the gathered payments](cheap-payments.md), which were never timed on this workload. The 255 is not traced.
+**It was still worse than 871c664.** A calm second's p99 was about 38 ms, against 20. The suspects were [the longer tick and the gathered payments](cheap-payments.md), which had not been timed on this workload. The 255 is not traced.
+
+## The tick is held to 2 ms
+
+The branch `try/tick-variants` has switches for each rule, and the script that ran them. "Old" is 871c664's tick, which is 1 ms at half busy and 4 ms from 80%. Payments gather for up to 20 ms unless a row says otherwise.
+Times are in ms. "Withheld" is the seconds of CPU that the host kept back during a run and its set-up. No run that ended had a violation.
+
+The host changed more between runs than the rules did. So the variants took turns of one second **inside one run,** with a fixed number of operators up. Each figure is the median of a variant's 8 to 10 seconds, and the CPU is their mean.
+`wallets-two-lost` had 30,000 wallets, and `visits` 20,000 at 6,000 a second.
+
+| run | withheld | tick | p50 | p99 | a node's cores |
+| --- | --- | --- | --- | --- | --- |
+| The peak, five up | 9 | 4 | 17.6 | 36 | 1.17 |
+| | | old | 11.5 | 31 | 1.30 |
+| | | **2** | 11.5 | 30 | 1.26 |
+| | | 2, gathering for 12 | 12.1 | 26 | 1.31 |
+| The peak, three up | 1 | 3 | 17.3 | 37 | 1.25 |
+| | | **2** | 14.6 | 34 | 1.33 |
+| | | 1.5 | 12.2 | 31 | 1.34 |
+| | | 2, with rounds 1 ms closer | 13.0 | 33 | 1.34 |
+| The peak, three up | 179 | 4 | 36.5 | 78 | 1.39 |
+| | | old | 39.8 | 81 | 1.41 |
+| | | **2** | 39.2 | 93 | 1.40 |
+| | | 2, gathering for 12 | 40.4 | 83 | 1.42 |
+| `wallets-two-lost`, three up | 121 | 4 | 94 | 249 | 1.58 |
+| | | **2** | 101 | 277 | 1.61 |
+| | | 2, gathering for 12 | 90 | 239 | 1.60 |
+| `visits`, three up | 8 | 4 | 44 | 72 | 1.92 |
+| | | **2** | 39 | 64 | 1.98 |
+| | | 2, gathering for 12 | 39 | 60 | 1.99 |
+
+**The tick was the median's whole rise.** Each millisecond of it costs an ack about three. The gathering is most likely the rest of the calm p99: 8 ms less took 4 off it, and in that run direct notes had a p99 of 27, and payments 40.
+
+We chose 2 ms. It gives back 2 to 3% of the nodes' CPU on the wallets' workloads, where 4 ms had saved 4 to 8%. On a starved host it was slightly behind 4 ms, by less than the seconds' spread.
+`versus` for 5 s saved 277,000 a second with either, in one starved pair, with a p99 of 1,444 at 2 ms and 801 at 4. A tick of 1.5 ms looked better still, but in one run only.
+
+The gathering stays. A shorter one helps calm seconds, which already meet the goal, and costs CPU, which the bad seconds lack. With none, both the median and the p99 were worse:
+
+| turns of 3 s, with 6 seconds for each variant | withheld | median p50 / p99 |
+| --- | --- | --- |
+| The peak, five up | 46 | 4: 20/44. Old: 15/35. Old, no gathering: 19/52. 1, gathering for 12: 14/39. |
+| The peak, three up | 36 | 4: 26/56. Old: 20/43. Old, no gathering: 27/55. 1, gathering for 12: 23/58. |
+| The peak, three up | 15 | 1: 21/47. Gathering for 12, with 2: 23/51; with 4, but sockets read each 1: 19/47; with 1 and closer rounds: 20/42. |
+| `wallets-two-lost`, three up | 6 | 4: 66/193. Old: 70/161. Gathering for 12, with 2: 62/136; with 4, but sockets read each 1: 64/167. |
+
+### Whole runs
+
+| workload | variant | withheld | worst window | longest stall | median ack |
+| --- | --- | --- | --- | --- | --- |
+| `peak-two-lost` | 871c664 | 22 | 92 | 203 | 20 |
+| | 4 | 21 | 71 | 158 | 22 |
+| | old | 3 | 186 | 338 | 25 |
+| | old, gathering for 12 | 8 | 82 | 146 | 21 |
+| | old, with rests between pages four times as long | 1 | 58 | 105 | 17 |
+| | **2** | 10 | 73 | 146 | 19 |
+| The same, in turn | 871c664 | 396, 120, 113 | 21,482, 141, 133 | 2,892, 245, 350 | 643, 31, 30 |
+| | **2, as kept** | 256, 95, 111 | 3,977, 148, 120 | 1,543, 242, 254 | 96, 36, 39 |
+| `pay-run` | old | 67 | 4,138 | 908 | 260 |
+| | **2** | 1 | 1,360 | 849 | 169 |
+| `wallets-two-lost`, whole | old | 124 | 5,809 | 2,532 | 128 |
+
+**The worst window still misses 50 ms, and these runs show no gain in it.** It was level with 871c664's, but the only runs in turn were starved. The longer rests had the quietest host, and would slow a return, so they were not kept.
+
+Six more runs of mixed variants met a host that was far slower, and compare nothing. One did not end in 200 s. Three of the peak had 1,272, 130 and 78 s withheld: the first two left 864,483 and 4,541 notes unacknowledged, and the third had a worst window of 6,231.
+`wallets-two-lost` left 17,362, with 433 s withheld. `visits` had a worst window of 4,519, with 194.
+
+### What the worst windows are made of
+
+- **The peak's follow the nodes' collections.** A node makes 170 MB of garbage a second beside 160 that live, and collects every 3 s. In the whole run with 2 ms and 10 s withheld, those nine seconds had a median p99 of 73, and the others 42.
+  The freeze and the return each fell in such a second. No source of garbage but the frames' buffers is over a twentieth, in a small run. More memory was not tried.
+- **`pay-run` is not the tick's doing.** In the payday the loop was 76 to 88% busy, with turns of up to 56 ms. A sync took 6 to 12 ms, and with 426 MB live a node collected up to twice a second.
+- **`wallets-two-lost` fills its nodes.** From the return on, the busiest that stayed used 1.8 of its 2 cores, its loop was 68 to 80% busy, and with 360 MB live it collected in more than every other second. That run was starved, so the 702 ms is still not traced.
