@@ -28,6 +28,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/nodeconf"
 	"noterelay.example/noterelay/internal/node/web"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
@@ -74,14 +75,24 @@ func TestAddedNodeTakesItsShareAndRetires(t *testing.T) {
 
 	ports, err := devnet.FreeAddresses(t.Context(), 4)
 	try.OK(t, err)
-	add := func(join, listen string) *process {
-		return n.start("node", "add", "--dir", "added", "--key", "net/operators/0/operator.key", "--network", "net/network.toml",
-			"--join", join, "--listen", listen, "--gossip", ports[1], "--admin", ports[2])
+	add := func(join, listen string, flags ...string) *process {
+		return n.start(append([]string{
+			"node", "add", "--dir", "added", "--key", "net/operators/0/operator.key", "--network", "net/network.toml",
+			"--join", join, "--listen", listen, "--gossip", ports[1], "--admin", ports[2],
+		}, flags...)...)
 	}
 	add(ports[3], ports[0]).wait().exits(2, "--join")
 	add(n.settings(0).Gossip.Address, n.settings(0).Listen.Address).wait().exits(2, "--listen")
-	added := add(n.settings(0).Gossip.Address, ports[0])
+	sibling, counters := n.settings(0).Gossip.Address, t.TempDir()
+	add(sibling, ports[0], "--archive", "s3://bucket").wait().exits(2, "--archive")
+	add(sibling, ports[0], "--archive", "added/data/store/old").wait().exits(2, "inside the store")
+	add(sibling, ports[0], "--durable-counter", counters).wait().exits(2, "add --never-restored")
+	added := add(sibling, ports[0], "--archive", "history", "--durable-counter", counters, "--never-restored")
 	serves(3)
+	settings, err := nodeconf.Load(filepath.Join(n.home, "added/node.toml"))
+	try.OK(t, err)
+	equal(t, "its archive", settings.Archive, filepath.Join(n.home, "history"))
+	equal(t, "its counter", settings.DurableCounter, counters)
 
 	n.run("node", "retire", "--config", "added/node.toml").exits(0, "Shards still on this node")
 	n.run("node", "ready", "--config", "added/node.toml", "--timeout", "0").exits(1, "retired")

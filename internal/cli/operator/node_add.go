@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"noterelay.example/noterelay/internal/archive"
 	"noterelay.example/noterelay/internal/cli/command"
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/node"
@@ -32,11 +33,16 @@ Later, start it with 'noterelay node run --config FOLDER/node.toml'.`,
 	cmd.Flags().StringVar(&config.Network, "network", "", "the network `file` (required)")
 	cmd.Flags().Var(&config.Join[0], "join", "the gossip address of one of the operator's running nodes (required)")
 	cmd.Flags().Var(&config.Advertise, "advertise", "what other operators dial (default --listen)")
+	cmd.Flags().StringVar(&config.Archive, "archive", "", "the `place` for old history: a folder, or a bucket such as https://HOST/BUCKET (default in the data folder)")
+	counter, neverRestored := addCounterFlags(cmd)
 	command.Require(cmd, "key", "network", "join")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		path := filepath.Join(*dir, nodeConfigName)
 		if err := command.MakeRoomFor(*dir, path); err != nil {
 			return fmt.Errorf("%w, or start that node with 'noterelay node run --config %s'", err, path)
+		}
+		if err := chooseStorage(config, *dir, *counter, *neverRestored); err != nil {
+			return err
 		}
 		if err := completeAddedNode(cmd, config); err != nil {
 			return err
@@ -54,6 +60,29 @@ Later, start it with 'noterelay node run --config FOLDER/node.toml'.`,
 		return RunNode(cmd, path, func(*node.Config) {})
 	}
 	return cmd
+}
+
+// chooseStorage checks the durable counter and the archive that the flags name, and makes their paths absolute.
+func chooseStorage(config *nodeconf.File, dir, counter string, neverRestored bool) (err error) {
+	chosen := node.Config{Data: config.Data, Archive: config.Archive}
+	if !filepath.IsAbs(chosen.Data) {
+		if chosen.Data, err = filepath.Abs(filepath.Join(dir, chosen.Data)); err != nil {
+			return err
+		}
+	}
+	if err := chooseCounter(&chosen, counter, neverRestored); err != nil {
+		return command.FlagError("durable-counter", err)
+	}
+	if chosen.Archive != "" && !archive.IsURL(chosen.Archive) {
+		if chosen.Archive, err = filepath.Abs(chosen.Archive); err != nil {
+			return err
+		}
+	}
+	if setting, err := chosen.Check(); err != nil && setting == "archive" {
+		return command.FlagError(setting, err)
+	}
+	config.DurableCounter, config.Archive = chosen.DurableCounter, chosen.Archive
+	return nil
 }
 
 // completeAddedNode finds mistakes before anything is written.

@@ -36,8 +36,7 @@ acknowledged notes, so choose one only if no backup or snapshot includes its vol
 	}
 	nodes := cmd.Flags().Int("nodes", 1, "how many nodes the operator starts with; the same for each of them")
 	ifNew := cmd.Flags().Bool("if-new", false, "do nothing if the mark is there; for a step that runs before every start")
-	counter := cmd.Flags().String("durable-counter", "", "keep the write counter in this `folder`, on a volume of its own; it is saved in the configuration")
-	neverRestored := cmd.Flags().Bool("never-restored", false, "state that no backup, snapshot or restore will ever include that folder")
+	counter, neverRestored := addCounterFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		_, config, err := loadNode(cmd, *path)
 		if err != nil {
@@ -84,6 +83,11 @@ acknowledged notes, so choose one only if no backup or snapshot includes its vol
 		return command.Emit(cmd, map[string]any{"data_dir": config.Data, "created": !begun}, text)
 	}
 	return cmd
+}
+
+func addCounterFlags(cmd *cobra.Command) (folder *string, neverRestored *bool) {
+	return cmd.Flags().String("durable-counter", "", "keep the write counter in this `folder`, on a volume of its own; it is saved in the configuration"),
+		cmd.Flags().Bool("never-restored", false, "state that no backup, snapshot or restore will ever include that folder")
 }
 
 // chooseCounter gives a configuration the durable counter that the flags name, if they name one.
