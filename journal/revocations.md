@@ -43,6 +43,12 @@ A chain would also have ordered these, so that two drafts could not get two sign
 file alone, so the signatures must count wherever they are shown, and the absent operator could still add the third to either. Only a new form of handover, certified by voters, would end that.
 Having `seat sign` refuse while a rival has two signatures was rejected too: any two operators could then veto every handover. So that stall remains, and one draft must be agreed before anyone signs.
 
+## A node that nobody told
+
+Revocations were offered only to one contact at each other operator, and to live siblings. A node that was nobody's contact, and was cut from both its sibling and the issuer,
+was never told. It saved 52 to 65 notes for the token in each of three runs. Now a node also offers them to the other holders of its shards. A node needs those to save any note,
+and has links to them already. The same cuts then saved none (one run).
+
 ## What remains
 
 - A node that is already serving hears of a revocation from its neighbours. One that was cut off can take the token's notes until the next offer, at most 2 s after its links return.

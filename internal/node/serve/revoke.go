@@ -60,7 +60,7 @@ func (s *Server) Guard(ctx context.Context) error {
 			awaited = nil
 		case <-neighbours.C:
 			nodes := s.Cluster.Neighbours()
-			s.Loop.Post(func(core *protocol.Core) { core.Access().SetNeighbours(nodes) })
+			s.Loop.Post(func(core *protocol.Core) { core.Access().SetNeighbours(core.Access().WithPartners(nodes)) })
 			neighbours.Reset(neighboursEvery)
 		}
 	}

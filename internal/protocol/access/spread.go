@@ -26,6 +26,19 @@ func (a *Access) SetNeighbours(nodes []wire.NodeID) {
 	}
 }
 
+// WithPartners adds to some nodes the other operators' holders of the shards that this one votes in.
+// A node saves no note without a majority of those, so it is then told even if it hears nobody else.
+func (a *Access) WithPartners(nodes []wire.NodeID) []wire.NodeID {
+	for s := range a.h.Shards {
+		for operator := range a.h.Operators() {
+			if partner := a.h.Home(operator, s.ID); s.Current() && a.h.Others(operator) && !slices.Contains(nodes, partner) {
+				nodes = append(nodes, partner)
+			}
+		}
+	}
+	return nodes
+}
+
 func (a *Access) spreadSoon() {
 	if len(a.entries) > 0 {
 		a.bout++

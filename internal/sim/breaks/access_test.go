@@ -11,6 +11,8 @@ var revocations = []breakage{
 		edit{"protocol/access/poll.go", " && life.voted >= life.newest", ""}),
 	broken("a revocation is confirmed before its fsync", "TestAHungDiskHoldsUpNoRevocationAndConfirmsNone", "only what is durable",
 		edit{"protocol/access/exchange.go", "a.h.SendNode(from,", "a.h.SendUnsynced(from,"}),
+	broken("a shard's holders tell each other nothing", "TestANodeThatIsNobodysContactHearsFromItsPartners", "a node that can save notes",
+		edit{"protocol/access/spread.go", "s.Current() && a.h.Others(operator)", "false"}),
 	broken("handovers stay out of the store", "TestAHandoverOutlivesItsFile", "the store has the handover",
 		edit{"protocol/access/access.go", "return a.h.Net.Generation() > a.handovers", "return false"}),
 }

@@ -162,6 +162,21 @@ func TestAHungDiskHoldsUpNoRevocationAndConfirmsNone(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsNobodysContactHearsFromItsPartners(t *testing.T) {
+	s := stage{scene.New(t, sim.Config{Nodes: 2, Shards: 2}), t}
+	apart := s.Node(4, 1)
+	for _, node := range []*sim.Node{s.Node(4, 0), s.Node(0, 0), s.Node(0, 1)} {
+		s.Cut(node, apart)
+		s.Cut(apart, node)
+	}
+	for _, node := range s.All() {
+		node.Steer(func(core *protocol.Core) { core.Access().SetNeighbours(core.Access().WithPartners(nil)) })
+	}
+	r := s.revoke(s.N[0])
+	s.Run(ages)
+	s.want(r.spread.Safe && apart.Core.Access().Has(r.name), "a node that can save notes bars the token")
+}
+
 func TestLongListsSpreadThroughNeighboursAndThenRest(t *testing.T) {
 	s, n := five(t)
 	each(crash, n[2], n[3], n[4])
