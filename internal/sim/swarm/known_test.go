@@ -2,6 +2,7 @@ package swarm_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"noterelay.example/noterelay/internal/sim/swarm"
@@ -31,7 +32,7 @@ var (
 		"two-ailing/7 aim":     "the worst p99: 409.521353ms, which is over 300ms",
 		"two-ailing/8 aim":     "the worst p99: 399.855959ms, which is over 300ms",
 	}
-	unrecoveredSeeds = []uint64{}
+	unrecoveredSeeds = []uint64{56360}
 )
 
 // judge fails a test for a miss that is not the known one, and for a known one that does not show.
@@ -57,5 +58,16 @@ func TestSeedsThatAreKnownToRecoverSlowly(t *testing.T) {
 				t.Error("it recovers in time, so take it off the list")
 			}
 		})
+	}
+}
+
+// Expected to fail: a node that has forgotten a sibling claims its shard until that gives up, and another of the three operators has lost its disk.
+func TestKnownAForgottenSiblingCountsAsALostDisk(t *testing.T) {
+	t.Parallel()
+	switch err := swarm.Run(90350, nil).Err; {
+	case err == nil:
+		t.Error("writes resume: either the known issue is fixed, or the seeds were drawn anew")
+	case !strings.Contains(err.Error(), "no progress after repair"):
+		t.Error(err)
 	}
 }
