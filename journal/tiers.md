@@ -90,6 +90,21 @@ It also found that with every archive down, one repeat of an old note held up it
 So a bit in the cursor says that the pass has left something out, and such a pass never reports its end. Clients then went from one operator to the next until their time was up, and called the network busy.
 They now end with what the last operator said.
 
+## History that does not fit
+
+A node sizes a shard by its store alone. So a new node with 60 MiB free and a reserve of 40 took a shard with 43 MiB of history, and copied that into
+an archive on the same volume. It then declined about 100 of 200 notes, in all its shards. Packs are never deleted, so consuming could not mend it.
+
+| option | verdict |
+| --- | --- |
+| Count archived bytes in a shard's size | The best, and not built. Packs mix shards, nothing counts their bytes by shard, and a taker with a shared archive copies none. |
+| Have the archive's folder leave the store's reserve | A low disk could no longer tier its own store, which is how it frees room. |
+| Fetch nothing that is owed while the disk is low | Too late, since a low disk already declines notes. It would also stop the repair of a lost archive. |
+| Copy a moving shard's history only down to 1.25 reserves | Chosen. The source has that history and serves the shard meanwhile, so waiting risks nothing. |
+
+On the same processes the new node then copied 10 MiB and kept 49 free. That one shard stayed with its source, and 200 of 200 notes were saved (one run).
+`node ready` fails on the new node for as long as the move waits. A node that votes in a shard still fetches all its history, so replacing a silent node can use up the reserve.
+
 ## The exact state
 
 Built and on by default: the folder and the bucket, packs, dropping and pruning, reads that go through, owed history, the owner's mark, dead lanes, and the figures. An existing store tiers itself in the background.

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
@@ -39,10 +40,23 @@ func (cfg Config) checkArchive() error {
 	return nil
 }
 
-func (cfg Config) tiers() (host.Tiers, error) {
+// roomForHistory takes it that any folder may share the data's volume. One that does not uses up none of the room.
+func (cfg Config) roomForHistory(d disk.Config) int64 {
+	if archive.IsURL(cfg.Archive) {
+		return math.MaxInt64
+	}
+	room, err := d.Surplus()
+	if room <= 0 && err == nil { // the disk's own watcher reports an error
+		d.Log.Warn("the disk has no room for a shard's history, so its move waits; grow the disk, or move the archive")
+	}
+	return room
+}
+
+func (cfg Config) tiers(d disk.Config) (host.Tiers, error) {
 	bucket, err := archive.Open(cfg.archivePlace())
 	return host.Tiers{
 		Bucket: bucket, Window: cmp.Or(cfg.HotWindow, tier.DefaultWindow), Boot: time.Now().Add(cfg.ClockShift),
 		Run: tier.Run, Pinned: tier.Pinned, BaseIDs: tier.BaseIDs, PackBytes: int(min(tier.PackBytes, cfg.ownMemory()/32)),
+		Room: func() int64 { return cfg.roomForHistory(d) },
 	}, err
 }

@@ -78,7 +78,7 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 	defer func() { err = errors.Join(err, d.Close(err)) }()
 	rules := cfg.forProtocol(d)
 	rules.Revoked = new(access.List)
-	rules.Tiers, err = cfg.tiers()
+	rules.Tiers, err = cfg.tiers(d.Config)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -65,6 +66,7 @@ type Archive struct {
 	Files   Files
 	Down    bool          // every call fails
 	Garbles bool          // it damages the packs that it is given
+	Cramped bool          // its volume is the store's, and has little more than the reserve left
 	Delay   time.Duration // of an errand, at most, besides the usual
 }
 
@@ -109,9 +111,16 @@ func (b bucket) List(folder string) (map[string]uint64, error) {
 func (n *Node) tiers() host.Tiers {
 	nth := int(n.ID.Operator)
 	return host.Tiers{
-		Bucket: bucket{n}, Beside: n.beside, Window: n.w.HotWindow, Boot: dawn.Add(n.w.Now),
+		Bucket: bucket{n}, Beside: n.beside, Room: n.roomForHistory, Window: n.w.HotWindow, Boot: dawn.Add(n.w.Now),
 		Run: uint64(1 + nth%2), Pinned: uint64(nth % 3), BaseIDs: int(nth % 4), PackBytes: [...]int{1 << 20, 4 << 10}[nth/2%2],
 	}
+}
+
+func (n *Node) roomForHistory() int64 {
+	if n.Archive.Cramped {
+		return 0
+	}
+	return math.MaxInt64
 }
 
 // beside does an errand at one moment, and tells the node at a later one. A crash may come between.

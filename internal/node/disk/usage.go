@@ -15,6 +15,12 @@ func (d Config) Usage() (used, spare int64, err error) {
 	return d.size(folder) - d.size(filepath.Join(folder, store.BallastFile)), int64(usage.AvailBytes) - int64(reserveOf(usage.TotalBytes)), err
 }
 
+// Surplus returns how many bytes can be taken for good. That leaves the reserve, and a quarter as much for new notes.
+func (d Config) Surplus() (int64, error) {
+	usage, err := d.FS.GetDiskUsage(d.Data)
+	return int64(usage.AvailBytes) - int64(reserveOf(usage.TotalBytes)/4*5), err
+}
+
 // TablesByShard returns about how many bytes each shard has in the store's tables.
 func (d *Disk) TablesByShard() map[format.Shard]uint64 {
 	sizes := map[format.Shard]uint64{}

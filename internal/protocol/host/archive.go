@@ -12,6 +12,8 @@ type Tiers struct {
 	Bucket pack.Bucket
 	// Beside runs work off the loop, and then gives done to the Core as input.
 	Beside func(work, done func())
+	// Room returns how many more bytes of history a move may bring, before the store would run short.
+	Room func() int64
 
 	Window time.Duration // history stays in the store for one to two of these; with 0 nothing leaves it
 	Boot   time.Time     // when the Core's clock read 0

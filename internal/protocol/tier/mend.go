@@ -2,6 +2,7 @@ package tier
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
@@ -27,6 +28,7 @@ type mending struct {
 	lapped  bool // it has come to the end of the list
 	storing bool
 	gained  bool // some history, with no pack
+	room    func() int64
 }
 
 // A debt is what is being fetched of one chain.
@@ -51,7 +53,7 @@ type question struct {
 	answered func(*wire.Past) // or nil
 }
 
-func (k *Keeper) mend() { (&mending{Keeper: k}).fill() }
+func (k *Keeper) mend() { (&mending{Keeper: k, room: sync.OnceValue(k.h.Tiers.Room)}).fill() }
 
 func (m *mending) full() bool { return m.bytes >= m.h.Tiers.PackBytes }
 
@@ -138,10 +140,19 @@ func (d *debt) step() (cost int) {
 		d.chains.Block(d.name, d.next, d.take)
 	case from.shared:
 		d.ask(from, d.name, d.next, d.share)
+	case d.mayWait() && int64(d.bytes) >= d.room():
+		d.sources = nil
+		d.soon()
 	default:
 		d.ask(from, d.name, d.next, func(m *wire.Past) { d.take(blockOf(m)) })
 	}
 	return d.bytes - before
+}
+
+// mayWait reports whether the shard is still on its way from a sibling, which serves it until nothing is owed.
+func (d *debt) mayWait() bool {
+	_, moving := d.lenders[d.shard.ID]
+	return moving && !d.shard.Current()
 }
 
 func blockOf(m *wire.Past) *pack.Block {

@@ -27,6 +27,8 @@ var tiers = []breakage{
 		edit{"protocol/chain/tidy.go", "return !t.recent[id]", "return true"}),
 	broken("the horizon passes a note that waits", "TestABacklogAndTheFutureStayAboveTheHorizon", "cannot read that far back",
 		edit{"protocol/chain/tidy.go", "min(t.below, c.oldestWaiting())", "t.below"}),
+	broken("a move copies history into the reserve", "TestAMoveWaitsForRoomForItsHistory", "the history stays owed",
+		edit{"protocol/tier/mend.go", "return moving && !d.shard.Current()", "return moving && false"}),
 	broken("a pack is not read back", "TestNothingIsDroppedForAPackThatDoesNotReadBack", "history lost",
 		edit{"protocol/pack/write.go", "err = a.Verify(p)", ""}),
 	broken("a pack that is gone is not missed", getsItBack, "it owes the chain",

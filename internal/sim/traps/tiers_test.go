@@ -364,6 +364,35 @@ func TestAShardMovesWithItsArchivedHistory(t *testing.T) {
 	p.remembers(heir)
 }
 
+func TestAMoveWaitsForRoomForItsHistory(t *testing.T) {
+	p, n := withPast(t, sim.Config{Nodes: 2})
+	heir := p.Node(0, 1)
+	heir.Archive.Cramped = true
+	move(n[0], heir)
+	p.Run(ages)
+	p.want(heir.Core.Archive().Owed > 0 && votes(n[0]), "the history stays owed, and the source serves")
+	p.remembers(n[0])
+	heir.Archive.Cramped = false
+	p.untilVoting(heir)
+	p.remembers(heir)
+}
+
+func TestACrampedNodeSharesTiersAndMendsItsArchive(t *testing.T) {
+	p, n := withPast(t, sim.Config{Nodes: 2})
+	heir := p.Node(0, 1)
+	n[0].Archive.Cramped, heir.Archive = true, n[0].Archive
+	earlier := p.owner.Last.Number
+	p.grow(p.owner, 6)
+	p.untilCold(p.owner, earlier+1)
+	move(n[0], heir)
+	p.untilVoting(heir)
+	n[0].Erase(0)
+	heir.Archive.Files = sim.Files{}
+	p.Run(ages)
+	p.want(heir.Core.Archive().Owed == 0, "a voter gets its history back")
+	p.remembers(heir)
+}
+
 // A frozen replica has no epoch, and so cannot speak to other operators about its shard.
 func TestAFrozenSourceThatLosesItsArchiveStillHandsOver(t *testing.T) {
 	p, n := withPast(t, sim.Config{Nodes: 2})
