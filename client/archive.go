@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"noterelay.example/noterelay/client/internal/archive"
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/ledger"
@@ -104,7 +105,7 @@ func (s shelf) hashOf(storeKey string) uint64 {
 
 // lasting reports whether a key of the store is of a record that is written once, and kept for ever.
 func lasting(storeKey string) bool {
-	key, inRegister := strings.CutPrefix(storeKey, recordPrefix)
+	key, inRegister := strings.CutPrefix(storeKey, layout.RecordPrefix)
 	return !inRegister || lastingRecord(key)
 }
 
@@ -138,7 +139,7 @@ func (s shelf) extend(tail *archive.Tail, l *legacy, horizon slip.Time) {
 	tail.Number = l.to
 	expired := [2]string{money.VerdictTable, money.VerdictsFrom(horizon)}
 	for _, e := range l.entries {
-		key, inRegister := strings.CutPrefix(e.Key, recordPrefix)
+		key, inRegister := strings.CutPrefix(e.Key, layout.RecordPrefix)
 		live := !lasting(e.Key)
 		if !live {
 			tail.Lasting = append(tail.Lasting, archive.Entry{Hash: s.hashOf(e.Key), Number: l.to})

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
 	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/client/internal/mailbox"
 	"noterelay.example/noterelay/internal/clientcore/pool"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/seal"
@@ -108,7 +108,7 @@ func (c *Client) ask(ctx context.Context, r *request) reply {
 	result := p.result()
 	if result.answer != nil {
 		if r.kind != KindOrder || result.answer.Advice != nil { // or it is in no mailbox of the key's
-			c.answers.add(r.key.Address(), result.answer.ID)
+			c.answers.Add(r.key.Address(), result.answer.ID)
 		}
 		result.err = nil
 	} else {
@@ -177,7 +177,7 @@ func (p *petition) chase(ctx context.Context) {
 		}
 		read := 0
 		_, err := p.client.skim(ctx, p.mailbox, skimBytes, func(page *wire.Page) {
-			read += sizeOf(page)
+			read += mailbox.SizeOf(page)
 			p.take(page)
 		})
 		if read >= crowdedBytes && len(p.aborts) > 1 && ctx.Err() == nil {
@@ -209,6 +209,7 @@ func (p *petition) conclude(answer *Incoming) {
 	p.end()
 }
 
+// notesOf returns the wanted notes of a page.
 func notesOf(page *wire.Page, wanted func(*Note) bool) (notes []*Note) {
 	for i := range page.Runs {
 		for j := range page.Runs[i].Notes {
@@ -220,47 +221,15 @@ func notesOf(page *wire.Page, wanted func(*Note) bool) (notes []*Note) {
 	return notes
 }
 
-// lastAnswers has the answers that a client has just had. One may not be on a majority yet, so a fetch could miss it.
-type lastAnswers struct {
-	mu   sync.Mutex
-	list []lastAnswer
-}
-
-type lastAnswer struct {
-	to Address
-	id NoteID
-	at time.Time
-}
-
-const maxLastAnswers = 16
-
-func (l *lastAnswers) add(to Address, id NoteID) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.list = append(l.list[max(len(l.list)+1-maxLastAnswers, 0):], lastAnswer{to, id, time.Now()})
-}
-
-func (l *lastAnswers) of(to Address) []lastAnswer {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(l.list), func(a lastAnswer) bool { return a.to != to || time.Since(a.at) >= wire.DoubtAfter })
-}
-
-func (l *lastAnswers) forget(answers ...lastAnswer) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.list = slices.DeleteFunc(l.list, func(a lastAnswer) bool { return slices.Contains(answers, a) })
-}
-
 // awaitOwnAnswers returns once a fetch will find the answers that this client has just had for a key, so that it reads its own writes.
 func (c *Client) awaitOwnAnswers(ctx context.Context, to Address) {
-	list := c.answers.of(to)
+	list := c.answers.Of(to)
 	for _, a := range list {
-		for wait := time.Millisecond; time.Since(a.at) < wire.DoubtAfter; wait *= 2 {
-			if fate, err := c.search(ctx, to, a.id, payer{}); fate != Unknown || err != nil || !pause.For(ctx, wait) {
+		for wait := time.Millisecond; time.Since(a.At) < wire.DoubtAfter; wait *= 2 {
+			if fate, err := c.search(ctx, to, a.ID, payer{}); fate != Unknown || err != nil || !pause.For(ctx, wait) {
 				break // the fetch will meet an error too
 			}
 		}
 	}
-	c.answers.forget(list...)
+	c.answers.Forget(list...)
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
@@ -15,9 +16,6 @@ import (
 
 // Operators that resume from old disks can lose committed transitions, and others then take their numbers. A folder that
 // has a lost one is astray: its ids and its debts are not the chain's, and reading on from its number would not mend them.
-
-// reachKey holds the furthest transition that the register has read towards. A standby's is past its head.
-const reachKey = "j"
 
 // Lacks reports whether key's chain lacks a transition that was committed, given its number and hash. Only operators
 // that resumed from old disks lose one. A state folder that has such a transition is then no guide to what was paid.
@@ -83,9 +81,9 @@ func (b *book) lastUnhashed() ([]ledger.PastPayout, error) {
 		return nil, nil
 	}
 	last := map[bool]ledger.PastPayout{} // by whether it refuses
-	err := scan(b.store, payoutPrefix, func(_ string, value []byte) error {
+	err := layout.Scan(b.store, layout.PayoutPrefix, func(_ string, value []byte) error {
 		var payout ledger.PastPayout
-		err := decodeRecord(value, payout.Code)
+		err := layout.Decode(value, payout.Code)
 		if payout.Number > max(hashed, last[payout.Refuses()].Number) {
 			last[payout.Refuses()] = payout
 		}
@@ -161,7 +159,7 @@ func (b *book) reachFor(net *Network, h *Header) {
 func (b *book) putReach() statestore.Edit {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return put(reachKey, b.codeReach)
+	return layout.Put(layout.ReachKey, b.codeReach)
 }
 
 func (b *book) codeReach(c *codec.Coder) {

@@ -8,6 +8,7 @@ import (
 	"iter"
 
 	"noterelay.example/noterelay/client/internal/crumb"
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
@@ -156,7 +157,7 @@ func (w *Writer) withNotes(id string, r Result) Settlement {
 	notes, err := w.inheritedNotes(id)
 	if err == nil && notes == nil {
 		var e entry
-		_, err = get(w.book.store, idPrefix+id, e.code)
+		_, err = layout.Get(w.book.store, layout.IDPrefix+id, e.code)
 		if e.number > 0 && e.note == r.NoteID {
 			notes = append([]NoteID{e.note}, e.further...)
 		}
@@ -173,7 +174,7 @@ func (w *Writer) inheritedNotes(id string) (notes []NoteID, err error) {
 	for {
 		var paid ledger.PastPayout
 		key := batchKey(w.client.net, id, len(notes))
-		found, err := get(w.book.store, payoutPrefix+string(key[:]), paid.Code)
+		found, err := layout.Get(w.book.store, layout.PayoutPrefix+string(key[:]), paid.Code)
 		if err != nil {
 			return nil, err
 		} else if !found {

@@ -1,13 +1,12 @@
 package client
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"sync/atomic"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/register"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format"
@@ -15,28 +14,6 @@ import (
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/wire"
 )
-
-// The keys of a writer's store.
-const (
-	headKey     = "h" // a committed event, without its notes
-	bookmarkKey = "b"
-	trimmedKey  = "t"
-	eventPrefix = "e" // and a number: an event, written before its transition is sent
-	draftPrefix = "p" // and a number past the head: the signed transition
-	idPrefix    = "k" // and an idempotency key: an entry
-
-	recordPrefix = "R" // and a key of the register: its value, as the chain has it
-	inheritedKey = "i" // the number up to which the register and all payouts are stored, if that is past the head
-
-	gapKey        = "g" // the transitions whose lasting records are not stored yet, in spite of that number
-	unarchivedKey = "a" // about the weight of a desk's transitions since its last archive
-	youngKey      = "Y" // which generation takes a teller's lasting records
-	olderKey      = "O" // how far the other reaches
-)
-
-func numbered(prefix string, number uint64) string {
-	return string(binary.BigEndian.AppendUint64([]byte(prefix), number))
-}
 
 // A book is a writer's stored state. A commit costs no write of its own: the
 // head goes out with the next one, since the chain can always tell it again.
@@ -57,7 +34,7 @@ type book struct {
 
 	mu       sync.Mutex
 	last     *Event
-	reach    Leaf          // see reachKey
+	reach    Leaf          // see ReachKey
 	advanced chan struct{} // closed when last changes; nil if nobody asked
 }
 
@@ -74,7 +51,7 @@ func (e *entry) code(c *codec.Coder) {
 	e.fingerprint.Code(c)
 	e.note.Code(c)
 	codec.Uint(c, &e.number)
-	c.Text(&e.reason, anyLength)
+	c.Text(&e.reason, layout.AnyLength)
 	if c.More() || len(e.further) > 0 {
 		codec.List(c, &e.further, MaxBatch)
 	}
@@ -83,10 +60,10 @@ func (e *entry) code(c *codec.Coder) {
 // openBook returns the book, and the transitions that were not known to be committed.
 func openBook(s statestore.Store, partition Address) (*book, []*pending, error) {
 	b := &book{store: s, last: &Event{Header: Header{Partition: partition}}}
-	_, headErr := get(s, headKey, b.last.code)
-	_, reachErr := get(s, reachKey, b.codeReach)
-	trimmed, err := b.number(trimmedKey)
-	unarchived, weightErr := b.number(unarchivedKey)
+	_, headErr := layout.Get(s, layout.HeadKey, b.last.code)
+	_, reachErr := layout.Get(s, layout.ReachKey, b.codeReach)
+	trimmed, err := b.number(layout.TrimmedKey)
+	unarchived, weightErr := b.number(layout.UnarchivedKey)
 	if err := errors.Join(headErr, reachErr, err, weightErr, b.gap.load(s), b.forgetting.open(s)); err != nil {
 		return nil, nil, err
 	}
@@ -99,10 +76,10 @@ func openBook(s statestore.Store, partition Address) (*book, []*pending, error) 
 	var pipeline []*pending
 	for number := b.stored + 1; ; number++ {
 		p := &pending{Event: new(Event), signed: new(format.Transition)}
-		if found, err := get(s, numbered(draftPrefix, number), p.signed.Code); err != nil || !found {
+		if found, err := layout.Get(s, layout.Numbered(layout.DraftPrefix, number), p.signed.Code); err != nil || !found {
 			return b, pipeline, err
 		}
-		if found, err := get(s, numbered(eventPrefix, number), p.code); err != nil || !found {
+		if found, err := layout.Get(s, layout.Numbered(layout.EventPrefix, number), p.code); err != nil || !found {
 			return nil, nil, errors.Join(err, errMissingEvent(number))
 		}
 		p.signed.Consumed = p.consumed()
@@ -111,31 +88,13 @@ func openBook(s statestore.Store, partition Address) (*book, []*pending, error) 
 }
 
 func (b *book) openRegister() error {
-	inherited, err := b.number(inheritedKey)
+	inherited, err := b.number(layout.InheritedKey)
 	if err != nil {
 		return err
 	}
 	b.inherited = max(inherited, b.stored)
-	b.register, err = register.Open(storedRecords{b.store}, b.inherited)
+	b.register, err = register.Open(layout.Records{Store: b.store}, b.inherited)
 	return err
-}
-
-// storedRecords is the register's part of a store.
-type storedRecords struct{ store statestore.Store }
-
-func (s storedRecords) Get(key string) ([]byte, error) { return s.store.Get(recordPrefix + key) }
-
-func (s storedRecords) GetAll(keys []string) ([][]byte, error) {
-	prefixed := make([]string, len(keys))
-	for i, key := range keys {
-		prefixed[i] = recordPrefix + key
-	}
-	return s.store.GetAll(prefixed)
-}
-
-func (s storedRecords) Next(from, to string) (string, []byte, error) {
-	key, value, err := s.store.Next(recordPrefix+from, recordPrefix+to)
-	return strings.TrimPrefix(key, recordPrefix), value, err
 }
 
 func errMissingEvent(number uint64) error {
@@ -174,22 +133,22 @@ func (b *book) write(edits ...statestore.Edit) error {
 func (b *book) writeLocked(edits []statestore.Edit) error {
 	head, _ := b.head()
 	if head.Number > b.stored {
-		edits = append(edits, put(headKey, head.code))
+		edits = append(edits, layout.Put(layout.HeadKey, head.code))
 		if head.Account != (Hash{}) {
-			edits = append(edits, putNumber(unarchivedKey, b.unarchived.Load()))
+			edits = append(edits, layout.PutNumber(layout.UnarchivedKey, b.unarchived.Load()))
 		}
 		if b.keepsNoEvents.Load() {
-			edits = append(edits, putNumber(trimmedKey, head.Number))
+			edits = append(edits, layout.PutNumber(layout.TrimmedKey, head.Number))
 		}
 		for number := b.stored + 1; number <= min(head.Number, b.stored+2*wire.MaxPipeline); number++ {
-			edits = append(edits, statestore.Edit{Key: numbered(draftPrefix, number)})
+			edits = append(edits, statestore.Edit{Key: layout.Numbered(layout.DraftPrefix, number)})
 		}
 	}
 	// The register is read after the head, and learns of a commit before it. So it is never stored behind the head.
 	return b.register.Flush(func(records register.Edits, known uint64) error {
-		edits = appendRecords(edits, records)
+		edits = layout.AppendRecords(edits, records)
 		if known > max(head.Number, b.inherited) {
-			edits = append(edits, putNumber(inheritedKey, known))
+			edits = append(edits, layout.PutNumber(layout.InheritedKey, known))
 		}
 		if len(edits) == 0 {
 			return nil
@@ -202,20 +161,13 @@ func (b *book) writeLocked(edits []statestore.Edit) error {
 	})
 }
 
-func appendRecords(edits []statestore.Edit, records register.Edits) []statestore.Edit {
-	for key, value := range records {
-		edits = append(edits, statestore.Edit{Key: recordPrefix + key, Value: value})
-	}
-	return edits
-}
-
 // inherit stores what other writers' transitions left. The register must have all before the first of those.
 func (b *book) inherit(l *legacy) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
 	reach := b.putReach()
 	return b.register.LearnStored(l.to, l.records, func(earlier register.Edits) error {
-		if err := l.store(b.store, appendRecords([]statestore.Edit{reach}, earlier), putNumber(inheritedKey, l.to)); err != nil {
+		if err := l.store(b.store, layout.AppendRecords([]statestore.Edit{reach}, earlier), layout.PutNumber(layout.InheritedKey, l.to)); err != nil {
 			return fmt.Errorf("write the state folder: %w", err)
 		}
 		b.inherited = l.to
@@ -240,13 +192,13 @@ func (b *book) trim(net *Network, number uint64) error {
 		return nil
 	}
 	b.trimmed.Store(to)
-	return b.writeLocked([]statestore.Edit{putNumber(trimmedKey, to), {Key: numbered(eventPrefix, from), Until: numbered(eventPrefix, to+1)}})
+	return b.writeLocked([]statestore.Edit{layout.PutNumber(layout.TrimmedKey, to), {Key: layout.Numbered(layout.EventPrefix, from), Until: layout.Numbered(layout.EventPrefix, to+1)}})
 }
 
 // eventAfter returns the first event after a number below the head's.
 func (b *book) eventAfter(number uint64) (*Event, error) {
 	head, _ := b.head()
-	_, value, err := b.store.Next(numbered(eventPrefix, number+1), numbered(eventPrefix, head.Number+1))
+	_, value, err := b.store.Next(layout.Numbered(layout.EventPrefix, number+1), layout.Numbered(layout.EventPrefix, head.Number+1))
 	e := new(Event)
 	switch trimmed := b.trimmed.Load(); {
 	case err != nil:
@@ -255,7 +207,7 @@ func (b *book) eventAfter(number uint64) (*Event, error) {
 	case value == nil:
 		err = errMissingEvent(number + 1)
 	default:
-		err = decodeRecord(value, e.code)
+		err = layout.Decode(value, e.code)
 	}
 	if err != nil {
 		return nil, err
@@ -263,12 +215,8 @@ func (b *book) eventAfter(number uint64) (*Event, error) {
 	return e, nil
 }
 
-func putNumber(key string, number uint64) statestore.Edit {
-	return put(key, func(c *codec.Coder) { codec.Uint(c, &number) })
-}
-
 func (b *book) number(key string) (number uint64, err error) {
-	_, err = get(b.store, key, func(c *codec.Coder) { codec.Uint(c, &number) })
+	_, err = layout.Get(b.store, key, func(c *codec.Coder) { codec.Uint(c, &number) })
 	return number, err
 }
 
@@ -276,7 +224,7 @@ func (b *book) number(key string) (number uint64, err error) {
 func putPending(p *pending) []statestore.Edit {
 	draft := *p.signed
 	draft.Consumed = nil // the event has them
-	edits := []statestore.Edit{put(numbered(eventPrefix, p.Number), p.code), put(numbered(draftPrefix, p.Number), draft.Code)}
+	edits := []statestore.Edit{layout.Put(layout.Numbered(layout.EventPrefix, p.Number), p.code), layout.Put(layout.Numbered(layout.DraftPrefix, p.Number), draft.Code)}
 	for i, batch := range p.batches() {
 		if batch[0].ID == "" {
 			continue
@@ -285,21 +233,21 @@ func putPending(p *pending) []statestore.Edit {
 		for _, paid := range batch[1:] {
 			e.further = append(e.further, paid.NoteID)
 		}
-		edits = append(edits, put(idPrefix+batch[0].ID, e.code))
+		edits = append(edits, layout.Put(layout.IDPrefix+batch[0].ID, e.code))
 	}
 	for _, declined := range p.declined() {
 		e := entry{fingerprint: keyed.Refusal(declined.Terms), number: p.Number, reason: declined.Declined.Error()}
-		edits = append(edits, put(idPrefix+declined.ID, e.code))
+		edits = append(edits, layout.Put(layout.IDPrefix+declined.ID, e.code))
 	}
 	return append(edits, p.putOrigins()...)
 }
 
 // deletePending undoes putPending.
 func deletePending(p *pending) []statestore.Edit {
-	edits := []statestore.Edit{{Key: numbered(eventPrefix, p.Number)}, {Key: numbered(draftPrefix, p.Number)}}
+	edits := []statestore.Edit{{Key: layout.Numbered(layout.EventPrefix, p.Number)}, {Key: layout.Numbered(layout.DraftPrefix, p.Number)}}
 	for _, paid := range p.Paid {
 		if paid.ID != "" {
-			edits = append(edits, statestore.Edit{Key: idPrefix + paid.ID})
+			edits = append(edits, statestore.Edit{Key: layout.IDPrefix + paid.ID})
 		}
 	}
 	for _, declined := range p.declined() {

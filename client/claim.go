@@ -183,7 +183,7 @@ func (w *Writer) bind(bound *Account) {
 	if (bound == nil || w.isTeller()) && w.options.KeepUnhandled {
 		w.core.Stop(errKeepNeedsDesk)
 	} else if w.isTeller() {
-		w.keeper.turnOff() // a thief of its key may have turned it on, and nobody moves a teller's bookmark
+		w.keeper.TurnOff() // a thief of its key may have turned it on, and nobody moves a teller's bookmark
 	}
 	if wanted != nil && tip.Number > 0 && tip.Account != wanted.ID(w.client.net) {
 		w.core.Stop(invalid(fmt.Errorf("the partition's chain began outside account %q, and cannot join it: use a new key", wanted.Name)))

@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/client/internal/mailbox"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/clientcore/pool"
 )
@@ -71,7 +72,7 @@ type Client struct {
 	now  func() time.Time
 
 	onPosted func(Posted)
-	answers  lastAnswers
+	answers  mailbox.LastAnswers
 	wrote    atomic.Bool
 
 	mu    sync.Mutex

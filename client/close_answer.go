@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/client/internal/mailbox"
 	"noterelay.example/noterelay/internal/books"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -164,10 +164,10 @@ func (c *Client) awaitCovered(ctx context.Context, key Key, call *books.Call) (n
 }
 
 func (c *Client) scanCovered(ctx context.Context, key Key, call *books.Call) (number uint64, _ error) {
-	box := mailbox{pool: c.pool, key: key, operator: link.None}
-	defer box.close()
+	box := mailbox.NewReader(c.pool, key)
+	defer box.Close()
 	for scanned := 0; scanned < maxMailboxScan; {
-		page, err := box.next(ctx, false, 0)
+		page, err := box.Next(ctx, false, 0)
 		if err != nil {
 			return 0, err
 		}
@@ -176,7 +176,7 @@ func (c *Client) scanCovered(ctx context.Context, key Key, call *books.Call) (nu
 				return 0, errNotesWait
 			}
 		}
-		number, scanned = max(number, page.Number), scanned+sizeOf(page)
+		number, scanned = max(number, page.Number), scanned+mailbox.SizeOf(page)
 		if !page.More {
 			return number, nil
 		}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"noterelay.example/noterelay/client/internal/mailbox"
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/slip"
@@ -81,7 +82,7 @@ func (w *wallet) look(ctx context.Context, limit int, atLeast uint64) (g glance,
 	c, before, waiting := w.client, w.copy(), map[mark]bool{}
 	var notes, fromDesks []*Note
 	last, err := c.skim(ctx, w.key, limit, func(page *wire.Page) {
-		g.whole, g.bytes = cmp.Or(g.whole, page), g.bytes+sizeOf(page)
+		g.whole, g.bytes = cmp.Or(g.whole, page), g.bytes+mailbox.SizeOf(page)
 		for _, n := range notesOf(page, func(n *Note) bool { return n.Stamp != nil }) {
 			if isFromTeller(c.net, n) && !waiting[markOf(n.ID)] {
 				notes, waiting[markOf(n.ID)] = append(notes, n), true

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/client/internal/crumb"
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format/ledger"
 )
@@ -27,17 +28,17 @@ func (e *Event) forgetIDs(net *Network) (edits []statestore.Edit) {
 			continue
 		}
 		if batch[0].ID != "" {
-			edits = append(edits, statestore.Edit{Key: idPrefix + batch[0].ID})
+			edits = append(edits, statestore.Edit{Key: layout.IDPrefix + batch[0].ID})
 		}
 		for i, paid := range batch {
-			edits = append(edits, statestore.Edit{Key: refPrefix + string(paid.Ref[:])})
+			edits = append(edits, statestore.Edit{Key: layout.RefPrefix + string(paid.Ref[:])})
 			if paid.ID != "" {
 				edits = append(edits, crumb.Leave(batchKey(net, paid.ID, i), e.Number))
 			}
 		}
 	}
 	for i := 0; i < len(e.refused) && e.Account != (Hash{}); i++ {
-		edits = append(edits, statestore.Edit{Key: idPrefix + e.refused[i]}, crumb.Leave(payoutKey(net, e.refused[i]), e.Number))
+		edits = append(edits, statestore.Edit{Key: layout.IDPrefix + e.refused[i]}, crumb.Leave(payoutKey(net, e.refused[i]), e.Number))
 	}
 	return edits
 }
@@ -59,12 +60,12 @@ func (b *book) crumble(ctx context.Context, upTo uint64) error {
 		edits = nil
 		return context.Cause(ctx)
 	}
-	err := scan(b.store, payoutPrefix, func(key string, value []byte) error {
+	err := layout.Scan(b.store, layout.PayoutPrefix, func(key string, value []byte) error {
 		var paid ledger.PastPayout
-		if err := decodeRecord(value, paid.Code); err != nil || paid.Number > upTo {
+		if err := layout.Decode(value, paid.Code); err != nil || paid.Number > upTo {
 			return err
 		}
-		edits = append(edits, statestore.Edit{Key: payoutPrefix + key}, crumb.Leave(paid.Key, paid.Number))
+		edits = append(edits, statestore.Edit{Key: layout.PayoutPrefix + key}, crumb.Leave(paid.Key, paid.Number))
 		if len(edits) < forgetAtOnce {
 			return nil
 		}
@@ -106,7 +107,7 @@ func (w *Writer) findPayout(ctx context.Context, id string) (*ledger.PastPayout,
 func storeKeysOf(digests []crumb.Digest) []string {
 	keys := make([]string, len(digests))
 	for i, digest := range digests {
-		keys[i] = payoutPrefix + string(digest[:])
+		keys[i] = layout.PayoutPrefix + string(digest[:])
 	}
 	return keys
 }
@@ -116,7 +117,7 @@ func (c *Client) findPayouts(ctx context.Context, key Key, b *book, digests []cr
 	found, wanted := foundPayouts{}, map[crumb.Digest]uint64{}
 	for i, storeKey := range storeKeysOf(digests) {
 		paid := new(ledger.PastPayout)
-		stored, err := get(b.store, storeKey, paid.Code)
+		stored, err := layout.Get(b.store, storeKey, paid.Code)
 		number, crumbErr := crumb.Find(b.store, digests[i])
 		switch {
 		case err != nil || crumbErr != nil:

@@ -2,6 +2,7 @@ package client
 
 import (
 	"noterelay.example/noterelay/client/internal/crumb"
+	"noterelay.example/noterelay/client/internal/layout"
 )
 
 // Tables returns the bytes of the keys and values in the writer's store, by their keys' first letters.
@@ -12,7 +13,7 @@ func (w *Writer) Tables() (map[string]int, error) {
 		key, value, err = w.book.store.Next(key, "\xff")
 		if value == nil {
 			break
-		} else if key[:1] == recordPrefix {
+		} else if key[:1] == layout.RecordPrefix {
 			tables[key[:2]] += len(key) + len(value)
 		} else {
 			tables[key[:1]] += len(key) + len(value)

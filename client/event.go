@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"noterelay.example/noterelay/client/internal/kept"
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/register"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -35,7 +37,7 @@ type Event struct {
 
 	refused    []string // the idempotency keys that it refuses; known only to the folder that wrote it
 	edits      register.Edits
-	load       *keptLoad          // nil unless its writer has notes kept
+	load       *kept.Load         // nil unless its writer has notes kept
 	registered bool               // its change says that the chain has a register
 	keep       *format.Keep       // what its change asks of operators; known only of a rebuilt event
 	snapshot   uint64             // the last, as its change names it; likewise
@@ -69,8 +71,8 @@ type Part struct {
 func (e *Event) code(c *codec.Coder) {
 	e.Code(c)
 	e.Hash.Code(c)
-	codec.Each(c, &e.Received, anyLength, codeIncoming)
-	codec.Each(c, &e.Paid, anyLength, func(c *codec.Coder, out *Outgoing) {
+	codec.Each(c, &e.Received, layout.AnyLength, codeIncoming)
+	codec.Each(c, &e.Paid, layout.AnyLength, func(c *codec.Coder, out *Outgoing) {
 		c.Text(&out.ID, MaxID)
 		out.NoteID.Code(c)
 		out.code(c)
@@ -86,7 +88,7 @@ func (e *Event) code(c *codec.Coder) {
 	// Each further field is there if it is set, or a later one is.
 	slips := e.hasSlips()
 	timed := slips || !e.Time.IsZero()
-	shares := timed || e.load != nil && e.load.shared > 0
+	shares := timed || e.load != nil && e.load.Shared > 0
 	refuses := shares || len(e.refused) > 0
 	loaded := refuses || e.load != nil
 	if c.More() || !c.Decoding() && (e.custody != format.Custody{} || e.roster.Version > 0 || loaded) {
@@ -99,10 +101,10 @@ func (e *Event) code(c *codec.Coder) {
 		codec.Option(c, &e.load)
 	}
 	if c.More() || refuses {
-		codec.Each(c, &e.refused, anyLength, func(c *codec.Coder, id *string) { c.Text(id, MaxID) })
+		codec.Each(c, &e.refused, layout.AnyLength, func(c *codec.Coder, id *string) { c.Text(id, MaxID) })
 	}
 	if e.load != nil && (c.More() || shares) {
-		e.load.codeShared(c)
+		e.load.CodeShared(c)
 	}
 	if c.More() || timed {
 		milliseconds := uint64(e.Time.UnixMilli())
@@ -167,13 +169,13 @@ func (e *Event) codeRoutes(c *codec.Coder) {
 		}
 	}
 	for i := range e.Paid {
-		codec.Each(c, &e.Paid[i].Parts, anyLength, func(c *codec.Coder, part *Part) {
+		codec.Each(c, &e.Paid[i].Parts, layout.AnyLength, func(c *codec.Coder, part *Part) {
 			part.Via.Code(c)
 			codec.Uint(c, &part.Amount)
 			part.NoteID.Code(c)
 		})
 	}
-	codec.Each(c, &e.Relayed, anyLength, func(c *codec.Coder, out *Outgoing) {
+	codec.Each(c, &e.Relayed, layout.AnyLength, func(c *codec.Coder, out *Outgoing) {
 		out.NoteID.Code(c)
 		out.code(c)
 		out.Route.Code(c)
@@ -188,10 +190,10 @@ func codeIncoming(c *codec.Coder, n *Incoming) {
 		n.From.Code(c)
 	}
 	codec.Option(c, &n.Stamp)
-	c.Text(&n.Asset, anyLength)
+	c.Text(&n.Asset, layout.AnyLength)
 	codec.Uint(c, &n.Amount)
-	c.Bytes(&n.Memo, anyLength)
-	c.Text(&n.Discarded, anyLength)
+	c.Bytes(&n.Memo, layout.AnyLength)
+	c.Text(&n.Discarded, layout.AnyLength)
 }
 
 func (e *Event) consumed() []NoteID {

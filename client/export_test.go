@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/clientcore/pool"
@@ -36,7 +37,7 @@ func (w *Writer) ForgetTags(number uint64) error {
 	if err := w.book.write(); err != nil {
 		return err
 	}
-	return w.book.write(statestore.Edit{Key: recordPrefix + ledger.TagsKey(number)})
+	return w.book.write(statestore.Edit{Key: layout.RecordPrefix + ledger.TagsKey(number)})
 }
 
 // HeldReturn returns the register's record of a return that waits for room.
@@ -58,7 +59,7 @@ func (w *Writer) PayAsBefore(id string, p Payment) Result {
 		w.core.Pay(newPayment([]Outgoing{{Payment: p}}), func(r writer.Result) {
 			e, _ := w.book.eventAfter(r.Number - 1)
 			e.Paid[0].ID = id
-			w.unstored = append(w.unstored, put(numbered(eventPrefix, r.Number), e.code))
+			w.unstored = append(w.unstored, layout.Put(layout.Numbered(layout.EventPrefix, r.Number), e.code))
 			results <- r
 		})
 	})

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/slip"
@@ -32,9 +33,9 @@ type forgetting struct {
 }
 
 func (f *forgetting) open(s statestore.Store) (err error) {
-	f.Aging, err = statestore.Age(s, youngKey, recordPrefix+money.VerdictTable, recordPrefix+money.CreditTable)
+	f.Aging, err = statestore.Age(s, layout.YoungKey, layout.RecordPrefix+money.VerdictTable, layout.RecordPrefix+money.CreditTable)
 	if err == nil {
-		_, err = get(s, olderKey, f.code)
+		_, err = layout.Get(s, layout.OlderKey, f.code)
 	}
 	return err
 }
@@ -85,7 +86,7 @@ func (w *Writer) forgetArchived(ctx context.Context) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
 	f.last, f.closed = b.register.Known(), slip.At(w.client.now())
-	if err := f.Turn(recordPrefix+money.VerdictsFrom(b.gap.since()), gap, put(olderKey, f.code)); err != nil {
+	if err := f.Turn(layout.RecordPrefix+money.VerdictsFrom(b.gap.since()), gap, layout.Put(layout.OlderKey, f.code)); err != nil {
 		return fmt.Errorf("write the state folder: %w", err)
 	}
 	return nil

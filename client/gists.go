@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/movement"
 	"noterelay.example/noterelay/internal/format/slip"
@@ -20,7 +21,7 @@ func markOf(id NoteID) mark { return mark(binary.LittleEndian.Uint64(id[len(id)-
 // A gist is the encoded slip of an opened note, with the memo in place of its enclosure.
 type gist []byte
 
-func codeGist(says *slip.Any, memo *[]byte) fields {
+func codeGist(says *slip.Any, memo *[]byte) layout.Fields {
 	return func(c *codec.Coder) {
 		says.Code(c)
 		c.Bytes(memo, movement.MaxMemo)

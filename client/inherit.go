@@ -13,6 +13,7 @@ import (
 
 	"noterelay.example/noterelay/client/internal/archive"
 	"noterelay.example/noterelay/client/internal/crumb"
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -83,12 +84,12 @@ func (l *legacy) addChange(net *Network, key Key, h *Header, sealed []byte) erro
 		if l.onlyCrumbs {
 			l.entries = append(l.entries, crumb.Leave(payouts[i].Key, payouts[i].Number))
 		} else {
-			l.entries = append(l.entries, put(payoutPrefix+string(payouts[i].Key[:]), payouts[i].Code))
+			l.entries = append(l.entries, layout.Put(layout.PayoutPrefix+string(payouts[i].Key[:]), payouts[i].Code))
 		}
 	}
 	for _, e := range change.Edits {
 		if e.Key != ledger.PayoutsKey && (!l.onlyLasting || lastingRecord(e.Key)) {
-			l.entries, l.records = append(l.entries, statestore.Edit{Key: recordPrefix + e.Key, Value: e.Value}), true
+			l.entries, l.records = append(l.entries, statestore.Edit{Key: layout.RecordPrefix + e.Key, Value: e.Value}), true
 		}
 	}
 	if l.withSteps {

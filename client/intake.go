@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"noterelay.example/noterelay/client/internal/mailbox"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/money"
@@ -159,7 +160,7 @@ func (in *intake) sift(pass context.Context, page *wire.Page) *arrivals {
 		}
 	}
 	fresh := make([][]int, len(page.Runs))
-	unseen(page, in.seen, func(run int, note *Note) {
+	mailbox.Unseen(page, in.seen, func(run int, note *Note) {
 		a.sealed, a.places = append(a.sealed, note), append(a.places, page.Runs[run].Position)
 		fresh[run] = append(fresh[run], note.Size())
 	})

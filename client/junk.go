@@ -1,6 +1,8 @@
 package client
 
 import (
+	"noterelay.example/noterelay/client/internal/kept"
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
@@ -18,20 +20,8 @@ func (n *Incoming) isJunk() bool {
 	return n.Discarded != "" && (!n.Direct() || n.From == Address{})
 }
 
-// A keptLoad is what operators keep of one transition's notes.
-type keptLoad struct {
-	notes, weight uint64
-	shared        uint64 // bytes of junk in the same runs
-}
-
-// Code implements codec.Value. An event codes shared by itself.
-func (l *keptLoad) Code(c *codec.Coder) {
-	codec.Uint(c, &l.notes)
-	codec.Uint(c, &l.weight)
-}
-
 // keptLoad returns what operators keep for the event.
-func (e *Event) keptLoad() keptLoad {
+func (e *Event) keptLoad() kept.Load {
 	if e.load != nil {
 		return *e.load
 	}
@@ -43,13 +33,13 @@ func (e *Event) keptLoad() keptLoad {
 }
 
 // weighWhole is weighKept for an event that holds only notes that are kept.
-func (e *Event) weighWhole(sizes []int) keptLoad {
+func (e *Event) weighWhole(sizes []int) kept.Load {
 	return e.weighKept([]format.Source{{Count: uint16(len(sizes))}}, sizes, &format.Junk{})
 }
 
 // weighKept is given the bytes that each consumed note takes at an operator.
 // Operators keep a whole run or none of it, so they hold junk too if it shares one with another note.
-func (e *Event) weighKept(sources []format.Source, sizes []int, junk *format.Junk) (load keptLoad) {
+func (e *Event) weighKept(sources []format.Source, sizes []int, junk *format.Junk) (load kept.Load) {
 	i := 0
 	for _, source := range sources {
 		var notes, bytes, shared uint64
@@ -61,19 +51,19 @@ func (e *Event) weighKept(sources []format.Source, sizes []int, junk *format.Jun
 			}
 		}
 		if notes > 0 {
-			load.notes, load.shared = load.notes+notes, load.shared+shared
-			load.weight += bytes + notes*noteWeight
+			load.Notes, load.Shared = load.Notes+notes, load.Shared+shared
+			load.Weight += bytes + notes*noteWeight
 		}
 	}
-	if load.notes > 0 {
-		load.weight += transitionWeight + uint64(len(e.Balances))*balanceWeight
+	if load.Notes > 0 {
+		load.Weight += kept.TransitionWeight + uint64(len(e.Balances))*kept.BalanceWeight
 	}
 	return load
 }
 
 // maxConsumed returns the most notes for one transition.
 func (w *Writer) maxConsumed() int {
-	if w.keeper.isOn() {
+	if w.keeper.IsOn() {
 		return min(w.options.MaxNotes, format.MaxJunkMarks)
 	}
 	return w.options.MaxNotes
@@ -81,11 +71,11 @@ func (w *Writer) maxConsumed() int {
 
 // leaveOutJunk returns the notes of a transition that operators should not keep, and records the weight of the rest.
 func (w *Writer) leaveOutJunk(p *pending) (junk format.Junk) {
-	if !w.keeper.isOn() || len(p.Received) == 0 {
+	if !w.keeper.IsOn() || len(p.Received) == 0 {
 		return junk
 	}
 	load := p.weighKept(p.signed.Sources, p.sizes, &junk)
-	if kept := w.Unhandled(); kept.Bytes+w.pendingLoad().weight+load.weight > kept.Limit/junkShare {
+	if held := w.Unhandled(); held.Bytes+w.pendingLoad().Weight+load.Weight > held.Limit/junkShare {
 		for i := range p.Received {
 			if p.Received[i].isJunk() {
 				junk.Mark(i)
@@ -96,22 +86,20 @@ func (w *Writer) leaveOutJunk(p *pending) (junk format.Junk) {
 		junk.Rest = format.SpentHash(w.client.net, junk.Without(0, p.consumed()))
 		load = p.weighKept(p.signed.Sources, p.sizes, &junk)
 	}
-	if load.shared > 0 {
-		p.edits[ledger.SharedJunkKey] = codec.Encode(fields(load.codeShared))
+	if load.Shared > 0 {
+		p.edits[ledger.SharedJunkKey] = codec.Encode(layout.Fields(load.CodeShared))
 	}
 	p.load = &load
 	return junk
 }
 
-func (l *keptLoad) codeShared(c *codec.Coder) { codec.Uint(c, &l.shared) }
-
 // recoverShared reads how much junk a change says that operators hold with its notes.
-func (l *keptLoad) recoverShared(change ledger.Change) error {
+func recoverShared(l *kept.Load, change ledger.Change) error {
 	value := editsOf(change)[ledger.SharedJunkKey]
 	if value == nil {
 		return nil
 	}
-	if codec.Decode(value, fields(l.codeShared)) != nil || l.shared > format.MaxKeptBytes {
+	if codec.Decode(value, layout.Fields(l.CodeShared)) != nil || l.Shared > format.MaxKeptBytes {
 		return ledger.ErrUnreadable
 	}
 	return nil

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format/seal"
 )
@@ -26,18 +27,15 @@ func (o noteOpener) knowing(known map[mark]gist) *noteOpener {
 	return &o
 }
 
-// linesKey is where a wallet's store has the lines of its last visits.
-const linesKey = "l"
-
 func (o *noteOpener) restoreLines(s statestore.Store) error {
-	saved, err := s.Get(linesKey)
+	saved, err := s.Get(layout.LinesKey)
 	seal.RestoreLines(o.sealer, o.opener, saved)
 	return err
 }
 
 func (o *noteOpener) saveLines() []statestore.Edit {
 	if saved := seal.SaveLines(o.sealer, o.opener); saved != nil {
-		return []statestore.Edit{{Key: linesKey, Value: saved}}
+		return []statestore.Edit{{Key: layout.LinesKey, Value: saved}}
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"noterelay.example/noterelay/client/internal/archive"
 	"noterelay.example/noterelay/client/internal/crumb"
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
@@ -89,9 +90,9 @@ func (w *Writer) lookUpReturned(ctx context.Context, notes []Incoming) error {
 	head, _ := w.book.head()
 	for i := range notes {
 		if origin := notes[i].Returns; origin != nil && origin.Partition == w.key.Address() && notes[i].Kind == KindPlain {
-			keys = append(keys, recordPrefix+ledger.TagsKey(origin.Number), recordPrefix+ledger.ReturnedKey(origin.Number, origin.Index))
+			keys = append(keys, layout.RecordPrefix+ledger.TagsKey(origin.Number), layout.RecordPrefix+ledger.ReturnedKey(origin.Number, origin.Index))
 		} else if note := &notes[i]; note.Kind == KindReturn && !w.isTeller() && note.Stamp.Account != head.Account { // an outsider may have returned a part before
-			keys = append(keys, recordPrefix+ledger.CameBackKey(note.Ref))
+			keys = append(keys, layout.RecordPrefix+ledger.CameBackKey(note.Ref))
 		}
 	}
 	if err := w.lookUp(ctx, keys...); err != nil {

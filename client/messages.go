@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format/keyed"
 )
@@ -89,13 +90,13 @@ func (w *Writer) folderHasMessages() bool {
 		return false
 	}
 	defer func() { _ = store.Close() }() // it only reads
-	for from := letterPrefix; ; {
-		key, value, err := store.Next(from, letterEnd)
+	for from := layout.LetterPrefix; ; {
+		key, value, err := store.Next(from, layout.LetterEnd)
 		if err != nil || value == nil {
 			return false
 		}
-		if id := key[len(letterPrefix):]; !isSendID(id) {
-			if unsent, err := store.Get(unrecordedPrefix + id); err == nil && unsent == nil {
+		if id := key[len(layout.LetterPrefix):]; !isSendID(id) {
+			if unsent, err := store.Get(layout.UnrecordedPrefix + id); err == nil && unsent == nil {
 				return true
 			}
 		}

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/money"
 	"noterelay.example/noterelay/internal/pause"
@@ -41,7 +42,7 @@ func (a *asking) learn(need money.Need, answer money.Answer) {
 // answer finds a fact. It runs outside the loop.
 func (w *Writer) answer(ctx context.Context, need money.Need) (money.Answer, error) {
 	if need.Question == money.Archived {
-		return money.Answer{}, w.lookUp(ctx, recordPrefix+need.Key)
+		return money.Answer{}, w.lookUp(ctx, layout.RecordPrefix+need.Key)
 	}
 	if need.Question != money.Joined {
 		return w.answerAboutDesk(ctx, need)
@@ -144,7 +145,7 @@ func (w *Writer) answerAside(ctx context.Context, need money.Need, waiting *asid
 	}
 	keys := make([]string, len(waiting.needs))
 	for i, need := range waiting.needs {
-		keys[i] = recordPrefix + need.Key
+		keys[i] = layout.RecordPrefix + need.Key
 	}
 	return money.Answer{}, w.lookUp(ctx, keys...) // which puts into the register what it finds
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/slip"
@@ -174,9 +175,6 @@ func (r tellersRefusal) Unwrap() []error { return []error{r.Reason, r.is} }
 
 // With PrivateIDs only this state can repeat an id. So it may refuse one of which nothing has left, if it remembers that.
 
-// privatePrefix, and an idempotency key, is the store's key of a privateID.
-const privatePrefix = "q"
-
 type privateID struct {
 	terms   Hash
 	tries   uint64
@@ -186,7 +184,7 @@ type privateID struct {
 func (p *privateID) code(c *codec.Coder) {
 	p.terms.Code(c)
 	codec.Uint(c, &p.tries)
-	c.Text(&p.refusal, anyLength)
+	c.Text(&p.refusal, layout.AnyLength)
 }
 
 // changePrivate stores what change makes of an id's record. Without PrivateIDs it only reads that.
@@ -196,11 +194,11 @@ func (w *Writer) changePrivate(id string, change func(*privateID)) (record priva
 	if err := context.Cause(w.ordering.life); err != nil {
 		return record, err
 	}
-	if _, err := get(w.book.store, privatePrefix+id, record.code); err != nil || !w.options.PrivateIDs {
+	if _, err := layout.Get(w.book.store, layout.PrivatePrefix+id, record.code); err != nil || !w.options.PrivateIDs {
 		return record, err
 	}
 	change(&record)
-	return record, w.book.write(put(privatePrefix+id, record.code))
+	return record, w.book.write(layout.Put(layout.PrivatePrefix+id, record.code))
 }
 
 // beginPrivate counts a try of a private id, and returns its result if it must not be made.

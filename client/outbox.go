@@ -8,22 +8,12 @@ import (
 	"sync"
 	"time"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/seal"
-)
-
-// The keys of an outbox's store. An idempotency key follows each prefix.
-const (
-	letterPrefix     = "n"
-	letterEnd        = "o"
-	doubtPrefix      = "d" // lists the letters in doubt
-	doubtEnd         = "e"
-	unrecordedPrefix = "u" // a letter's payment, until the operators have recorded its key
-	senderKey        = "s" // set once checkNotDesk has passed
-	earlierKey       = "v"
 )
 
 // An Outbox sends one key's direct notes, and stores each before its first try.
@@ -54,7 +44,7 @@ func (l *letter) code(c *codec.Coder) {
 	l.note.Code(c)
 	codec.Uint(c, &l.outcome)
 	l.receipt.Code(c)
-	c.Text(&l.reason, anyLength)
+	c.Text(&l.reason, layout.AnyLength)
 }
 
 func (l *letter) result() Result {
@@ -75,7 +65,7 @@ func (c *Client) OpenOutbox(ctx context.Context, key Key, state string) (*Outbox
 	if err != nil {
 		return nil, err
 	}
-	spelt, err := loadSpellings(s, letterPrefix, isSentLetter)
+	spelt, err := loadSpellings(s, layout.LetterPrefix, isSentLetter)
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -239,7 +229,7 @@ func (o *Outbox) sendSaved(ctx context.Context, id string, l *letter) Result {
 
 // forget refuses a letter that has not left, and deletes it, so that the key's first use can still be repeated here.
 func (o *Outbox) forget(id string, cause error) Result {
-	err := o.apply(statestore.Edit{Key: letterPrefix + id}, statestore.Edit{Key: doubtPrefix + id}, statestore.Edit{Key: unrecordedPrefix + id})
+	err := o.apply(statestore.Edit{Key: layout.LetterPrefix + id}, statestore.Edit{Key: layout.DoubtPrefix + id}, statestore.Edit{Key: layout.UnrecordedPrefix + id})
 	if err != nil {
 		return inDoubt(NoteID{}, err)
 	}
@@ -260,27 +250,27 @@ func (o *Outbox) conclude(id string, l *letter, result Result) Result {
 }
 
 func (o *Outbox) store(id string, l *letter) error {
-	listing, unrecorded := statestore.Edit{Key: doubtPrefix + id}, statestore.Edit{Key: unrecordedPrefix + id}
+	listing, unrecorded := statestore.Edit{Key: layout.DoubtPrefix + id}, statestore.Edit{Key: layout.UnrecordedPrefix + id}
 	if l.outcome == InDoubt {
 		listing.Value = []byte{1}
 	}
 	if l.unrecorded != nil {
-		unrecorded = put(unrecorded.Key, l.unrecorded.code)
+		unrecorded = layout.Put(unrecorded.Key, l.unrecorded.code)
 	}
-	return o.apply(put(letterPrefix+id, l.code), listing, unrecorded)
+	return o.apply(layout.Put(layout.LetterPrefix+id, l.code), listing, unrecorded)
 }
 
 func (o *Outbox) apply(edits ...statestore.Edit) error { return o.state.Apply(edits) }
 
 func (o *Outbox) load(id string) (*letter, error) {
 	l, payment := new(letter), new(Payment)
-	found, err := get(o.state, letterPrefix+id, l.code)
+	found, err := layout.Get(o.state, layout.LetterPrefix+id, l.code)
 	if err != nil {
 		return l, err
 	} else if !found {
 		return l, fmt.Errorf("%w: %.80q", ErrUnknownKey, id)
 	}
-	found, err = get(o.state, unrecordedPrefix+id, payment.code)
+	found, err = layout.Get(o.state, layout.UnrecordedPrefix+id, payment.code)
 	if found {
 		l.unrecorded = payment
 	}
@@ -307,12 +297,12 @@ func (o *Outbox) Get(id string) (Sent, error) {
 
 // InDoubt lists the notes that are in doubt.
 func (o *Outbox) InDoubt() (list []Sent, err error) {
-	for from := doubtPrefix; ; {
-		key, listed, err := o.state.Next(from, doubtEnd)
+	for from := layout.DoubtPrefix; ; {
+		key, listed, err := o.state.Next(from, layout.DoubtEnd)
 		if err != nil || listed == nil {
 			return list, err
 		}
-		sent, err := o.Get(key[len(doubtPrefix):])
+		sent, err := o.Get(key[len(layout.DoubtPrefix):])
 		if err != nil {
 			return list, err
 		}

@@ -1,5 +1,7 @@
 package client
 
+import "noterelay.example/noterelay/client/internal/layout"
+
 // RefuseAsBefore marks a stored note as refused, with no word to the operators, as an earlier release did.
 func (o *Outbox) RefuseAsBefore(id string) error {
 	l, err := o.load(id)
@@ -11,4 +13,4 @@ func (o *Outbox) RefuseAsBefore(id string) error {
 }
 
 // SkipDeskCheck has the outbox send messages with no word to its key's desk, as an earlier release did.
-func (o *Outbox) SkipDeskCheck() error { return o.apply(putNumber(senderKey, 1)) }
+func (o *Outbox) SkipDeskCheck() error { return o.apply(layout.PutNumber(layout.SenderKey, 1)) }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/ledger"
@@ -144,7 +145,7 @@ func (w *Writer) recall(id string, terms *Hash) (writer.Result, bool) {
 		return result, true
 	}
 	var e entry
-	switch found, err := get(w.book.store, idPrefix+id, e.code); {
+	switch found, err := layout.Get(w.book.store, layout.IDPrefix+id, e.code); {
 	case err != nil:
 		return writer.Result{Outcome: writer.InDoubt, Cause: err}, true
 	case !found, e.number == 0 && strings.HasPrefix(id, carryIDPrefix): // nothing bars a carry-over
@@ -175,7 +176,7 @@ func (w *Writer) recoverPayments(p *pending) error {
 			batch[i].Ref, batch[i].Parts = refOf(w.client.net, w.refs(), batch[i].ID, i), nil
 		}
 		var e entry
-		if _, err := get(w.book.store, idPrefix+batch[0].ID, e.code); err != nil {
+		if _, err := layout.Get(w.book.store, layout.IDPrefix+batch[0].ID, e.code); err != nil {
 			return err
 		}
 		payment := newPayment(batch)

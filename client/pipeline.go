@@ -78,7 +78,7 @@ func (w host) Committed(t *writer.Transition) {
 }
 
 func (w *Writer) announce(e *Event) {
-	w.keeper.committed(e)
+	w.keeper.Committed(e.Number, e.Rebuilt, e.keptLoad)
 	if w.options.OnCommit != nil {
 		w.options.OnCommit(e)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/keyed"
 )
@@ -30,7 +31,7 @@ func (p *Presence) code(c *codec.Coder) {
 
 // Presence reads what UpdatePresence last stored for key.
 func (c *Client) Presence(ctx context.Context, key Key) (p Presence, err error) {
-	_, err = c.readSide(ctx, keyed.SideKey(c.net, key, "presence"), fields(p.code))
+	_, err = c.readSide(ctx, keyed.SideKey(c.net, key, "presence"), layout.Fields(p.code))
 	return p, err
 }
 
@@ -39,11 +40,11 @@ func (c *Client) UpdatePresence(ctx context.Context, key Key, update func(*Prese
 	side := keyed.SideKey(c.net, key, "presence")
 	for {
 		var p Presence
-		last, err := c.readSide(ctx, side, fields(p.code))
+		last, err := c.readSide(ctx, side, layout.Fields(p.code))
 		if err != nil || !update(&p) {
 			return err
 		}
-		won, err := c.appendControl(ctx, side, last, fields(p.code))
+		won, err := c.appendControl(ctx, side, last, layout.Fields(p.code))
 		if err != nil || won != nil {
 			return err
 		}

@@ -7,7 +7,8 @@ import (
 
 	"lukechampine.com/uint128"
 
-	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/client/internal/layout"
+	"noterelay.example/noterelay/client/internal/mailbox"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -27,9 +28,6 @@ type purse struct {
 	carried []Incoming
 }
 
-// purseKey is where a writer's store has it.
-const purseKey = "P"
-
 // records is a part of a register.
 type records map[string][]byte
 
@@ -41,24 +39,15 @@ func newPurse() purse { return purse{records: records{}, seen: map[mark]gist{}} 
 func (p *purse) code(c *codec.Coder) {
 	codec.Uint(c, &p.number)
 	p.own.Code(c)
-	codeMap(c, p.records, func(key *string, value *[]byte) {
+	layout.CodeMap(c, p.records, func(key *string, value *[]byte) {
 		name := []byte(*key)
-		c.Bytes(&name, anyLength)
+		c.Bytes(&name, layout.AnyLength)
 		*key = string(name)
-		c.Bytes(value, anyLength)
+		c.Bytes(value, layout.AnyLength)
 	})
-	codeMap(c, p.seen, func(m *mark, g *gist) {
+	layout.CodeMap(c, p.seen, func(m *mark, g *gist) {
 		codec.Uint(c, m)
-		c.Bytes((*[]byte)(g), anyLength)
-	})
-}
-
-func codeMap[K comparable, V any](c *codec.Coder, m map[K]V, entry func(*K, *V)) {
-	keys := slices.Collect(maps.Keys(m))
-	codec.Each(c, &keys, anyLength, func(_ *codec.Coder, key *K) {
-		value := m[*key]
-		entry(key, &value)
-		m[*key] = value
+		c.Bytes((*[]byte)(g), layout.AnyLength)
 	})
 }
 
@@ -217,12 +206,12 @@ const skimBytes = 1 << 20
 // skim visits the pages of key's mailbox until they hold so many bytes, or for 0 all. It returns the last.
 // If that missed an answer which this client has just had, it visits them again.
 func (c *Client) skim(ctx context.Context, key Key, limit int, visit func(*wire.Page)) (*wire.Page, error) {
-	missed := c.answers.of(key.Address())
+	missed := c.answers.Of(key.Address())
 	last, err := c.skimOnce(ctx, key, limit, func(page *wire.Page) {
-		missed = slices.DeleteFunc(missed, func(a lastAnswer) bool {
-			found := notesOf(page, func(n *Note) bool { return n.ID == a.id }) != nil
+		missed = slices.DeleteFunc(missed, func(a mailbox.LastAnswer) bool {
+			found := notesOf(page, func(n *Note) bool { return n.ID == a.ID }) != nil
 			if found { // so it is on a majority, and a later page lacks it only once it is consumed
-				c.answers.forget(a)
+				c.answers.Forget(a)
 			}
 			return found
 		})
@@ -236,15 +225,15 @@ func (c *Client) skim(ctx context.Context, key Key, limit int, visit func(*wire.
 }
 
 func (c *Client) skimOnce(ctx context.Context, key Key, limit int, visit func(*wire.Page)) (*wire.Page, error) {
-	box, seen := mailbox{pool: c.pool, key: key, operator: link.None}, map[NoteID]struct{}{}
-	defer box.close()
+	box, seen := mailbox.NewReader(c.pool, key), map[NoteID]struct{}{}
+	defer box.Close()
 	for read := 0; ; {
-		page, err := box.next(ctx, false, 0)
+		page, err := box.Next(ctx, false, 0)
 		if err != nil {
 			return nil, err
 		}
-		read += sizeOf(page)
-		unseen(page, seen, func(int, *Note) { box.found() })
+		read += mailbox.SizeOf(page)
+		mailbox.Unseen(page, seen, func(int, *Note) { box.Found() })
 		visit(page)
 		if !page.More || limit > 0 && read >= limit {
 			return page, nil

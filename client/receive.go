@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"noterelay.example/noterelay/client/internal/mailbox"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/pause"
 )
@@ -85,10 +86,11 @@ func (w *Writer) receiveSome(ctx context.Context, follow bool, some selection) e
 
 // receivePass reads the mailbox from the front. It ends with neither result if it must start again.
 func (w *Writer) receivePass(ctx context.Context, follow bool, some selection) (finished bool, err error) {
-	box := mailbox{pool: w.client.pool, key: w.key, fetched: some.fetched}
-	defer box.close()
+	box := mailbox.NewReader(w.client.pool, w.key)
+	box.Fetched = some.fetched
+	defer box.Close()
 	if some.keep != nil {
-		box.filter = func(page *wire.Page) {
+		box.Filter = func(page *wire.Page) {
 			for i := range page.Runs {
 				page.Runs[i].Notes = slices.DeleteFunc(slices.Clone(page.Runs[i].Notes), func(n Note) bool { return !some.keep(&n) })
 			}
@@ -111,7 +113,7 @@ func (w *Writer) receivePass(ctx context.Context, follow bool, some selection) (
 		ready := w.core.Writable() && w.mayReceive()
 		if ready {
 			if stated, final := w.leaving.stated, w.leaving.final; stated != nil {
-				box.filter = func(page *wire.Page) { w.dropWhatGoesBack(page, stated, final) }
+				box.Filter = func(page *wire.Page) { w.dropWhatGoesBack(page, stated, final) }
 			}
 			pass = w.intake.currentPass()
 			operator <- w.core.Operator()
@@ -120,7 +122,7 @@ func (w *Writer) receivePass(ctx context.Context, follow bool, some selection) (
 	}); err != nil {
 		return false, err
 	}
-	box.operator = <-operator
+	box.Operator = <-operator
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(pass, cancel)()
@@ -128,7 +130,7 @@ func (w *Writer) receivePass(ctx context.Context, follow bool, some selection) (
 	pages := make(chan *arrivals)
 	go func() {
 		defer close(pages)
-		err = w.fetch(ctx, pass, &box, follow, pages)
+		err = w.fetch(ctx, pass, box, follow, pages)
 	}()
 	opener, silent := w.wallet.seals.knowing(w.wallet.copy().seen), new(silences)
 	for a := range pages {
@@ -179,11 +181,11 @@ func (p *pending) receives() bool {
 }
 
 // fetch keeps one page ahead of the one being opened.
-func (w *Writer) fetch(ctx, pass context.Context, box *mailbox, follow bool, pages chan<- *arrivals) error {
+func (w *Writer) fetch(ctx, pass context.Context, box *mailbox.Reader, follow bool, pages chan<- *arrivals) error {
 	for {
 		floor := w.intake.awaitRoom(ctx)
 		began := time.Now()
-		page, err := box.next(ctx, follow, floor)
+		page, err := box.Next(ctx, follow, floor)
 		if err != nil {
 			return err
 		}
@@ -196,17 +198,17 @@ func (w *Writer) fetch(ctx, pass context.Context, box *mailbox, follow bool, pag
 			return err
 		}
 		if len(a.sealed) > 0 {
-			box.found()
+			box.Found()
 		}
-		a.last = !box.behind
+		a.last = !box.Behind
 		pages <- a
 		if w.options.Draining != nil {
-			w.options.Draining(box.progress(page))
+			w.options.Draining(box.Progress(page))
 		}
 		if !page.More && !follow {
 			return nil
 		}
-		if follow && !box.behind {
+		if follow && !box.Behind {
 			pause.For(ctx, w.pollEvery()-time.Since(began))
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"iter"
 
 	"noterelay.example/noterelay/client/internal/crumb"
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format/keyed"
 )
@@ -106,7 +107,7 @@ func (r *Records) InDoubtAs(p Payment) string {
 
 // Knows reports whether the Writer has paid under id, or tried to.
 func (r *Records) Knows(id string) (bool, error) {
-	own, ownErr := r.book.store.Get(idPrefix + id)
+	own, ownErr := r.book.store.Get(layout.IDPrefix + id)
 	digest := payoutKey(r.client.net, id)
 	found, err := r.client.findPayouts(context.Background(), r.key, r.book, []crumb.Digest{digest})
 	return own != nil || found[digest] != nil, errors.Join(ownErr, err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format"
@@ -80,7 +81,7 @@ func (w *Writer) recoverNotes(e *Event, change []byte, kept *keptReader, opener 
 	e.load = new(e.weighWhole(sizes))
 	opened, err := ledger.OpenChange(w.client.net, w.key, &e.Header, change)
 	if err == nil {
-		err = e.load.recoverShared(opened)
+		err = recoverShared(e.load, opened)
 	}
 	if err != nil {
 		return err
@@ -186,11 +187,11 @@ func (w *Writer) adoptRecovered(r *recovered, edits []statestore.Edit) error {
 	head, _ := w.book.head()
 	events := slices.DeleteFunc(r.events, func(e *Event) bool { return e.Number <= head.Number })
 	for _, e := range events {
-		edits = append(edits, put(numbered(eventPrefix, e.Number), e.code))
+		edits = append(edits, layout.Put(layout.Numbered(layout.EventPrefix, e.Number), e.code))
 	}
 	if r.keep != nil {
 		w.duties.keepStated = true
-		edits = append(edits, putNumber(keepStatedKey, 1), putNumber(keptKey, r.keep.After), putNumber(bookmarkKey, w.keeper.inherit(r.keep)))
+		edits = append(edits, layout.PutNumber(layout.KeepStatedKey, 1), layout.PutNumber(layout.KeptKey, r.keep.After), layout.PutNumber(layout.BookmarkKey, w.keeper.Inherit(r.keep)))
 	}
 	if err := w.book.write(edits...); err != nil {
 		return err

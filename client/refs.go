@@ -7,15 +7,13 @@ import (
 	"crypto/rand"
 
 	"noterelay.example/noterelay/client/internal/crumb"
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format/codec"
 )
 
 // The Ref of a payment from a key's own balance is the key of its payout, encrypted. So it is the same in
 // every state folder, tells others nothing of the id, and leads from a return to the note that was paid.
-
-// refPrefix, and a Ref, is the store's key of the Origin of a payment that this folder made.
-const refPrefix = "r"
 
 func refCipher(net *Network, key Key) cipher.Block {
 	seed := key.Seed()
@@ -44,13 +42,13 @@ func refOf(net *Network, refs cipher.Block, id string, index int) (ref Ref) {
 func (e *Event) putOrigins() (edits []statestore.Edit) {
 	for i := range e.Paid {
 		if paid := &e.Paid[i]; paid.Amount > 0 && paid.slip != nil {
-			edits = append(edits, put(refPrefix+string(paid.Ref[:]), codePlace(&Origin{Number: e.Number, Index: uint16(i), Note: paid.NoteID})))
+			edits = append(edits, layout.Put(layout.RefPrefix+string(paid.Ref[:]), codePlace(&Origin{Number: e.Number, Index: uint16(i), Note: paid.NoteID})))
 		}
 	}
 	return edits
 }
 
-func codePlace(o *Origin) fields {
+func codePlace(o *Origin) layout.Fields {
 	return func(c *codec.Coder) {
 		codec.Uint(c, &o.Number)
 		codec.Uint(c, &o.Index)
@@ -65,7 +63,7 @@ func (w *Writer) needsPlace(note *Incoming) bool {
 // placeReturn has a return name the note that was paid, if the store has that as its own.
 func (w *Writer) placeReturn(note *Incoming) (err error) {
 	if w.needsPlace(note) {
-		_, err = get(w.book.store, refPrefix+string(note.Ref[:]), codePlace(note.Returns))
+		_, err = layout.Get(w.book.store, layout.RefPrefix+string(note.Ref[:]), codePlace(note.Returns))
 	}
 	return err
 }

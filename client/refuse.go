@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
@@ -25,7 +26,7 @@ func (e barredError) Error() string {
 
 func putBar(p *writer.Payment, cause error) statestore.Edit {
 	e := entry{fingerprint: p.Terms, note: p.NoteID, reason: cause.Error()}
-	return put(idPrefix+p.ID, e.code)
+	return layout.Put(layout.IDPrefix+p.ID, e.code)
 }
 
 // Refuse implements writer.Draft.
@@ -73,7 +74,7 @@ func (p *pending) declined() []*writer.Payment { return p.payments[len(p.payment
 func (w *Writer) recoverRefusals(p *pending) error {
 	for _, id := range p.refused {
 		var e entry
-		if _, err := get(w.book.store, idPrefix+id, e.code); err != nil {
+		if _, err := layout.Get(w.book.store, layout.IDPrefix+id, e.code); err != nil {
 			return err
 		}
 		p.payments = append(p.payments, declinedPayment(id, keyed.Refusal(e.fingerprint), e.reason))
@@ -90,7 +91,7 @@ func declinedPayment(id string, terms Hash, reason string) *writer.Payment {
 
 // knowsIDs reports whether the store has any idempotency key, its own or inherited.
 func (b *book) knowsIDs() (bool, error) {
-	for _, letter := range []string{idPrefix, payoutPrefix} {
+	for _, letter := range []string{layout.IDPrefix, layout.PayoutPrefix} {
 		if _, value, err := b.store.Next(letter, string(letter[0]+1)); err != nil || value != nil {
 			return true, err
 		}

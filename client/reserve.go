@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format/keyed"
 )
@@ -170,7 +171,7 @@ func (c *Client) ReserveID(ctx context.Context, desk Key, id string, p Payment) 
 // checkNotDesk returns errDeskSends for an amount, unless this key's writers will always reserve their keys one by one.
 // For a desk's message, it sees to that.
 func (o *Outbox) checkNotDesk(ctx context.Context, id string, p *Payment) error {
-	if known, err := o.state.Get(senderKey); err != nil || known != nil && !wasRecovered(o.key) { // it may be an earlier key's
+	if known, err := o.state.Get(layout.SenderKey); err != nil || known != nil && !wasRecovered(o.key) { // it may be an earlier key's
 		return err
 	}
 	head, err := o.client.Head(ctx, o.key, o.key.Address())
@@ -188,7 +189,7 @@ func (o *Outbox) checkNotDesk(ctx context.Context, id string, p *Payment) error 
 	case err != nil:
 		return err
 	case first != nil && !first.Paid:
-		return o.apply(putNumber(senderKey, 1))
+		return o.apply(layout.PutNumber(layout.SenderKey, 1))
 	case p.Amount > 0:
 		return errDeskSends
 	}

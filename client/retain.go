@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/internal/pause"
 )
 
@@ -50,11 +51,11 @@ type eventStretch struct{ last, bytes uint64 }
 func (s *eventSizes) count(ctx context.Context) error {
 	head, _ := s.book.head()
 	for ctx.Err() == nil {
-		key, value, err := s.book.store.Next(numbered(eventPrefix, s.last+1), numbered(eventPrefix, head.Number+1))
+		key, value, err := s.book.store.Next(layout.Numbered(layout.EventPrefix, s.last+1), layout.Numbered(layout.EventPrefix, head.Number+1))
 		if err != nil || value == nil {
 			return err
 		}
-		s.last = binary.BigEndian.Uint64([]byte(key[len(eventPrefix):]))
+		s.last = binary.BigEndian.Uint64([]byte(key[len(layout.EventPrefix):]))
 		if n := len(s.stretches); n == 0 || s.stretches[n-1].bytes >= s.limit/stretchesPerLimit {
 			s.stretches = append(s.stretches, eventStretch{})
 		}
@@ -68,7 +69,7 @@ func (s *eventSizes) count(ctx context.Context) error {
 
 // trim deletes the oldest stretches that are handled, until the rest fit the limit.
 func (s *eventSizes) trim(net *Network) error {
-	handled, err := s.book.number(bookmarkKey)
+	handled, err := s.book.number(layout.BookmarkKey)
 	if err != nil {
 		return err
 	}

@@ -1,15 +1,19 @@
 package client
 
-import "context"
+import (
+	"context"
+
+	"noterelay.example/noterelay/client/internal/kept"
+)
 
 // An unhandled note is never let go to make room. Once operators keep as much as they may,
 // the writer consumes nothing more, and notes wait in the mailbox until the bookmark moves.
 
 // pendingLoad returns what operators will keep for the transitions that are not committed yet.
-func (w *Writer) pendingLoad() (load keptLoad) {
+func (w *Writer) pendingLoad() (load kept.Load) {
 	w.anyPending(func(p *pending) bool {
 		if p.load != nil {
-			load.weight, load.shared = load.weight+p.load.weight, load.shared+p.load.shared
+			load.Weight, load.Shared = load.Weight+p.load.Weight, load.Shared+p.load.Shared
 		}
 		return false
 	})
@@ -18,10 +22,7 @@ func (w *Writer) pendingLoad() (load keptLoad) {
 
 // roomToKeep reports whether operators can keep the notes of one more transition.
 func (w *Writer) roomToKeep() bool {
-	load := w.pendingLoad()
-	w.keeper.mu.Lock()
-	defer w.keeper.mu.Unlock()
-	return !w.keeper.full(load)
+	return w.keeper.HasRoom(w.pendingLoad())
 }
 
 // whileRoom returns a context that ends with ErrUnhandled once notes wait for room. Only the call that has the mailbox may use it.

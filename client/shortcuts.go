@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"noterelay.example/noterelay/client/internal/crumb"
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/internal/format/ledger"
 )
 
@@ -15,7 +16,7 @@ import (
 // vouches returns the transition up to which the folder has every id or its crumb, and every record. It may be 0.
 func (r *Records) vouches(ctx context.Context) (uint64, error) {
 	head, _ := r.book.head()
-	if whole, err := r.book.number(wholeKey); err != nil || whole < wholeMark || head.Account == (Hash{}) {
+	if whole, err := r.book.number(layout.WholeKey); err != nil || whole < wholeMark || head.Account == (Hash{}) {
 		return 0, err
 	}
 	err := r.client.checkFurthest(ctx, r.key, r.book, 0)
@@ -36,7 +37,7 @@ func (r *Records) vouchesForLasting(ctx context.Context) (uint64, error) {
 // Event returns that of a committed transition, or nil if the folder does not have it.
 func (r *Records) Event(number uint64) (*Event, error) {
 	e := new(Event)
-	if found, err := get(r.book.store, numbered(eventPrefix, number), e.code); !found || err != nil || number > r.Number() {
+	if found, err := layout.Get(r.book.store, layout.Numbered(layout.EventPrefix, number), e.code); !found || err != nil || number > r.Number() {
 		return nil, err
 	}
 	return e, nil
@@ -45,7 +46,7 @@ func (r *Records) Event(number uint64) (*Event, error) {
 // EventOf returns the event that paid or refused an id, or nil.
 func (r *Records) EventOf(id string) (*Event, error) {
 	var e entry
-	if _, err := get(r.book.store, idPrefix+id, e.code); err != nil {
+	if _, err := layout.Get(r.book.store, layout.IDPrefix+id, e.code); err != nil {
 		return nil, err
 	}
 	return r.Event(e.number)
@@ -128,7 +129,7 @@ func (r *Records) debtsAt(ctx context.Context, number uint64) (ledger.Debts, err
 			}
 		}
 	}
-	debts, records := ledger.Debts{}, storedRecords{r.book.store}
+	debts, records := ledger.Debts{}, layout.Records{Store: r.book.store}
 	for from := ledger.OwedPrefix; ; {
 		key, value, err := records.Next(from, ledger.OwedEnd)
 		if err != nil || value == nil {

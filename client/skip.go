@@ -12,6 +12,7 @@ import (
 
 	"noterelay.example/noterelay/client/internal/archive"
 	"noterelay.example/noterelay/client/internal/crumb"
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/register"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -49,11 +50,11 @@ func (g *gap) code(c *codec.Coder) {
 }
 
 func putGap(filled, end uint64, horizon slip.Time) statestore.Edit {
-	return put(gapKey, (&gap{filled: filled, end: end, horizon: horizon}).code)
+	return layout.Put(layout.GapKey, (&gap{filled: filled, end: end, horizon: horizon}).code)
 }
 
 func (g *gap) load(s statestore.Store) error {
-	_, err := get(s, gapKey, g.code)
+	_, err := layout.Get(s, layout.GapKey, g.code)
 	crumbs, crumbErr := crumb.Any(s)
 	g.opened.Store(g.filled < g.end || crumbs)
 	return cmp.Or(err, crumbErr)
@@ -77,7 +78,7 @@ func (g *gap) widen(end uint64, horizon slip.Time) statestore.Edit {
 	defer g.mu.Unlock()
 	g.filled, g.end, g.horizon, g.finder = 0, max(g.end, end), max(g.horizon, horizon), nil
 	g.opened.CompareAndSwap(false, g.end > 0)
-	return put(gapKey, g.code)
+	return layout.Put(layout.GapKey, g.code)
 }
 
 // closed reports whether there was a gap, and is none now. The store then has each payout, or its crumb.
@@ -112,7 +113,7 @@ func (g *gap) fill(s statestore.Store, l *legacy) error {
 // archiveToSkipTo returns the chain's last archive, if the writer knows nothing yet. Otherwise it is the zero one.
 func (w *Writer) archiveToSkipTo(ctx context.Context) (*archive.Manifest, error) {
 	// A refusal here may be of an id that another folder has paid since. It is answered without a search.
-	_, ownID, err := w.book.store.Next(idPrefix, string(idPrefix[0]+1))
+	_, ownID, err := w.book.store.Next(layout.IDPrefix, string(layout.IDPrefix[0]+1))
 	if err != nil || ownID != nil || w.book.register.Known() > 0 {
 		return new(archive.Manifest), err
 	}
@@ -157,7 +158,7 @@ func (w *Writer) stageArchive(ctx context.Context, m *archive.Manifest, head uin
 			}
 			edits := make([]statestore.Edit, len(records))
 			for j, record := range records {
-				edits[j] = statestore.Edit{Key: recordPrefix + record.Key, Value: record.Value}
+				edits[j] = statestore.Edit{Key: layout.RecordPrefix + record.Key, Value: record.Value}
 			}
 			parts[i], err = w.book.store.Stage(edits)
 			progress(m.Number / uint64(len(parts)))
@@ -177,12 +178,12 @@ func (b *book) skip(number uint64, horizon slip.Time, parts []func() error) erro
 	reach := b.putReach()
 	return b.register.LearnStored(number, true, func(register.Edits) error {
 		// A crash may have left a part of an earlier archive.
-		err := b.store.Apply([]statestore.Edit{{Key: recordPrefix, Until: recordPrefix + ledger.PastKeys}, reach})
+		err := b.store.Apply([]statestore.Edit{{Key: layout.RecordPrefix, Until: layout.RecordPrefix + ledger.PastKeys}, reach})
 		for i := 0; i < len(parts) && err == nil; i++ {
 			err = parts[i]()
 		}
 		if err == nil {
-			err = b.store.Apply([]statestore.Edit{putGap(0, number, horizon), putNumber(inheritedKey, number)})
+			err = b.store.Apply([]statestore.Edit{putGap(0, number, horizon), layout.PutNumber(layout.InheritedKey, number)})
 		}
 		if err != nil {
 			return fmt.Errorf("write the state folder: %w", err)

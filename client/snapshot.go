@@ -3,9 +3,8 @@ package client
 import (
 	"errors"
 	"slices"
-	"strings"
 
-	"noterelay.example/noterelay/client/internal/statestore"
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 )
@@ -93,16 +92,16 @@ func (w *Writer) allPayouts(most int) (all ledger.PastPayouts, err error) {
 		}
 		return nil
 	}
-	err = scan(w.book.store, payoutPrefix, func(_ string, value []byte) error {
+	err = layout.Scan(w.book.store, layout.PayoutPrefix, func(_ string, value []byte) error {
 		var payout ledger.PastPayout
-		return errors.Join(decodeRecord(value, payout.Code), add(payout))
+		return errors.Join(layout.Decode(value, payout.Code), add(payout))
 	})
 	if err != nil {
 		return nil, err
 	}
-	err = scan(w.book.store, idPrefix, func(id string, value []byte) error {
+	err = layout.Scan(w.book.store, layout.IDPrefix, func(id string, value []byte) error {
 		var e entry
-		err := decodeRecord(value, e.code)
+		err := layout.Decode(value, e.code)
 		if err != nil || e.number == 0 || e.number > head { // the chain does not have it, and may never
 			return err
 		}
@@ -118,18 +117,4 @@ func (w *Writer) allPayouts(most int) (all ledger.PastPayouts, err error) {
 		}
 	}
 	return all, err
-}
-
-// scan visits the entries whose keys begin with a letter, and gives it the rest of each key.
-func scan(s statestore.Store, letter string, visit func(rest string, value []byte) error) error {
-	for from, to := letter, string(letter[0]+1); ; {
-		key, value, err := s.Next(from, to)
-		if err != nil || value == nil {
-			return err
-		}
-		if err := visit(strings.TrimPrefix(key, letter), value); err != nil {
-			return err
-		}
-		from = key + "\x00"
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"noterelay.example/noterelay/client/internal/archive"
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/keyed"
@@ -17,9 +18,6 @@ import (
 // its encrypted changes. A writer reads all that it missed before it signs anything. So a payment
 // that is repeated at a standby is not made again, and the standby credits what the last writer would.
 
-// payoutPrefix, and a Payout's Key, is the store's key of an inherited payout.
-const payoutPrefix = "o"
-
 func payoutKey(net *Network, id string) [16]byte {
 	digest := net.Digest("idempotency key", func(c *codec.Coder) { c.Text(&id, MaxID) })
 	return [16]byte(digest[:])
@@ -27,7 +25,7 @@ func payoutKey(net *Network, id string) [16]byte {
 
 func payoutStoreKey(net *Network, id string) string {
 	key := payoutKey(net, id)
-	return payoutPrefix + string(key[:])
+	return layout.PayoutPrefix + string(key[:])
 }
 
 // payouts returns what a transition records of its payments.
@@ -147,7 +145,7 @@ func (w host) Inherited(p *writer.Payment) (writer.Result, bool) {
 // inheritedResult returns the result of an id that the chain records. With nil terms, it is for whatever the id paid.
 func (w *Writer) inheritedResult(id string, terms *Hash) (writer.Result, bool) {
 	var paid ledger.PastPayout
-	switch found, err := get(w.book.store, payoutStoreKey(w.client.net, id), paid.Code); {
+	switch found, err := layout.Get(w.book.store, payoutStoreKey(w.client.net, id), paid.Code); {
 	case err != nil:
 		return writer.Result{Outcome: writer.InDoubt, Cause: err}, true
 	case !found:

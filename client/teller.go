@@ -7,10 +7,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/client/internal/mailbox"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/clientcore/standby"
-	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // What a teller's writer does unlike a desk's. Wallets wait for it, a standby watches it, and all that it knows is in its chain.
@@ -115,19 +114,5 @@ func (w *Writer) flushSoon(number uint64) {
 
 // HasMail reports whether a note waits for key. It is far cheaper than Inbox.
 func (c *Client) HasMail(ctx context.Context, key Key) (bool, error) {
-	const glanceBytes = 64 << 10 // so that consumed notes, which count until they are swept, take few pages
-	box := mailbox{pool: c.pool, key: key, operator: link.None}
-	for {
-		call := link.Call{Body: &wire.Fetch{Cursor: box.cursor, MaxBytes: glanceBytes}, Key: &key, Prefer: &box.operator, Setback: &box.setback}
-		page, operator, err := link.Do(ctx, c.pool, call, func(page *wire.Page) error { return box.check(page, 0) })
-		switch {
-		case err != nil:
-			return false, err
-		case len(page.Runs) > 0 || !page.More:
-			return len(page.Runs) > 0, nil
-		case box.getsNowhere(page):
-			return false, box.whyStuck()
-		}
-		box.operator, box.cursor = operator, page.Cursor
-	}
+	return mailbox.NewReader(c.pool, key).HasAny(ctx)
 }

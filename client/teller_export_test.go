@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/internal/money"
 )
 
@@ -19,8 +20,8 @@ func (w *Writer) Verdicts() (count int, err error) {
 	if err := w.book.write(); err != nil {
 		return 0, err
 	}
-	for key, value := recordPrefix+money.VerdictTable, []byte{}; value != nil && err == nil; count++ {
-		key, value, err = w.book.store.Next(key+"\x00", recordPrefix+money.ViewTable)
+	for key, value := layout.RecordPrefix+money.VerdictTable, []byte{}; value != nil && err == nil; count++ {
+		key, value, err = w.book.store.Next(key+"\x00", layout.RecordPrefix+money.ViewTable)
 	}
 	return count - 1, err
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/slip"
@@ -138,7 +139,7 @@ func (w *Writer) storedSale(ctx context.Context, reference string) (Sale, error)
 		if value, err := w.book.register.Get(key); value != nil || err != nil {
 			return value, err
 		}
-		if err := w.lookUp(ctx, recordPrefix+key); err != nil {
+		if err := w.lookUp(ctx, layout.RecordPrefix+key); err != nil {
 			return nil, err
 		}
 		return w.book.register.Get(key)

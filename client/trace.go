@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -299,13 +300,13 @@ func (c *Client) findCreditedReturns(ctx context.Context, key Key, after uint64,
 
 // returnRecords returns the store's keys of the records that may tell of the leg's return.
 func (leg *Leg) returnRecords() []string {
-	keys := []string{recordPrefix + ledger.CameBackKey(leg.returnRef())}
+	keys := []string{layout.RecordPrefix + ledger.CameBackKey(leg.returnRef())}
 	if leg.Ref != (Ref{}) {
 		return keys
 	}
-	keys = append(keys, recordPrefix+ledger.DeclinedKey(leg.Via, leg.NoteID), recordPrefix+ledger.DeclinedKey(leg.Via, noteIDOf(leg.returnRef())))
+	keys = append(keys, layout.RecordPrefix+ledger.DeclinedKey(leg.Via, leg.NoteID), layout.RecordPrefix+ledger.DeclinedKey(leg.Via, noteIDOf(leg.returnRef())))
 	for later := range int(leg.later) + 1 {
-		keys = append(keys, recordPrefix+ledger.ReturnedKey(leg.Number, leg.Index+uint16(later)))
+		keys = append(keys, layout.RecordPrefix+ledger.ReturnedKey(leg.Number, leg.Index+uint16(later)))
 	}
 	return keys
 }

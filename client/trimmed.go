@@ -5,17 +5,13 @@ import (
 	"context"
 	"errors"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 )
 
-// Only its event says where a payment of an earlier release went. So that is set aside before the event is deleted, and can be traced afterwards.
-
-// legsPrefix, and an idempotency key, holds the legs of a payment whose event is deleted.
-const legsPrefix = "x"
-
-func codeLegs(legs *[]Leg) fields {
+func codeLegs(legs *[]Leg) layout.Fields {
 	return func(c *codec.Coder) {
 		codec.Each(c, legs, format.MaxOutputs, func(c *codec.Coder, leg *Leg) {
 			leg.To.Code(c)
@@ -38,6 +34,8 @@ func codeLegs(legs *[]Leg) fields {
 		}
 	}
 }
+
+// Only its event says where a payment of an earlier release went. So that is set aside before the event is deleted, and can be traced afterwards.
 
 // legs returns those of a committed event's payments, by their idempotency keys.
 func (e *Event) legs() map[string][]Leg {
@@ -69,7 +67,7 @@ func (b *book) setAside(net *Network, to uint64) error {
 		}
 		for id, legs := range e.legs() {
 			if !e.isForgettable(legs[0].Ref) {
-				edits = append(edits, put(legsPrefix+id, codeLegs(&legs)))
+				edits = append(edits, layout.Put(layout.LegsPrefix+id, codeLegs(&legs)))
 			}
 		}
 		if forgotten := e.forgetIDs(net); len(forgotten) > 0 {
@@ -89,7 +87,7 @@ func (b *book) setAside(net *Network, to uint64) error {
 
 // TrimmedLegs returns what Trace needs of a payment whose event the folder lacks, or nil. It may ask the operators.
 func (r *Records) TrimmedLegs(id string) (legs []Leg, err error) {
-	if found, err := get(r.book.store, legsPrefix+id, codeLegs(&legs)); found || err != nil {
+	if found, err := layout.Get(r.book.store, layout.LegsPrefix+id, codeLegs(&legs)); found || err != nil {
 		return legs, err
 	}
 	return r.chainLegs(context.Background(), id)

@@ -3,23 +3,24 @@ package client
 import (
 	"context"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/statestore"
 )
 
 // ShowFirstRelease has this folder show a transition's payment, in an event of the first release's format.
 func (w *Writer) ShowFirstRelease(number uint64, paid Outgoing) error {
 	e := &Event{Header: Header{Partition: w.key.Address(), Number: number}, Paid: []Outgoing{paid}}
-	value := put("", e.code).Value
-	for old := new(Event); decodeRecord(value, old.code) != nil || !old.firstRelease; old = new(Event) {
+	value := layout.Put("", e.code).Value
+	for old := new(Event); layout.Decode(value, old.code) != nil || !old.firstRelease; old = new(Event) {
 		value = value[:len(value)-1]
 	}
-	return w.book.write(statestore.Edit{Key: numbered(eventPrefix, number), Value: value})
+	return w.book.write(statestore.Edit{Key: layout.Numbered(layout.EventPrefix, number), Value: value})
 }
 
 // ShowOutputs has this folder show the outputs of a transition that no Writer made. It claims nothing.
 func (w *Writer) ShowOutputs(h Header, outputs ...Outgoing) error {
 	e := &Event{Header: h, Hash: h.Hash(w.client.net), Relayed: outputs}
-	return w.book.write(put(numbered(eventPrefix, h.Number), e.code))
+	return w.book.write(layout.Put(layout.Numbered(layout.EventPrefix, h.Number), e.code))
 }
 
 // ShowDropped has this folder show a transition that consumed returns, and credited none for want of a tag or of a debt.
@@ -31,7 +32,7 @@ func (w *Writer) ShowDropped(h Header, tagged bool, notes ...Incoming) error {
 		}
 	}
 	e := &Event{Header: h, Hash: h.Hash(w.client.net), Received: notes}
-	return w.book.write(put(numbered(eventPrefix, h.Number), e.code))
+	return w.book.write(layout.Put(layout.Numbered(layout.EventPrefix, h.Number), e.code))
 }
 
 // FinishTally adds to a tally what the chain of a desk that has left shows.

@@ -5,23 +5,21 @@ import (
 	"errors"
 	"strings"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 )
 
-// publishedKey is present once the chain has the refusals that an earlier release stored only in this folder.
-const publishedKey = "f"
-
 // PublishRefusals puts the refusals that only this state folder knows into the chain, so that no other folder pays those ids.
 // After an error, call it again. Once it is done it costs nothing.
 func (w *Writer) PublishRefusals(ctx context.Context) error {
-	if done, err := w.book.number(publishedKey); err != nil || done > 0 {
+	if done, err := w.book.number(layout.PublishedKey); err != nil || done > 0 {
 		return err
 	}
 	var batch []*writer.Payment
-	err := scan(w.book.store, idPrefix, func(id string, value []byte) error {
+	err := layout.Scan(w.book.store, layout.IDPrefix, func(id string, value []byte) error {
 		var e entry
-		if err := errors.Join(decodeRecord(value, e.code), ctx.Err()); err != nil || e.number > 0 || strings.HasPrefix(id, carryIDPrefix) {
+		if err := errors.Join(layout.Decode(value, e.code), ctx.Err()); err != nil || e.number > 0 || strings.HasPrefix(id, carryIDPrefix) {
 			return err
 		}
 		batch = append(batch, declinedPayment(id, e.fingerprint, e.reason))
@@ -38,7 +36,7 @@ func (w *Writer) PublishRefusals(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return w.book.write(putNumber(publishedKey, 1))
+	return w.book.write(layout.PutNumber(layout.PublishedKey, 1))
 }
 
 // refuseAll waits until the chain has an outcome for each of these declined payments.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/client/internal/upgrade"
 	"noterelay.example/noterelay/internal/format"
@@ -122,7 +123,7 @@ func (w *Writer) eachTransition(ctx context.Context, head uint64, visit func(h *
 	}
 	for number := head + 1; ; number++ {
 		var t format.Transition
-		if found, err := get(w.book.store, numbered(draftPrefix, number), t.Code); err != nil || !found {
+		if found, err := layout.Get(w.book.store, layout.Numbered(layout.DraftPrefix, number), t.Code); err != nil || !found {
 			return err
 		}
 		if err := visit(&t.Header, t.Change, false); err != nil {
@@ -151,7 +152,7 @@ func (w *Writer) openEarlierStates(ctx context.Context) (folders []statestore.St
 func addNotes(net *Network, t *upgrade.Transition, h *Header, folders []statestore.Store) error {
 	for i := 0; i < len(folders) && len(t.Outputs) == 0; i++ {
 		var e Event
-		if _, err := get(folders[i], numbered(eventPrefix, h.Number), e.code); err != nil {
+		if _, err := layout.Get(folders[i], layout.Numbered(layout.EventPrefix, h.Number), e.code); err != nil {
 			return err
 		} else if e.Hash != h.Hash(net) {
 			continue
@@ -354,9 +355,9 @@ func (w *Writer) readShownOutputs() error {
 // placeInherited adds the places of the payments that a lone key made from other folders. The chain lists those that had an id.
 // One that shared its transition may not be the first output there, and then matches no tag.
 func (w *Writer) placeInherited(shown map[Ref]shownOutput) error {
-	return scan(w.book.store, payoutPrefix, func(_ string, value []byte) error {
+	return layout.Scan(w.book.store, layout.PayoutPrefix, func(_ string, value []byte) error {
 		var paid ledger.PastPayout
-		err := decodeRecord(value, paid.Code)
+		err := layout.Decode(value, paid.Code)
 		if err == nil && !paid.Refuses() {
 			shown[Ref(paid.Note[:])] = shownOutput{origin: Origin{Partition: w.key.Address(), Number: paid.Number, Note: paid.Note}}
 		}

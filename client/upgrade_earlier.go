@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/keyed"
 )
@@ -31,7 +32,7 @@ func (p *earlierProgress) code(c *codec.Coder) {
 // After that they outlive the folder. It goes on where it was stopped, and once done costs nothing.
 func (o *Outbox) RecordEarlierIDs(ctx context.Context) error {
 	var progress earlierProgress
-	if _, err := get(o.state, earlierKey, progress.code); err != nil || progress.done {
+	if _, err := layout.Get(o.state, layout.EarlierKey, progress.code); err != nil || progress.done {
 		return err
 	}
 	records, err := o.client.OpenRecords(ctx, o.key, o.folder)
@@ -60,7 +61,7 @@ func (o *Outbox) RecordEarlierIDs(ctx context.Context) error {
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		if err := o.apply(put(earlierKey, progress.code)); err != nil {
+		if err := o.apply(layout.Put(layout.EarlierKey, progress.code)); err != nil {
 			return err
 		}
 	}
@@ -70,11 +71,11 @@ func (o *Outbox) RecordEarlierIDs(ctx context.Context) error {
 // earlierLetters fills batch from the outbox, and moves progress past what it took.
 func (o *Outbox) earlierLetters(progress *earlierProgress, batch map[string]*keyed.Record) error {
 	for len(batch) < earlierBatch {
-		key, value, err := o.state.Next(letterPrefix+progress.letter, letterEnd)
+		key, value, err := o.state.Next(layout.LetterPrefix+progress.letter, layout.LetterEnd)
 		if err != nil || value == nil {
 			return err
 		}
-		id := key[len(letterPrefix):]
+		id := key[len(layout.LetterPrefix):]
 		l, err := o.load(id)
 		if err != nil {
 			return err

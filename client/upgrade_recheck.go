@@ -9,6 +9,7 @@ import (
 	"math"
 	"sync"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/register"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/clientcore/writer"
@@ -20,9 +21,6 @@ import (
 // compared with the chain once, before the writer relies on it. The ids and the records that it lacks are put back.
 // Events cannot be, so a folder that has lost any is refused, as is one with an event that is not the chain's. Inherited ids and
 // records that the chain lacks are deleted: such a release may have read them from transitions that were then lost, and read on.
-
-// wholeKey holds wholeMark in a folder that this release began, or has compared with the chain.
-const wholeKey = "w"
 
 // wholeMark rises when the comparison finds more. Earlier ones left the ids of lost transitions.
 const wholeMark = 3
@@ -62,12 +60,12 @@ func stepOf(net *Network, h *Header, change ledger.Change) step {
 
 // planRecheck runs when the folder is opened.
 func (w *Writer) planRecheck() error {
-	whole, err := w.book.number(wholeKey)
+	whole, err := w.book.number(layout.WholeKey)
 	switch {
 	case err != nil || whole >= wholeMark:
 		return err
 	case w.book.register.Known() == 0:
-		return w.book.write(putNumber(wholeKey, wholeMark))
+		return w.book.write(layout.PutNumber(layout.WholeKey, wholeMark))
 	}
 	w.recheck.due, w.recheck.live = true, register.Edits{}
 	w.recheck.end = w.book.register.Known()
@@ -100,14 +98,14 @@ func (w *Writer) recheckFolder(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	edits = append(edits, putNumber(wholeKey, wholeMark), w.book.putReach())
+	edits = append(edits, layout.PutNumber(layout.WholeKey, wholeMark), w.book.putReach())
 	for key, value := range r.live {
 		stored, err := w.book.register.Get(key)
 		if err != nil {
 			return err
 		}
 		if !bytes.Equal(stored, value) {
-			edits = append(edits, statestore.Edit{Key: recordPrefix + key, Value: value})
+			edits = append(edits, statestore.Edit{Key: layout.RecordPrefix + key, Value: value})
 		}
 	}
 	if err := w.book.write(edits...); err != nil {
@@ -120,8 +118,8 @@ func (w *Writer) recheckFolder(ctx context.Context) error {
 // forgetInherited deletes the ids that were read from the chain, which is about to be read again.
 func (b *book) forgetInherited() error {
 	var edits []statestore.Edit
-	err := scan(b.store, payoutPrefix, func(key string, _ []byte) (err error) {
-		edits = append(edits, statestore.Edit{Key: payoutPrefix + key})
+	err := layout.Scan(b.store, layout.PayoutPrefix, func(key string, _ []byte) (err error) {
+		edits = append(edits, statestore.Edit{Key: layout.PayoutPrefix + key})
 		if len(edits) == stagedEntries {
 			edits, err = nil, b.write(edits...)
 		}
@@ -141,7 +139,7 @@ func (b *book) deleteAllBut(kept register.Edits) (edits []statestore.Edit, _ err
 				return nil, err
 			}
 			if _, found := kept[key]; !found {
-				edits = append(edits, statestore.Edit{Key: recordPrefix + key})
+				edits = append(edits, statestore.Edit{Key: layout.RecordPrefix + key})
 			}
 		}
 	}
@@ -161,10 +159,10 @@ func (w *Writer) recheckPart(l *legacy) error {
 		if tags, err := w.book.register.Get(ledger.TagsKey(s.number)); err != nil {
 			return err
 		} else if tags != nil {
-			lost = append(lost, statestore.Edit{Key: recordPrefix + ledger.TagsKey(s.number)})
+			lost = append(lost, statestore.Edit{Key: layout.RecordPrefix + ledger.TagsKey(s.number)})
 		}
 	}
-	if err := l.store(w.book.store, lost, putNumber(wholeKey, 0)); err != nil {
+	if err := l.store(w.book.store, lost, layout.PutNumber(layout.WholeKey, 0)); err != nil {
 		return fmt.Errorf("write the state folder: %w", err)
 	}
 	w.recheck.read = max(w.recheck.read, l.to)
@@ -176,7 +174,7 @@ func (b *book) checkEvent(s step) error {
 	if head, _ := b.head(); s.number > head.Number || s.number <= b.trimmed.Load() {
 		return nil
 	}
-	if stored, err := b.store.Get(numbered(eventPrefix, s.number)); err != nil || stored == nil && !s.consumed && !s.paid {
+	if stored, err := b.store.Get(layout.Numbered(layout.EventPrefix, s.number)); err != nil || stored == nil && !s.consumed && !s.paid {
 		return err
 	}
 	next, err := b.eventAfter(s.number - 1)

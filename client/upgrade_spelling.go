@@ -1,6 +1,7 @@
 package client
 
 import (
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/keyed"
@@ -12,23 +13,20 @@ import (
 // spellings has the misspelt ids that a folder has used, by their clean forms. No release adds any now.
 type spellings map[string]string
 
-// spellingsKey is where a writer's or an outbox's store has those, once it has looked.
-const spellingsKey = "S"
-
 func (s spellings) code(c *codec.Coder) {
-	codeMap(c, s, func(clean, used *string) {
-		c.Text(clean, anyLength)
-		c.Text(used, anyLength)
+	layout.CodeMap(c, s, func(clean, used *string) {
+		c.Text(clean, layout.AnyLength)
+		c.Text(used, layout.AnyLength)
 	})
 }
 
 // loadSpellings looks among the ids under a prefix. Stands reports a record whose write was not refused.
 func loadSpellings(store statestore.Store, prefix string, stands func(record []byte) bool) (spellings, error) {
 	all := spellings{}
-	if found, err := get(store, spellingsKey, all.code); found || err != nil {
+	if found, err := layout.Get(store, layout.SpellingsKey, all.code); found || err != nil {
 		return all, err
 	}
-	err := scan(store, prefix, func(id string, record []byte) error {
+	err := layout.Scan(store, prefix, func(id string, record []byte) error {
 		if !isMisspelt(id) || !stands(record) {
 			return nil
 		}
@@ -42,17 +40,17 @@ func loadSpellings(store statestore.Store, prefix string, stands func(record []b
 	if err != nil {
 		return nil, err
 	}
-	return all, store.Apply([]statestore.Edit{put(spellingsKey, all.code)})
+	return all, store.Apply([]statestore.Edit{layout.Put(layout.SpellingsKey, all.code)})
 }
 
 func isPaidEntry(record []byte) bool {
 	var e entry
-	return decodeRecord(record, e.code) == nil && e.number > 0 && e.reason == ""
+	return layout.Decode(record, e.code) == nil && e.number > 0 && e.reason == ""
 }
 
 func isSentLetter(record []byte) bool {
 	var l letter
-	return decodeRecord(record, l.code) == nil && l.outcome != Refused
+	return layout.Decode(record, l.code) == nil && l.outcome != Refused
 }
 
 // submitAsSpelt repeats a batch under an earlier spelling of its id, unless that one's transition never committed. It runs outside the loop.

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"noterelay.example/noterelay/client/internal/kept"
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/clientcore/pool"
 	"noterelay.example/noterelay/internal/clientcore/writer"
@@ -116,7 +118,7 @@ type Writer struct {
 	book      *book
 	intake    intake
 	turns     *mailboxTurns
-	keeper    keeper
+	keeper    kept.Keeper
 	recheck   recheck
 
 	wallet   wallet
@@ -222,11 +224,11 @@ func (w *Writer) load(s statestore.Store) error {
 	if err := w.wallet.seals.restoreLines(s); err != nil {
 		return err
 	}
-	if _, err := get(s, purseKey, w.wallet.purse.code); err != nil {
+	if _, err := layout.Get(s, layout.PurseKey, w.wallet.purse.code); err != nil {
 		return err
 	}
 	if w.options.State != "" {
-		w.spellings, err = loadSpellings(s, idPrefix, isPaidEntry)
+		w.spellings, err = loadSpellings(s, layout.IDPrefix, isPaidEntry)
 		if err != nil {
 			return err
 		}
@@ -395,7 +397,7 @@ func (w *Writer) Close() error {
 		w.wallet.mu.Lock()
 		defer w.wallet.mu.Unlock()
 		if w.wallet.changed && !w.wallet.purse.desk {
-			w.unstored = append(w.unstored, put(purseKey, w.wallet.purse.code))
+			w.unstored = append(w.unstored, layout.Put(layout.PurseKey, w.wallet.purse.code))
 			w.unstored = append(w.unstored, w.wallet.seals.saveLines()...)
 		}
 	})

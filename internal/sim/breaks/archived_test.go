@@ -16,7 +16,7 @@ var archived = []breakage{
 	broken("a crumb that is shared hides an id", inClient+"TestTwoIDsWithOneCrumbAreToldApart", "paid twice",
 		edit{"../client/crumbs.go", "len(wanted) > 0 && failure == nil {", "false {"}),
 	broken("a return is judged without its archived tag", inClient+"TestAnEarlierReturnIsJudgedByItsArchivedTag", "misjudged",
-		edit{"../client/lookup.go", "recordPrefix+ledger.TagsKey(origin.Number), ", ""}),
+		edit{"../client/lookup.go", "layout.RecordPrefix+ledger.TagsKey(origin.Number), ", ""}),
 	broken("a return is judged without the archived ones", inClient+"TestAnEarlierReturnIsJudgedByItsArchivedTag", "misjudged",
-		edit{"../client/lookup.go", ", recordPrefix+ledger.ReturnedKey(origin.Number, origin.Index)", ""}),
+		edit{"../client/lookup.go", ", layout.RecordPrefix+ledger.ReturnedKey(origin.Number, origin.Index)", ""}),
 }

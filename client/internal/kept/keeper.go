@@ -1,0 +1,158 @@
+// Package kept decides which consumed notes a desk asks operators to keep for its standby. It has no I/O.
+package kept
+
+import (
+	"sync"
+
+	"noterelay.example/noterelay/internal/format"
+)
+
+// A Keeper decides which consumed notes operators must keep: those past the bookmark,
+// or with no bookmark the newest. It counts only committed transitions.
+// Later ones are kept in any case, so a transition that is dropped needs nothing undone.
+type Keeper struct {
+	mu    sync.Mutex
+	on    bool
+	limit uint64
+	drops bool // there is no bookmark, so the oldest notes make room
+
+	head     uint64
+	bookmark uint64
+	after    uint64 // what was consumed up to this transition is let go; after <= head
+
+	kept   []keptEvent // the transitions past after that have notes kept
+	notes  uint64      // in kept
+	weight uint64      // of kept
+	shared uint64      // likewise
+	unkept uint64
+	news   bool // notes were handled, and no transition says so yet
+}
+
+type keptEvent struct {
+	number uint64
+	Load
+}
+
+// Start comes before any other call. What was consumed up to the transition after is let go already.
+func (k *Keeper) Start(on bool, limit uint64, drops bool, after uint64) {
+	k.on, k.limit, k.drops = on, limit, drops
+	k.letGo(after)
+}
+
+// ForgetUnkept ends the start, once the stored events have been replayed. An earlier process counted what those dropped.
+func (k *Keeper) ForgetUnkept() { k.unkept = 0 }
+
+// Status returns what is kept, its limit, how many notes were let go unhandled, and whether further ones must wait.
+func (k *Keeper) Status() (load Load, limit, unkept uint64, full bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return Load{Notes: k.notes, Weight: k.weight, Shared: k.shared}, k.limit, k.unkept, k.full(Load{})
+}
+
+// HasRoom reports whether notes may be consumed, given the load of the transitions that are not committed yet.
+func (k *Keeper) HasRoom(pending Load) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return !k.full(pending)
+}
+
+// IsOn reports whether the chain keeps notes.
+func (k *Keeper) IsOn() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.on
+}
+
+// TurnOff has the chain keep no more.
+func (k *Keeper) TurnOff() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.on = false
+}
+
+// MaxHeld bounds all that operators hold for a chain, junk included. It leaves them room for the transition that passes it.
+const MaxHeld = format.MaxKeptBytes / 2
+
+// exceeds reports whether too much is kept, with a further load.
+func (k *Keeper) exceeds(more Load) bool {
+	weight := k.weight + more.Weight
+	return weight > k.limit || weight+k.shared+more.Shared > MaxHeld
+}
+
+// full reports whether notes must wait in the mailbox, given the load of the transitions that are not committed yet.
+func (k *Keeper) full(more Load) bool { return k.on && !k.drops && k.exceeds(more) }
+
+// letGo moves after on, and returns how many notes that frees.
+func (k *Keeper) letGo(number uint64) (notes uint64) {
+	k.after, k.head = max(k.after, number), max(k.head, number)
+	for ; len(k.kept) > 0 && k.kept[0].number <= number; k.kept = k.kept[1:] {
+		notes += k.kept[0].Notes
+		k.weight, k.shared = k.weight-k.kept[0].Weight, k.shared-k.kept[0].Shared
+	}
+	k.notes -= notes
+	return notes
+}
+
+// Committed takes each event, in order.
+func (k *Keeper) Committed(number uint64, rebuilt bool, weigh func() Load) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !k.on || rebuilt && len(k.kept) == 0 { // a gap must not take earlier notes with it
+		k.letGo(number)
+		return
+	}
+	k.head = max(k.head, number)
+	if load := weigh(); load.Notes > 0 && number > k.after {
+		k.kept, k.notes, k.weight = append(k.kept, keptEvent{number, load}), k.notes+load.Notes, k.weight+load.Weight
+		k.shared += load.Shared
+	}
+	for k.drops && k.exceeds(Load{}) {
+		k.unkept += k.letGo(k.kept[0].number)
+	}
+	// A takeover reads all transitions past after. So those with nothing kept are let go too, but never take a note with them.
+	old := k.head - min(k.head, k.limit/TransitionWeight)
+	if len(k.kept) > 0 {
+		old = min(old, k.kept[0].number-1)
+	}
+	k.letGo(old)
+}
+
+// Handled takes a new bookmark.
+func (k *Keeper) Handled(number uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.bookmark = number
+	if k.letGo(number) > 0 {
+		k.news = true
+	}
+}
+
+// HasNews reports whether a transition is worth writing for the bookmark alone. Without
+// one, a standby would give notes again that were handled long before it took over.
+func (k *Keeper) HasNews() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.news
+}
+
+// Ask returns what the next transition asks of operators, or nil.
+func (k *Keeper) Ask() *format.Keep {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.news = false
+	if !k.on {
+		return nil
+	}
+	return &format.Keep{After: k.after, Bookmark: k.bookmark}
+}
+
+// Inherit takes on what another writer last asked for, so that a writer which only pays lets go of nothing.
+// It returns the bookmark, which is the higher of the two writers'.
+func (k *Keeper) Inherit(keep *format.Keep) (bookmark uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.on = true
+	k.bookmark = max(k.bookmark, keep.Bookmark)
+	k.letGo(max(keep.After, k.bookmark))
+	return k.bookmark
+}

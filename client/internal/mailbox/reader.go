@@ -1,0 +1,147 @@
+// Package mailbox reads the sealed notes that wait for a key, a page at a time. It opens and consumes none.
+package mailbox
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/internal/clientcore/retry"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// A Reader pages through one key's waiting notes. It stays with one operator
+// while it can, because any other starts again from the front.
+type Reader struct {
+	pool     *link.Pool
+	key      format.Key
+	Operator int
+	cursor   wire.Cursor
+	front    wire.Cursor // after the first page of a backlog
+	size     retry.PageSize
+	Behind   bool       // the last page was cut short for its size, and not for notes still on their way
+	drain    *link.Pool // connections for a backlog, so that full pages delay no write
+
+	restarted time.Time // when it first started again from the front, since it last found a new note
+	setback   error     // why it last left an operator, since then
+
+	Fetched *wire.Page       // serves as the first page, unless the chain has moved on since
+	Filter  func(*wire.Page) // set for a desk that is leaving its account
+}
+
+// NewReader begins at the front, and at any operator.
+func NewReader(pool *link.Pool, key format.Key) *Reader {
+	return &Reader{pool: pool, key: key, Operator: link.None}
+}
+
+// Next returns a page that knows of all that the chain consumed up to floor.
+func (r *Reader) Next(ctx context.Context, wait bool, floor uint64) (page *wire.Page, err error) {
+	page, r.Fetched = r.Fetched, nil
+	if page == nil || page.Number < floor {
+		page, err = r.fetch(ctx, wait, floor)
+	}
+	if err == nil && r.Filter != nil {
+		r.Filter(page)
+	}
+	return page, err
+}
+
+func (r *Reader) fetch(ctx context.Context, wait bool, floor uint64) (*wire.Page, error) {
+	pool := r.pool
+	if r.drain != nil {
+		pool = r.drain
+	}
+	fetch := &wire.Fetch{Cursor: r.cursor, Wait: wait, MaxBytes: uint32(r.size.Bytes())}
+	began := time.Now()
+	call := link.Call{Body: fetch, Key: &r.key, Prefer: &r.Operator, Setback: &r.setback}
+	page, operator, err := link.Do(ctx, pool, call, func(page *wire.Page) error { return r.check(page, floor) })
+	if err != nil {
+		return nil, err
+	}
+	if !wait && r.getsNowhere(page) {
+		return nil, r.whyStuck()
+	}
+	r.Operator, r.cursor = operator, page.Cursor
+	size := SizeOf(page)
+	r.Behind = page.More && (size == 0 || size >= r.size.Bytes()/4)
+	r.size.Observe(size, time.Since(began))
+	if page.More && size >= wire.MaxPageBytes/4 && r.drain == nil {
+		r.drain = r.pool.Aside(r.pool.Operators...)
+	}
+	return page, nil
+}
+
+// HasAny reports whether a note waits.
+func (r *Reader) HasAny(ctx context.Context) (bool, error) {
+	const glanceBytes = 64 << 10 // so that consumed notes, which count until they are swept, take few pages
+	for {
+		call := link.Call{Body: &wire.Fetch{Cursor: r.cursor, MaxBytes: glanceBytes}, Key: &r.key, Prefer: &r.Operator, Setback: &r.setback}
+		page, operator, err := link.Do(ctx, r.pool, call, func(page *wire.Page) error { return r.check(page, 0) })
+		switch {
+		case err != nil:
+			return false, err
+		case len(page.Runs) > 0 || !page.More:
+			return len(page.Runs) > 0, nil
+		case r.getsNowhere(page):
+			return false, r.whyStuck()
+		}
+		r.Operator, r.cursor = operator, page.Cursor
+	}
+}
+
+// getsNowhere reports whether a page starts again from the front, and the pages have done so for the whole timeout with no new note.
+func (r *Reader) getsNowhere(page *wire.Page) bool {
+	if r.cursor.Session == 0 || !page.More || page.Cursor.Session == r.cursor.Session {
+		return false
+	}
+	if r.restarted.IsZero() {
+		r.restarted = time.Now()
+	}
+	return time.Since(r.restarted) > r.pool.Timeout
+}
+
+// whyStuck is the error of a mailbox that gets nowhere. What an operator said tells more than that it was left.
+func (r *Reader) whyStuck() error { return cmp.Or(r.setback, errStartsOver) }
+
+// Found tells that the last page had a new note.
+func (r *Reader) Found() { r.restarted, r.setback = time.Time{}, nil }
+
+func (r *Reader) check(page *wire.Page, floor uint64) error {
+	if page.Number < floor && len(page.Runs) > 0 {
+		return errors.New("its mailbox is behind the chain")
+	}
+	for i := range page.Runs {
+		run := &page.Runs[i]
+		if err := run.Check(r.pool.Network); err != nil {
+			return err
+		}
+		if run.Mailbox() != r.key.Address() {
+			return errors.New("it sent notes of another mailbox")
+		}
+	}
+	return nil
+}
+
+// Progress tells how far a page is into the backlog.
+func (r *Reader) Progress(page *wire.Page) (done, total uint64) {
+	if !page.More {
+		return 1, 1
+	}
+	if at := page.Cursor; at.Session != r.front.Session || at.End != r.front.End {
+		r.front = at
+	}
+	return page.Cursor.Next - r.front.Next, page.Cursor.End - r.front.Next
+}
+
+// Close drops the connections that a backlog took.
+func (r *Reader) Close() {
+	if r.drain != nil {
+		r.drain.Close()
+	}
+}
+
+var errStartsOver = fmt.Errorf("%w: %w: no operator gets further in the mailbox", link.ErrTimeout, link.ErrBusy)
