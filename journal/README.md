@@ -107,6 +107,8 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [peak](peak.md): What the load's own collector did to the peak, and why collections stopped a node
 - [slow-disks](slow-disks.md): Writing a note once on a slow disk
 - [ageing](ageing.md): Wallets' history, and the archive's bytes
+- [real-day](real-day.md): The real day on separate machines: the rate grows with nodes, and two lost operators overload it at 15,000 a second
+- [release](release.md): The last check of the fifth release: each run, and what the testers found
 - [the-hour](the-hour.md): A share of the real day, for an hour
 - [catalog](catalog.md): Notes that wait by the million
 - [skipping](skipping.md): Voting without a chain's past, with its argument and model
