@@ -66,7 +66,8 @@ Later, start it with 'noterelay node run --config FOLDER/node.toml'.`,
 func chooseStorage(config *nodeconf.File, dir, counter string, neverRestored bool) (err error) {
 	chosen := node.Config{Data: config.Data, Archive: config.Archive}
 	if !filepath.IsAbs(chosen.Data) {
-		if chosen.Data, err = filepath.Abs(filepath.Join(dir, chosen.Data)); err != nil {
+		chosen.Data, err = filepath.Abs(filepath.Join(dir, chosen.Data))
+		if err != nil {
 			return err
 		}
 	}
@@ -74,7 +75,8 @@ func chooseStorage(config *nodeconf.File, dir, counter string, neverRestored boo
 		return command.FlagError("durable-counter", err)
 	}
 	if chosen.Archive != "" && !archive.IsURL(chosen.Archive) {
-		if chosen.Archive, err = filepath.Abs(chosen.Archive); err != nil {
+		chosen.Archive, err = filepath.Abs(chosen.Archive)
+		if err != nil {
 			return err
 		}
 	}
