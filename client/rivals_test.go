@@ -15,10 +15,17 @@ func TestAFreezeKeepsItsRivalsLimits(t *testing.T) {
 	wallet, limits := tr.paidWallet(100), []client.Limit{{Asset: "USD", Payment: 10, Day: 10}}
 	home := tr.home(wallet)
 	try.OK(t, tr.client.SetControls(t.Context(), home, wallet.Address(), client.Controls{Limits: limits}))
+	beforeFreeze := try.Value(tr.client.Controls(t.Context(), home, wallet.Address()))
 	err := tr.client.SetControls(t.Context(), home, wallet.Address(), client.Controls{Frozen: true})
 	now := try.Value(tr.client.Controls(t.Context(), home, wallet.Address()))
 	if !errors.Is(err, slip.ControlsChanged) || !now.Frozen || !slices.Equal(now.Limits, limits) {
 		t.Errorf("the freeze says %v, and leaves %+v", err, now)
+	}
+
+	err = tr.client.SetControls(t.Context(), home, wallet.Address(), beforeFreeze)
+	now = try.Value(tr.client.Controls(t.Context(), home, wallet.Address()))
+	if !errors.Is(err, slip.ControlsChanged) || !now.Frozen {
+		t.Errorf("a change that has not seen the freeze says %v, and leaves %+v", err, now)
 	}
 }
 

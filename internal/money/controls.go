@@ -91,6 +91,7 @@ func (d *Draft) control(from format.Address, c *slip.Control) Verdict {
 		d.put(AccountKey(a.wallet), &a.Account)
 	case c.Version == now.Version && c.Frozen && !now.Frozen: // a freeze stands beside its rival, whose limits it has not seen
 		a.Controls.Frozen = true
+		a.Controls.Version++ // or a change by someone who had seen only the rival would thaw it
 		d.put(AccountKey(a.wallet), &a.Account)
 	}
 	if now := a.Controls; c.Version != now.Version || c.Frozen != now.Frozen || !slices.Equal(c.Limits, now.Limits) {

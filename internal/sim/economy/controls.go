@@ -59,8 +59,8 @@ func (j judge) control(c *slip.Control) {
 	case c.Tag != money.ControlTag(j.facts.OutputKey, j.arrival.from.address, *c):
 	case c.Version == a.Version+1:
 		a.Controls = c.Controls
-	case c.Version == a.Version && c.Frozen:
-		a.Frozen = true
+	case c.Version == a.Version && c.Frozen && !a.Frozen:
+		a.Frozen, a.Version = true, a.Version+1
 	}
 }
 
