@@ -29,9 +29,11 @@ That column now appears only while a payment is on its way.
 | `fate-calls-an-unmade-payment-returned.sh` | A wallet's money passed through desks. | `TestTheBrowserClientGuessesNoFate` |
 | `fate-of-a-repeated-payment-is-wrong.sh` | A wallet's money passed through desks. | `TestTheBrowserClientGuessesNoFate`, `TestFateFollowsAWalletsPaymentAndItsReturn` |
 | `reboot-during-a-move-stops-a-shard.sh` | A node that had retired started again. | `TestACleanRebootAtAnyStepOfAMoveNeedsNoOtherOperator` |
+| `waiting-returns-keep-out-the-bounces.sh` | A desk paid another treasury's desk directly. It pays it as a wallet now, through a teller, and the shop's heir gets no notes to count. | `TestAFullMailboxTakesItsOwnAccountsBouncesAndNoStrangers`, `TestAFullMailboxTakesALeavingColleaguesNotesAndNoOthers` |
 
-Two more gave no verdict twice on four shared cores, and were not traced: `full-mailboxes-block-a-desk.sh` seems to run out of time,
-and in `waiting-returns-keep-out-the-bounces.sh` the shop's heir prints none of the notes that the script counts.
+Two more were run on four crowded cores. `full-mailboxes-block-a-desk.sh` gave no verdict in its 110 s, and the right answer when given 300 s.
+`wide-accounts-stop-the-network.sh` failed with payments refused as busy, and so did `871c664`. That does not rule out a regression:
+in one run each, under unequal load, the nodes used 60 s of CPU while saving 38 transitions a second, and those of `871c664` used 64 s for 64 a second.
 
 ## Checks that had been lost
 
