@@ -24,6 +24,15 @@ Only small fixes and moves of files came after it. Times are in ms, and "withhel
 Of its polls, 19 to 39% were told "busy". `churn.json` at 1,000 a second had a p99 of 1,182, 1,021 and 839, and stalls of 3,373, 3,001 and 2,562.
 `day-share-shops.json` and `far-apart.json` were not run. The last figure for the second is a window of 661 to 2,543, at 9247ad0.
 
+## Long checks
+
+These ran before the last change of code, which is one line of the freeze.
+
+- `promisecheck/hosts` passed its whole plan.
+- The upgrades from the four releases passed under load, and paused writes for 6.8 to 8.6 s.
+- Of 139 outside cases that still apply, 138 passed, and one ran out of time. Of the other 21, four are known issues and the rest [are replaced](replaced/cases.md).
+- Of 100,000 seeds, none broke a rule of safety. [Two](simulator.md) did not recover in time, or at all.
+
 ## Testers who wrote none of the code
 
 Two recorded what clients saw under load and faults, at 887d3897: 556,715 saved writes on the operators' side, and 11,000 payments under 186 faults. Those records show no loss, fork or wrong sum.

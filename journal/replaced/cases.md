@@ -32,8 +32,8 @@ That column now appears only while a payment is on its way.
 | `waiting-returns-keep-out-the-bounces.sh` | A desk paid another treasury's desk directly. It pays it as a wallet now, through a teller, and the shop's heir gets no notes to count. | `TestAFullMailboxTakesItsOwnAccountsBouncesAndNoStrangers`, `TestAFullMailboxTakesALeavingColleaguesNotesAndNoOthers` |
 
 Two more were run on four crowded cores. `full-mailboxes-block-a-desk.sh` gave no verdict in its 110 s, and the right answer when given 300 s.
-`wide-accounts-stop-the-network.sh` failed with payments refused as busy, and so did `871c664`. That does not rule out a regression:
-in one run each, under unequal load, the nodes used 60 s of CPU while saving 38 transitions a second, and those of `871c664` used 64 s for 64 a second.
+`wide-accounts-stop-the-network.sh` failed there four times with payments refused as busy, and `871c664` once in two. By two rough pairs, a transition of such an account
+costs the nodes 1.5 to 2.5 times what it did, which is not traced. On 14 cores it passes, with 299 transitions a second and no payment over 454 ms.
 
 ## Checks that had been lost
 
