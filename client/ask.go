@@ -112,9 +112,13 @@ func (c *Client) ask(ctx context.Context, r *request) reply {
 		}
 		result.err = nil
 	} else {
-		result.err = cmp.Or(result.err, context.Cause(ctx), err, fmt.Errorf("%w: %w (%v)", link.ErrTimeout, ErrTellerSilent, r.teller))
+		result.err = cmp.Or(result.err, context.Cause(ctx), err, errTellerSilent(r.teller))
 	}
 	return result
+}
+
+func errTellerSilent(teller Address) error {
+	return fmt.Errorf("%w: %w (%v)", link.ErrTimeout, ErrTellerSilent, teller)
 }
 
 func (p *petition) result() reply {

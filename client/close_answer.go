@@ -163,7 +163,7 @@ func (c *Client) awaitCovered(ctx context.Context, key Key, call *books.Call) (n
 	}
 }
 
-func (c *Client) scanCovered(ctx context.Context, key Key, call *books.Call) (number uint64, _ error) {
+func (c *Client) scanCovered(ctx context.Context, key Key, call *books.Call) (uint64, error) {
 	box := mailbox.NewReader(c.pool, key)
 	defer box.Close()
 	for scanned := 0; scanned < maxMailboxScan; {
@@ -176,9 +176,9 @@ func (c *Client) scanCovered(ctx context.Context, key Key, call *books.Call) (nu
 				return 0, errNotesWait
 			}
 		}
-		number, scanned = max(number, page.Number), scanned+mailbox.SizeOf(page)
+		scanned += mailbox.SizeOf(page)
 		if !page.More {
-			return number, nil
+			return c.consumedBy(ctx, key, page)
 		}
 	}
 	return 0, errNotesWait

@@ -8,7 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/mailbox"
+	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/slip"
@@ -31,16 +33,20 @@ type wallet struct {
 
 	reading sync.Mutex // held while it reads or clears its mailbox
 
+	storing sync.Mutex // held while it writes the purse, so that no older one follows a newer
+
 	mu      sync.Mutex
+	waited  int // how many of purse.seen the last look left
 	purse   purse
 	changed bool
+	stored  bool // as it is now
 }
 
 // with gives use the purse, which it may change.
 func (w *wallet) with(use func(*purse)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.changed = true
+	w.changed, w.stored = true, false
 	use(&w.purse)
 }
 
@@ -72,6 +78,7 @@ type glance struct {
 	partial bool       // it did not read all
 	bytes   int        // that it read
 	whole   *wire.Page // the mailbox, if one page held it
+	silent  []Hash     // treasuries whose tellers a survey has asked in vain
 }
 
 // mayLackAdvices reports whether some were left unread, or so much waits that a teller may have omitted some.
@@ -101,7 +108,11 @@ func (w *wallet) look(ctx context.Context, limit int, atLeast uint64) (g glance,
 		g.whole = nil
 	}
 	isSeen := func(id NoteID) bool { _, seen := before.seen[markOf(id)]; return seen }
-	g.partial, atLeast = last.More, max(atLeast, last.Number) // an advice moves from the mailbox into the chain, so they are read in that order
+	consumed, err := c.consumedBy(ctx, w.key, last) // an advice moves from the mailbox into the chain, so they are read in that order
+	if err != nil {
+		return g, err
+	}
+	g.partial, atLeast = last.More, max(atLeast, consumed)
 	chain, moved := w.written(ctx, max(atLeast, before.number+1))
 	// An advice that is gone, although the chain has not moved, may have been lost with the operators' disks.
 	gone := !g.partial && slices.ContainsFunc(slices.Collect(maps.Keys(before.seen)), func(m mark) bool { return !waiting[m] })
@@ -128,6 +139,7 @@ func (w *wallet) look(ctx context.Context, limit int, atLeast uint64) (g glance,
 				delete(p.seen, m)
 			}
 		}
+		w.waited = len(p.seen)
 	})
 	g.fresh = slices.DeleteFunc(opened, func(n Incoming) bool { return isSeen(n.ID) })
 	return g, nil
@@ -151,9 +163,19 @@ func (w *wallet) survey(ctx context.Context, limit int, atLeast uint64) (State, 
 		inquiries.Go(func() { answered[i] = w.inquire(ctx, treasury, state.Dues) })
 	}
 	inquiries.Wait()
+	if g.partial && slices.Contains(answered, false) { // so only the mailbox can tell the rest
+		if g, err = w.look(ctx, 0, atLeast); err != nil {
+			return State{}, g, err
+		}
+	}
+	for i, treasury := range unsure {
+		if !answered[i] {
+			g.silent = append(g.silent, treasury)
+		}
+	}
 	p = w.copy()
 	state, err = p.state(ctx, w.client, w.key)
-	state.MayBeOld = slices.Contains(answered, false) && (g.mayLackAdvices() || slices.ContainsFunc(state.Accounts, func(h Holding) bool { return h.stale }))
+	state.MayBeOld = len(g.silent) > 0 && (g.mayLackAdvices() || slices.ContainsFunc(state.Accounts, func(h Holding) bool { return h.stale }))
 	return state, g, err
 }
 
@@ -228,44 +250,28 @@ func (w *Writer) Collect(ctx context.Context) (Collected, error) {
 		}
 	})
 	w.clear(ctx, g.whole)
-	return Collected{state, slices.DeleteFunc(fresh, func(n Incoming) bool { return n.Advice == nil || n.Silent() })}, nil
+	news := slices.DeleteFunc(fresh, func(n Incoming) bool { return n.Advice == nil || n.Silent() || n.Advice.Repeat })
+	if len(news) > 0 {
+		w.storePurse()
+	}
+	return Collected{state, news}, nil
 }
 
-// clear consumes the advices that the application has had, if there are enough. The caller holds w.wallet.reading.
-func (w *Writer) clear(ctx context.Context, fetched *wire.Page) {
-	if !w.isClearingDue() {
+// storePurse has the state folder know what the application is about to be given, so that a crash does not make that new again.
+func (w *Writer) storePurse() {
+	if w.options.State == "" {
 		return
 	}
-	seen, taken := w.wallet.copy().seen, map[mark]bool{}
-	keep := func(n *Note) bool {
-		m := markOf(n.ID)
-		clears := isFromTeller(w.client.net, n) && len(seen[m]) > 0
-		taken[m] = taken[m] || clears
-		return clears
+	w.wallet.storing.Lock()
+	defer w.wallet.storing.Unlock()
+	var edits []statestore.Edit
+	w.wallet.mu.Lock()
+	if !w.wallet.stored { // or the call before this one has done it
+		edits, w.wallet.stored = append(edits, layout.Put(layout.PurseKey, w.wallet.purse.code)), true
 	}
-	if w.receiveOnly(ctx, selection{keep, fetched}) == nil { // or else they wait for the next time
-		w.wallet.with(func(p *purse) { maps.DeleteFunc(p.seen, func(m mark, _ gist) bool { return taken[m] }) })
-	}
-}
-
-func (w *Writer) isClearingDue() (due bool) {
-	w.wallet.with(func(p *purse) { due = w.mayClear() && !p.desk && len(p.seen) >= ClearAt && p.clearable() >= ClearAt })
-	return due
-}
-
-func (w *Writer) mayClear() bool { return w.Err() == nil && !w.turns.following.Load() }
-
-// clearIfDue is clear for a wallet that has not looked lately. Another device may have consumed its advices, and must not be fenced for nothing.
-func (w *Writer) clearIfDue(ctx context.Context) {
-	if !w.mayClear() {
-		w.wallet.with(func(p *purse) { clear(p.seen) }) // or it would grow for ever
-	}
-	if !w.isClearingDue() || !w.wallet.reading.TryLock() {
-		return
-	}
-	defer w.wallet.reading.Unlock()
-	if g, err := w.wallet.look(ctx, 0, 0); err == nil {
-		w.clear(ctx, g.whole)
+	w.wallet.mu.Unlock()
+	if !w.crashed.Load() {
+		_ = w.book.write(edits...) // a folder that fails stops the writer, and must not hide a payment
 	}
 }
 

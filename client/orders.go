@@ -93,6 +93,9 @@ func (w *Writer) payAsWallet(id string, p Payment, done func(Result)) {
 			if !left {
 				result = w.neverLeft(id, terms, result.Err)
 			}
+			if result.Advice != nil {
+				w.storePurse()
+			}
 			done(result)
 			w.clearIfDue(ctx)
 		}

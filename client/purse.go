@@ -16,7 +16,7 @@ import (
 )
 
 // A purse is what a wallet knows of its money: what its chain says, and the advices that wait after that.
-// It is a cache. Only a teller's verdict or the chain itself decides anything, so a wrong one costs at most a refusal.
+// It is a cache. Only a teller's verdict or the chain itself pays or refuses anything.
 type purse struct {
 	number  uint64 // of the chain
 	desk    bool   // the chain is bound to an account, so the key has none at a teller
@@ -198,6 +198,29 @@ func (p *purse) choose(c *Client, key Key, payment *Payment, payees Hash) Hash {
 		return Hash{} // a bank's overdraft must not depend on a teller
 	}
 	return treasury
+}
+
+// covers reports whether a source is known to hold enough for a payment.
+func (p *purse) covers(c *Client, key Key, payment *Payment, treasury Hash) bool {
+	d, _ := c.trial(key, p.records, p.ownLessCarried(c, key))
+	held := money.View{Balances: d.Balances}
+	if treasury != (Hash{}) {
+		held = d.View(treasury)
+	}
+	return !held.Stale && held.Balances.Of(payment.Asset).Cmp64(payment.Amount) >= 0
+}
+
+// consumedBy returns a transition by which key had consumed each note that a pass lacks, given the last page of that pass.
+// An empty page's number is only one operator's word, which may have missed both a note and the transition that took it.
+func (c *Client) consumedBy(ctx context.Context, key Key, last *wire.Page) (uint64, error) {
+	if len(last.Runs) > 0 {
+		return last.Number, nil
+	}
+	head, err := c.Head(ctx, key, key.Address())
+	if err != nil {
+		return 0, err
+	}
+	return head.Number, nil
 }
 
 // skimBytes is how much of a mailbox is sooner read than a teller is asked.

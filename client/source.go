@@ -57,9 +57,9 @@ func (e boundError) Error() string {
 
 // sourcing is what a wallet has read to choose sources. w.wallet.reading guards it.
 type sourcing struct {
-	began, ended time.Time // the last look
-	err          error
-	hasOldIDs    bool // the store has every id that the chain paid without a record
+	look      sharedRead[bool]
+	survey    sharedRead[[]Hash]
+	hasOldIDs bool // the store has every id that the chain paid without a record
 
 	recordsBind atomic.Bool
 }
@@ -83,6 +83,11 @@ func (w *Writer) sourceOf(ctx context.Context, id string, p *Payment, terms Hash
 		}
 	}
 	source, err := w.newSource(ctx, p, asked)
+	if errors.Is(err, ErrTellerSilent) && id != "" { // a repeat needs no choice
+		if record, _ := c.findRecord(ctx, w.key, id); record != nil {
+			return c.recordedSource(id, record, terms)
+		}
+	}
 	if err != nil || id == "" || source.Treasury == (Hash{}) {
 		return source, err
 	}
@@ -93,8 +98,15 @@ func (w *Writer) sourceOf(ctx context.Context, id string, p *Payment, terms Hash
 		return source, err
 	}
 	record, err := c.appendRecord(ctx, c.appendSide, keyed.RecordKey(c.net, w.key, id), &Header{}, source.Bind(p.To, terms))
-	if err != nil || record.Treasury == (Hash{}) {
+	if err != nil {
 		return keyed.Source{}, err
+	}
+	return c.recordedSource(id, record, terms)
+}
+
+func (c *Client) recordedSource(id string, record *idRecord, terms Hash) (source keyed.Source, err error) {
+	if record.Treasury == (Hash{}) {
+		return source, nil
 	}
 	switch source, err = record.Source(terms); {
 	case err != nil:
@@ -115,54 +127,85 @@ func (w *Writer) keepRecordsBinding(ctx context.Context) error {
 	return err
 }
 
-// newSource chooses by what the key had when the payment was asked for, or later.
+// newSource chooses by what the key had when the payment was asked for, or later. The choice is for good, so unless a whole
+// look shows a source that covers the payment, the tellers are asked. It is ErrTellerSilent if one that is silent may have the money.
 func (w *Writer) newSource(ctx context.Context, p *Payment, asked time.Time) (keyed.Source, error) {
 	c := w.client
 	if p.Amount == 0 {
 		return keyed.NewSource(Hash{}, c.now()), nil
 	}
-	if err := w.lookSince(ctx, asked); err != nil {
+	partial, err := w.lookSince(ctx, asked)
+	if err != nil {
 		return keyed.Source{}, err
 	}
-	known, payees := w.wallet.copy(), Hash{}
-	if len(c.treasuries()) > 1 && !known.desk {
-		standing, err := c.standing(ctx, p.To, false)
+	known, payees, usable := w.wallet.copy(), Hash{}, c.treasuries()
+	if len(usable) > 1 && !known.desk {
+		standing, err := c.standing(ctx, p.To, true)
 		if err != nil {
 			return keyed.Source{}, err
-		} else if slices.Contains(c.treasuries(), standing.Account) {
-			payees = standing.Account
+		} else if slices.Contains(usable, standing.Account) {
+			payees, usable = standing.Account, []Hash{standing.Account}
 		}
 	}
-	return keyed.NewSource(known.choose(c, w.key, p, payees), c.now()), nil
+	treasury := known.choose(c, w.key, p, payees)
+	hasNoChoice := known.desk || len(usable) == 1 && known.own.Of(p.Asset).IsZero()
+	if hasNoChoice || !partial && known.covers(c, w.key, p, treasury) {
+		return keyed.NewSource(treasury, c.now()), nil
+	}
+	silent, err := w.surveySince(ctx, asked)
+	if err != nil {
+		return keyed.Source{}, err
+	}
+	known = w.wallet.copy()
+	treasury = known.choose(c, w.key, p, payees)
+	if treasury != (Hash{}) && !known.covers(c, w.key, p, treasury) {
+		for _, other := range silent {
+			if other != treasury && slices.Contains(usable, other) {
+				return keyed.Source{}, errTellerSilent(c.homeOf(other, w.key.Address()))
+			}
+		}
+	}
+	return keyed.NewSource(treasury, c.now()), nil
 }
 
-// lookSince shares one look, or its failure, among the payments that wait for it.
-func (w *Writer) lookSince(ctx context.Context, asked time.Time) error {
+// lookSince brings the purse up to a time, and reports whether that left some of the mailbox unread.
+func (w *Writer) lookSince(ctx context.Context, asked time.Time) (partial bool, _ error) {
 	w.wallet.reading.Lock()
 	defer w.wallet.reading.Unlock()
-	s := &w.sourcing
-	if s.began.Before(asked) && (s.err == nil || s.ended.Before(asked)) {
-		s.began = time.Now()
-		_, s.err = w.wallet.look(ctx, skimBytes, 0)
-		if s.err == nil && !s.hasOldIDs {
-			s.err = w.readOldIDs(ctx)
+	return w.sourcing.look.since(asked, func() (bool, error) {
+		g, err := w.wallet.look(ctx, skimBytes, 0)
+		if err == nil && !w.sourcing.hasOldIDs && !w.wallet.copy().desk {
+			_, err = w.readRegister(ctx) // once is enough: whatever the chain pays later has a record
+			w.sourcing.hasOldIDs = err == nil
 		}
-		s.ended = time.Now()
-	}
-	return s.err
+		return g.partial, err
+	})
 }
 
-// readOldIDs reads a wallet's chain as a majority has it. Once is enough: whatever it pays later has a record.
-func (w *Writer) readOldIDs(ctx context.Context) error {
-	if w.wallet.copy().desk {
-		return nil
+// surveySince is lookSince that also asks the tellers. It returns the treasuries whose tellers were silent.
+func (w *Writer) surveySince(ctx context.Context, asked time.Time) (silent []Hash, _ error) {
+	w.wallet.reading.Lock()
+	defer w.wallet.reading.Unlock()
+	return w.sourcing.survey.since(asked, func() ([]Hash, error) {
+		_, g, err := w.wallet.survey(ctx, skimBytes, 0)
+		return g.silent, err
+	})
+}
+
+// A sharedRead gives one read, or its failure, to all the payments that wait for it.
+type sharedRead[T any] struct {
+	began, ended time.Time
+	found        T
+	err          error
+}
+
+func (s *sharedRead[T]) since(asked time.Time, read func() (T, error)) (T, error) {
+	if s.began.Before(asked) && (s.err == nil || s.ended.Before(asked)) {
+		s.began = time.Now()
+		s.found, s.err = read()
+		s.ended = time.Now()
 	}
-	head, err := w.readRegister(ctx)
-	if err == nil && head > w.wallet.copy().number { // an empty mailbox does not vouch for the chain
-		_, err = w.wallet.look(ctx, skimBytes, head)
-	}
-	w.sourcing.hasOldIDs = err == nil
-	return err
+	return s.found, s.err
 }
 
 // chainKnows reports whether the key's own chain has paid or refused an id, after lookSince.

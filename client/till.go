@@ -38,7 +38,7 @@ const refundIDPrefix, refundMemoPrefix = "nrrefund.", "Refund of "
 // maxRequestLead is how far ahead a request may be dated. After a later Ref, the teller would search for each of the wallet's orders.
 const maxRequestLead = 24 * time.Hour
 
-// NewRequest signs a desk's request, which lasts for life. It writes nothing.
+// NewRequest signs a desk's request, which lasts for life. It writes nothing. A reference that is paid already is ErrInvalid.
 func (w *Writer) NewRequest(ctx context.Context, terms RequestTerms, life time.Duration) (*Request, error) {
 	last, _ := w.book.head()
 	treasury := last.Account
@@ -55,6 +55,12 @@ func (w *Writer) NewRequest(ctx context.Context, terms RequestTerms, life time.D
 	r, err := till.New(w.client.net, w.key, treasury, terms, w.client.now(), life)
 	if err != nil {
 		return nil, invalid(err)
+	}
+	// Or a shop that used a reference again would take the old payment for the new customer's.
+	if _, err := w.Sale(ctx, terms.Reference); err == nil {
+		return nil, invalid(fmt.Errorf("the reference %q is paid already: give each sale its own", terms.Reference))
+	} else if !errors.Is(err, ErrNotPaid) {
+		return nil, err
 	}
 	return r, nil
 }
@@ -73,41 +79,59 @@ func ParseRequest(net *Network, link string) (*Request, error) {
 // Saved does not say that this wallet was first: the shop sends any later payment back.
 func (w *Writer) PayRequest(ctx context.Context, r *Request) (id string, result Result, err error) {
 	c := w.client
-	if err := w.checkRequest(ctx, r); errors.Is(err, ErrInvalid) {
+	partial, err := w.checkRequest(ctx, r)
+	if errors.Is(err, ErrInvalid) {
 		return "", refused(NoteID{}, err), err
 	} else if err != nil {
 		result = inDoubt(NoteID{}, err) // an earlier call may have paid
 		return "", result, result.Err
 	}
-	p := Payment{To: r.Shop, Asset: r.Asset, Amount: r.Amount, Memo: []byte(r.Reference)}
-	var before money.View                                                         // a refusal up to its number is an earlier call's, whose advice may answer this one too
-	_ = codec.Decode(w.wallet.copy().records[money.ViewKey(r.Treasury)], &before) // with none it stays 0
-	for try := range till.MaxTries {
-		id = keyed.Source{Treasury: r.Treasury, Ref: r.Try(try)}.ID(c.net, w.key, p.fingerprint(c.net))
-		result, err = w.Pay(ctx, id, p)
-		if result.Outcome != Refused || result.Advice != nil && !result.Advice.Repeat && result.Advice.Entry > before.Number {
-			break
+	id, result = w.tryRequest(ctx, r)
+	if result.Outcome == Refused && partial { // that may be an old refusal, from the part that was not read
+		w.wallet.reading.Lock()
+		_, err := w.wallet.look(ctx, 0, 0)
+		w.wallet.reading.Unlock()
+		if err != nil {
+			result = inDoubt(NoteID{}, err)
+			return "", result, result.Err
 		}
+		id, result = w.tryRequest(ctx, r)
 	}
-	if errors.Is(err, slip.Expired) && c.now().After(r.Expires()) {
+	if errors.Is(result.Err, slip.Expired) && c.now().After(r.Expires()) {
 		result.Err = fmt.Errorf("%w: the request expired at %s: %w", ErrRefused, r.Expires().Format(time.RFC3339), slip.Expired)
 	}
 	return id, result, result.Err
 }
 
-func (w *Writer) checkRequest(ctx context.Context, r *Request) error {
-	switch {
-	case len(w.client.net.Tellers[r.Treasury]) == 0:
-		return invalid(errors.New("the request is from a treasury whose tellers the network file does not list"))
-	case r.Ref.Time() > slip.At(w.client.now().Add(maxRequestLead)):
-		return invalid(errors.New("the request is dated over a day ahead: check this machine's clock"))
-	}
-	if w.mayOrder() {
-		if err := w.lookSince(ctx, time.Now()); err != nil || !w.wallet.copy().desk {
-			return err
+// tryRequest goes through a request's tries, until one is not refused, or is refused anew.
+func (w *Writer) tryRequest(ctx context.Context, r *Request) (id string, result Result) {
+	net, p := w.client.net, Payment{To: r.Shop, Asset: r.Asset, Amount: r.Amount, Memo: []byte(r.Reference)}
+	var before money.View                                                         // a refusal up to its number is an earlier call's, whose advice may answer this one too
+	_ = codec.Decode(w.wallet.copy().records[money.ViewKey(r.Treasury)], &before) // with none it stays 0
+	for try := range till.MaxTries {
+		id = keyed.Source{Treasury: r.Treasury, Ref: r.Try(try)}.ID(net, w.key, p.fingerprint(net))
+		result, _ = w.Pay(ctx, id, p) // which has the error
+		if result.Outcome != Refused || result.Advice != nil && !result.Advice.Repeat && result.Advice.Entry > before.Number {
+			break
 		}
 	}
-	return invalid(errors.New("a request is paid from a wallet's account, and this key is a desk's"))
+	return id, result
+}
+
+// checkRequest ends with lookSince, and returns what that does.
+func (w *Writer) checkRequest(ctx context.Context, r *Request) (partial bool, _ error) {
+	switch {
+	case len(w.client.net.Tellers[r.Treasury]) == 0:
+		return false, invalid(errors.New("the request is from a treasury whose tellers the network file does not list"))
+	case r.Ref.Time() > slip.At(w.client.now().Add(maxRequestLead)):
+		return false, invalid(errors.New("the request is dated over a day ahead: check this machine's clock"))
+	}
+	if w.mayOrder() {
+		if partial, err := w.lookSince(ctx, time.Now()); err != nil || !w.wallet.copy().desk {
+			return partial, err
+		}
+	}
+	return false, invalid(errors.New("a request is paid from a wallet's account, and this key is a desk's"))
 }
 
 // Sale returns the payment of a reference with its refunds, or ErrNotPaid. It needs only the key, and fences nobody.
@@ -118,20 +142,16 @@ func (w *Writer) Sale(ctx context.Context, reference string) (Sale, error) {
 	if err := w.Err(); err != nil {
 		return Sale{}, err
 	}
-	claimed := w.HasClaimed()
-	if !claimed {
-		if _, err := w.readRegister(ctx); err != nil {
-			return Sale{}, err
-		}
+	var err error
+	if w.HasClaimed() {
+		err = w.checkNoOtherWrote(ctx) // a standby may have credited or refunded it
+	} else {
+		_, err = w.readRegister(ctx)
 	}
-	sale, err := w.storedSale(ctx, reference)
-	if !claimed || !errors.Is(err, ErrNotPaid) {
-		return sale, err
-	}
-	if err := w.checkNoOtherWrote(ctx); err != nil { // a standby may have credited it
+	if err != nil {
 		return Sale{}, err
 	}
-	return w.storedSale(ctx, reference) // a catch-up may have ended meanwhile
+	return w.storedSale(ctx, reference)
 }
 
 func (w *Writer) storedSale(ctx context.Context, reference string) (Sale, error) {

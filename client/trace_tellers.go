@@ -75,7 +75,7 @@ func (c *Client) traceOrder(ctx context.Context, key Key, leg *Leg) error {
 		return nil
 	}
 	leg.Fate, leg.To, leg.Amount, leg.Via = Arrived, t.verdict.Party, t.verdict.Amount, c.homeOf(leg.treasury, key.Address())
-	if payee, err := c.standing(ctx, leg.To, false); err != nil || payee.Account == leg.treasury {
+	if payee, err := c.standing(ctx, leg.To, true); err != nil || payee.Account == leg.treasury {
 		return err
 	}
 	leg.Via = c.homeOf(leg.treasury, leg.To)

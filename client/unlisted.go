@@ -49,14 +49,18 @@ func checkNoAdvice(notes []Incoming, isUnlisted func(treasury Hash) bool) error 
 // checkAccountsListed returns an ErrInvalid if a wallet's mailbox or chain shows an account that the network file predates.
 func (c *Client) checkAccountsListed(ctx context.Context, key Key) (unlisted error) {
 	opener := lazyOpener(c.net, key)
-	last, err := c.skim(ctx, key, skimBytes, func(page *wire.Page) {
+	last, err := c.skim(ctx, key, 0, func(page *wire.Page) {
 		notes := notesOf(page, func(n *Note) bool { return n.Stamp != nil && seal.IsSlip(n) && c.predates(n.Stamp.Account) })
 		unlisted = cmp.Or(unlisted, checkNoAdvice(openAll(opener, notes), c.predates))
 	})
 	if err := cmp.Or(err, unlisted); err != nil {
 		return err
 	}
-	head, register, err := c.readRecords(ctx, key, last.Number)
+	consumed, err := c.consumedBy(ctx, key, last)
+	if err != nil {
+		return err
+	}
+	head, register, err := c.readRecords(ctx, key, consumed)
 	if err != nil || head.Account != (Hash{}) {
 		return err
 	}

@@ -33,7 +33,7 @@ import (
 //	returns.go   how fast returns leave, and sending those that were held
 //	pay.go       taking payments, and the outcomes of earlier ones
 //	orders.go    a wallet's payments from its accounts, which pass the loop by; source.go binds their ids, and ask.go waits for the teller
-//	collect.go   reading and clearing a wallet's advices; purse.go is what it knows of them
+//	collect.go   reading a wallet's advices; purse.go is what it knows of them, and clearing.go consumes them
 //	repeat.go    asking the chain before such an outcome is given again; astray.go compares the two
 //	refuse.go    refusing their idempotency keys, for every state folder
 //	reserve.go   keeping their idempotency keys apart from those of direct notes

@@ -111,12 +111,6 @@ func (t LocalTill) Request(ctx context.Context, ask Ask) (Asked, error) {
 	if err != nil {
 		return Asked{}, err
 	}
-	// Or a shop that used a reference again would take the old payment for the new customer's.
-	if _, err := t.Writer.Sale(ctx, ask.Reference); err == nil {
-		return Asked{}, invalid(fmt.Errorf("the reference %q is paid already: give each sale its own", ask.Reference))
-	} else if !errors.Is(err, client.ErrNotPaid) {
-		return Asked{}, err
-	}
 	code, err := qrcode.New(r.Link(page))
 	if err != nil {
 		return Asked{}, err

@@ -8,7 +8,7 @@ import (
 // Await asks for a mailbox's outputs with a ticket: those that have just arrived, or else the next within AwaitFor.
 // The answer is a Page with only those, and no cursor. It needs no key: only whoever awaits a note knows its ticket.
 //
-// The operator asks no other, so an empty page proves nothing. An output was committed, but may not be on a majority yet, so it must be fetched to be consumed.
+// An empty page proves nothing. An output was committed, and is on a majority unless the operator could not show that in time. So it must be fetched to be consumed.
 type Await struct {
 	Mailbox format.Address
 	Ticket  format.Ticket

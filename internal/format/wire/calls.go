@@ -92,6 +92,7 @@ func (m *Fetch) Code(c *codec.Coder) {
 
 // A Page holds waiting notes, oldest first. A note may come more than once, in
 // different runs. None was consumed by transition Number or an earlier one.
+// Only if it has notes is Number as fresh as a majority's.
 type Page struct {
 	Runs   []format.Run
 	Cursor Cursor

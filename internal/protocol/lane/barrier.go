@@ -12,7 +12,11 @@ type barriers struct {
 	gathering []func(ok bool) // in this round; they will share one survey
 	wide      bool            // one of them has notes to read
 	nonces    []uint64        // of the surveys that are out
+	repairs   uint64
 }
+
+// Repairs counts the times that a replica has taken part of a lane from a peer, which leaves out the notes that are consumed.
+func (l *Lanes) Repairs(s *host.Replica) uint64 { return l.of(s).repairs }
 
 // Barrier calls done once this replica holds every entry that a majority held
 // when it was called, and knows which of them are on a majority.

@@ -25,6 +25,7 @@ func (l *Lanes) Drained(s *host.Replica, lengths []format.Position) []byte {
 // SkipDrained takes a peer's lengths for the lanes that it has called Drained, as their empty pages would.
 func (l *Lanes) SkipDrained(s *host.Replica, lengths []format.Position, bits []byte) {
 	sl := l.of(s)
+	sl.repairs++
 	var unknown []format.Position
 	for i, p := range lengths[:min(len(lengths), 8*len(bits))] {
 		if bits[i/8]>>(i%8)&1 == 0 {

@@ -30,9 +30,11 @@ type Awaits struct {
 
 type await struct {
 	wire.Await
+	shard  *host.Replica
 	caller host.Caller
 	unseen uint64 // the first arrival that it has not looked at
 	read   int    // bytes
+	found  bool
 	ended  bool
 }
 
@@ -42,7 +44,7 @@ func NewAwaits(rs *Reads) *Awaits { return &Awaits{Reads: rs, open: map[format.A
 // Await replies with the outputs that bear a ticket, once there is one.
 func (as *Awaits) Await(s *host.Replica, caller host.Caller, m *wire.Await) {
 	as.turn(as.boxes.Arrived())
-	a := &await{Await: *m, caller: caller, unseen: as.recent}
+	a := &await{Await: *m, shard: s, caller: caller, unseen: as.recent}
 	if !as.boxes.HasSince(a.Mailbox, a.unseen) { // as for most
 		as.park(a)
 		return
@@ -75,19 +77,41 @@ func (as *Awaits) offer(a *await, r *format.Run) bool {
 	found := format.Run{Position: r.Position}
 	for i := range r.Notes {
 		if r.Notes[i].Bears(a.Ticket) {
-			found.Notes = append(found.Notes, r.Notes[i])
+			note := r.Notes[i]
+			note.Sealed = slices.Clone(note.Sealed) // it outlasts the scan
+			found.Notes = append(found.Notes, note)
 		}
 	}
 	if found.Notes != nil {
-		as.end(a, found)
+		a.found = true
+		as.giveOnceStable(a, found, as.h.Now)
 	}
-	return a.ended
+	return a.found
 }
 
-// end need not wait for the disk: an output's transition is committed, whatever becomes of this copy.
-func (as *Awaits) end(a *await, runs ...format.Run) {
-	a.ended = true
-	as.h.ReplyNow(a.caller, &wire.Page{Runs: runs})
+// giveOnceStable waits until a run is on a majority, so that every device's next fetch finds what this one was told.
+// If that cannot be shown it answers all the same: the output's transition is committed, whatever becomes of this copy.
+func (as *Awaits) giveOnceStable(a *await, found format.Run, since time.Duration) {
+	settled := func() bool {
+		return a.ended || !a.shard.Current() || as.h.Now-since >= wire.DoubtAfter || as.lanes.Stable(a.shard, found.Position)
+	}
+	give := func() {
+		if !a.ended {
+			a.ended = true
+			as.h.Reply(a.caller, &wire.Page{Runs: []format.Run{found}})
+		}
+	}
+	if settled() {
+		give()
+		return
+	}
+	as.lanes.Barrier(a.shard, func(ok bool) {
+		if !ok || settled() {
+			give()
+		} else {
+			as.h.After(max(stableAfter, (as.h.Now-since)/2), func() { as.giveOnceStable(a, found, since) })
+		}
+	})
 }
 
 func (as *Awaits) park(a *await) {
@@ -98,15 +122,16 @@ func (as *Awaits) park(a *await) {
 		as.open[a.Mailbox] = append(open, a)
 	}
 	as.h.After(wire.AwaitFor, func() {
-		if !a.ended {
-			as.end(a)
-			as.dropEnded(a.Mailbox)
+		if !a.found {
+			as.h.ReplyNow(a.caller, &wire.Page{})
 		}
+		as.drop(a.Mailbox, a)
 	})
 }
 
-func (as *Awaits) dropEnded(mailbox format.Address) {
-	if open := slices.DeleteFunc(as.open[mailbox], func(a *await) bool { return a.ended }); len(open) > 0 {
+// drop forgets the calls that have ended, and one whose time is up.
+func (as *Awaits) drop(mailbox format.Address, late *await) {
+	if open := slices.DeleteFunc(as.open[mailbox], func(a *await) bool { return a.ended || a == late }); len(open) > 0 {
 		as.open[mailbox] = open
 	} else {
 		delete(as.open, mailbox)
@@ -127,5 +152,5 @@ func (as *Awaits) OnArrival(to format.Address) {
 		}
 		return false
 	})
-	as.dropEnded(to)
+	as.drop(to, nil)
 }

@@ -94,7 +94,8 @@ type fetch struct {
 	custody format.Custody
 	began   time.Duration
 	pause   time.Duration
-	chain   *join // the chain's barrier, once a new pass has needed it
+	chain   *join  // the chain's barrier, once a new pass has needed it
+	repairs uint64 // of the lanes, when that began
 	omission
 
 	cold     bool // the last page ended at a run that was not in memory
@@ -165,8 +166,8 @@ func (f *fetch) survey() {
 }
 
 func (f *fetch) askChain() *join {
-	if f.chain == nil {
-		f.chain = new(join)
+	if f.chain == nil || f.repairs != f.lanes.Repairs(f.shard) { // a repair may lack a note that was consumed after the barrier
+		f.chain, f.repairs = new(join), f.lanes.Repairs(f.shard)
 		f.chains.Barrier(f.shard, f.mailbox, f.chain.end)
 	}
 	return f.chain

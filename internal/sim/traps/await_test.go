@@ -37,7 +37,7 @@ func TestAnAwaitGetsOnlyTheRecentOutputWithItsTicket(t *testing.T) {
 	want("one for an old output", await(s.N[3], &verdict))
 }
 
-func TestKnownAnAwaitCanGiveWhatAFetchStillMisses(t *testing.T) {
+func TestAFetchFindsWhatAnAwaitHasGiven(t *testing.T) {
 	s := scene.New(t, sim.Config{})
 	teller, wallet := s.Writer(), s.Writer()
 	s.Claim(s.N[0], teller)
@@ -47,8 +47,8 @@ func TestKnownAnAwaitCanGiveWhatAFetchStillMisses(t *testing.T) {
 	s.Commit(s.N[0], teller, paying)
 	given := scene.Reply[*wire.Page](s, call).Runs
 	s.Hold(sim.From(s.N[0]))
-	if fetched := s.Fetch(s.N[3], wallet.Client); len(given) != 1 || len(fetched) != 0 {
-		t.Errorf("the await gave %d runs and the fetch %d, so the known issue may be gone", len(given), len(fetched))
+	if fetched := s.Fetch(s.N[3], wallet.Client); len(given) != 1 || len(fetched) == 0 {
+		t.Errorf("the await gave %d runs, and the fetch %d", len(given), len(fetched))
 	}
 }
 

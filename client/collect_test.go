@@ -1,0 +1,78 @@
+package client_test
+
+import (
+	"slices"
+	"testing"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/testnet/try"
+)
+
+func TestAFencedWalletGivesEachPaymentOnceAndGoesOnClearing(t *testing.T) {
+	tr := newTreasury(newWorld(t), 1)
+	wallet, tea := tr.paidWallet(100), usd(tr.desks[0], 1)
+	phone, told := tr.device(wallet), map[string]int{}
+	trade := func(rounds int) {
+		for range rounds {
+			expect(t, result(phone.Pay(t.Context(), phone.NewID(tea), tea)), client.Saved)
+			for _, advice := range try.Value(phone.Collect(t.Context())).Advices {
+				told[string(advice.Memo)]++
+			}
+		}
+	}
+	try.OK(t, phone.Claim(t.Context()))
+	tr.receiveAll(wallet)
+	if phone.Confirm(t.Context()) == nil {
+		t.Fatal("the other device has not fenced it")
+	}
+	tr.pay(tr.desks[0], withMemo(usd(wallet, 500), "invoice"))
+	tr.awaitUSD(wallet, 600)
+	trade(client.ClearAt + 2)
+	if waiting := len(tr.inbox(wallet, 0)); told["invoice"] != 1 || waiting >= client.ClearAt {
+		t.Errorf("it gave %v, and %d notes wait", told, waiting)
+	}
+}
+
+func TestAnEmptyPageDoesNotVouchForTheChain(t *testing.T) {
+	s, wallet := newStage(t), client.GenerateKey()
+	var change []byte
+	_, committed := s.chain(wallet, func(x *format.Transition) codec.Value { change = slices.Clone(x.Change); return nil })
+	open := func() *client.Writer {
+		return try.Value(s.connect(patient).OpenWriter(t.Context(), wallet, client.WriterOptions{}))
+	}
+	phone, laptop := open(), open()
+	try.Value(phone.Pay(t.Context(), "", usd(wallet, 0)))
+	try.OK(t, phone.Close())
+	s.play(func(_ int, body codec.Value) codec.Value { // as an operator that has missed the transition, and asks its peers only where it must
+		if read, is := body.(*wire.ReadChain); !is {
+			return &wire.Page{}
+		} else if read.From == wire.FromSnapshot {
+			return &wire.History{}
+		}
+		return &wire.History{Head: 1, Stretch: *s.certify(wallet.Address(), *committed...), Changes: [][]byte{change}}
+	})
+	if got := try.Value(laptop.Collect(t.Context())); got.Number != 1 {
+		t.Errorf("it gave the state after transition %d", got.Number)
+	}
+	try.OK(t, laptop.Close())
+}
+
+func TestNeitherACrashNorARepeatMakesAPaymentNewAgain(t *testing.T) {
+	tr := newTreasury(newWorld(t), 1)
+	wallet, tea, folder := tr.paidWallet(100), usd(tr.desks[0], 1), client.WriterOptions{State: t.TempDir()}
+	pay := func(device *client.Writer) { expect(t, result(device.Pay(t.Context(), "tea", tea)), client.Saved) }
+	for start, want := range []int{1, 0, 0} {
+		phone := tr.open(tr.client, wallet, folder)
+		if news := try.Value(phone.Collect(t.Context())).Advices; len(news) != want {
+			t.Errorf("start %d gave %+v", start, news)
+		}
+		if start == 1 {
+			pay(phone)
+			pay(tr.device(wallet))
+		}
+		phone.Crash()
+	}
+}
