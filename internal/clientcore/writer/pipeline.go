@@ -28,7 +28,9 @@ type Transition struct {
 	doubt   bool          // an attempt may have been admitted
 	beaten  bool
 
-	firstSent time.Time
+	firstSent   time.Time
+	noRoomAt    []int // the operators that have had no room for it
+	noRoomSince time.Time
 
 	unstored bool // it must not be sent yet, or a crash would forget a payment that was made
 }
@@ -144,7 +146,9 @@ func (m *Machine) failed(at int, a *pool.Attempt, answer pool.Answer) {
 	case wire.Invalid, wire.Denied:
 		m.Stop(answer.Failure)
 	case wire.DiskFull:
-		t.Rejected, m.disksFull = problem, m.Now
+		if m.nobodyHasRoom(t, a.Operator) {
+			t.Rejected, m.disksFull = problem, m.Now
+		}
 	case wire.Spent, wire.UnknownNote, wire.RecipientFull:
 		t.Rejected = problem
 	}
@@ -160,6 +164,22 @@ func (m *Machine) failed(at int, a *pool.Attempt, answer pool.Answer) {
 			m.claimAgain()
 		}
 	}
+}
+
+// nobodyHasRoom takes an operator's word that disks are too full for a transition. Until a majority has said so, another
+// may take it. A writer that reaches no majority itself believes those that it does reach, after it has tried the others for a while.
+func (m *Machine) nobodyHasRoom(t *Transition, operator int) bool {
+	if len(t.noRoomAt) == 0 {
+		t.noRoomSince = m.Now
+	}
+	if !slices.Contains(t.noRoomAt, operator) {
+		t.noRoomAt = append(t.noRoomAt, operator)
+	} else if m.since(t.noRoomSince) >= m.Timeout/2 {
+		return true
+	}
+	enough := m.Network.Majority()
+	m.host.Operators(func(p *pool.Pool) { enough = min(enough, len(p.Operators)) })
+	return len(t.noRoomAt) >= enough
 }
 
 // Learn compares committed headers with the pipeline.

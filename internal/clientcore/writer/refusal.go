@@ -21,7 +21,7 @@ import (
 // as no operator can hold a transition that pays it: see expireSigned. Any other failure is in doubt.
 
 const (
-	disksFullFor   = 3 * time.Second                          // after an operator said so
+	disksFullFor   = 3 * time.Second                          // after the operators said so
 	declinedWithin = wire.DeclineAfter + 200*time.Millisecond // by an operator that has no majority
 )
 

@@ -39,6 +39,11 @@ func (c *chain) collect(e *entry) {
 	}
 }
 
+// Overcounts reports whether a mailbox may hold consumed notes that this replica cannot tell from waiting ones, since it owes that part of the chain.
+func (cs *Chains) Overcounts(name format.Address) bool {
+	return cs.Lacks(name) > 0 || cs.Forest(name).Owed(0) != nil
+}
+
 // Sweep has a mailbox searched for consumed notes, if its chain is in use.
 func (cs *Chains) Sweep(name format.Address) {
 	if c := cs.loaded[name]; c != nil && c.committed() > 0 {

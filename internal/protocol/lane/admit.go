@@ -47,7 +47,11 @@ func (l *Lanes) admit(caller host.Caller, sender format.TokenID, notes []format.
 			fullElsewhere = append(fullElsewhere, *n)
 		default:
 			checked = s
-			if !l.take(s, caller, sender, n) {
+			switch {
+			case l.take(s, caller, sender, n):
+			case l.Space == Roomy && n.Stamp == nil && l.Overcounts(n.To): // so its sender asks another operator
+				unready = append(unready, *n)
+			default:
 				full = append(full, *n)
 			}
 		}
@@ -118,7 +122,7 @@ func (l *Lanes) take(s *host.Replica, caller host.Caller, sender format.TokenID,
 
 func (l *Lanes) fits(n *format.Note, sender format.TokenID, used *uint64) bool {
 	if n.Stamp != nil {
-		return l.boxes.RoomForPayment(n.To, sender, used, n.Size())
+		return l.boxes.RoomForPayment(n.To, sender, used, n.Size()) || l.Overcounts(n.To) && l.boxes.RoomBesideConsumed(used, n.Size())
 	}
 	return l.boxes.Room(n.To, sender, used, n.Size())
 }

@@ -26,6 +26,8 @@ type Lanes struct {
 	Refuses func(*host.Replica, *format.Note) bool
 	// Undecided says whether that is not known yet.
 	Undecided func(*host.Replica, format.TokenID, *format.Note) bool
+	// Overcounts says whether a mailbox may look fuller here than it is.
+	Overcounts func(format.Address) bool
 
 	h          *host.Host
 	boxes      *mailbox.Boxes

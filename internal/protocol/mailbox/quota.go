@@ -83,6 +83,15 @@ func (b *Boxes) RoomForPayment(mailbox format.Address, sender format.TokenID, ta
 	return true
 }
 
+// RoomBesideConsumed follows a Room that has failed, for a mailbox in which up to a whole quota may be consumed already.
+func (b *Boxes) RoomBesideConsumed(taken *uint64, size int) bool {
+	ok := (*taken+uint64(size))/2 <= b.quota.limit
+	if ok {
+		*taken += uint64(size)
+	}
+	return ok
+}
+
 func (q *quota) allows(mailbox format.Address, sender format.TokenID, used, size uint64) bool {
 	if used <= q.limit/2 {
 		q.count -= len(q.shares[mailbox])
