@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	cdppage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
@@ -9,10 +11,12 @@ import (
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-// threeDaysPass moves the tab's clock on, also for the pages that it opens later.
-func (b *browser) threeDaysPass() {
+const threeDays = 72 * time.Hour
+
+// passes moves the tab's clock on, also for the pages that it opens later.
+func (b *browser) passes(d time.Duration) {
 	b.Helper()
-	const later = `{ const now = Date.now; Date.now = () => now() + 3 * 86_400_000 }`
+	later := fmt.Sprintf(`{ const now = Date.now; Date.now = () => now() + %d }`, d.Milliseconds())
 	_, err := chromedp.Call(b.ctx, cdppage.AddScriptToEvaluateOnNewDocument, cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: later})
 	try.OK(b.T, err)
 	eval[chromedp.Void](b, later+"; void 0")
@@ -23,7 +27,7 @@ func (b *browser) reopensDaysLater() {
 	b.Helper()
 	page := eval[string](b, "location.href")
 	b.open("about:blank")
-	b.threeDaysPass()
+	b.passes(threeDays)
 	b.open(page)
 	b.unlocks()
 }
@@ -60,7 +64,7 @@ func TestAPhoneThatSleepsInTheMiddleOfAPaymentAsksWhenItWakes(t *testing.T) {
 	b.enters("#pay", n.address(n.desk(0)), "40", "Order 19")
 	b.click("#confirm")
 	b.awaitLoss()
-	b.threeDaysPass()
+	b.passes(threeDays)
 	eval[chromedp.Void](b, `void (WebSocket.prototype.send = realSend)`)
 	b.shows("#question", "40.00 USD")
 	b.click("#question-no")

@@ -160,7 +160,7 @@ func TestTheWalletPageOpensWhatTheFirstReleaseStored(t *testing.T) {
 	b.open(page)
 	b.opens("encrypt", "", "")
 	b.shows("#address", n.address(n.wallet))
-	for _, amount := range []string{"8.00 USD", "4.00 USD", "2.00 USD"} {
+	for _, amount := range []string{"8.00 USD", "4.00 USD"} { // the one that got through needs no answer
 		b.shows("#question", amount)
 		b.click("#question-yes")
 	}
@@ -168,6 +168,7 @@ func TestTheWalletPageOpensWhatTheFirstReleaseStored(t *testing.T) {
 		states := b.text("#activity .state")
 		return strings.Count(states, "Saved")+strings.Count(states, "Waiting") == 4
 	})
+	b.hides("#question")
 	b.shows("#activity", "+100.00 USD")
 	b.shows("#balances", "94.00 USD")
 	eventually(t, "each note has arrived once", func() bool { return len(n.inbox(n.desk(1))) == 4 })

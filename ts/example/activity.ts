@@ -2,20 +2,21 @@
 import {
   bringsBack,
   maxKeptMemo,
-  reasonText,
+  refusalFor,
   toText,
   type Fate,
   type Incoming,
   type Leg,
+  type Payment,
   type Sent,
   type StatementEntry,
   type Verdict,
 } from "../src/index.js";
+import { isOnHold } from "./consent.js";
 import { swept, type SentElsewhere } from "./elsewhere.js";
 import { formatMoney } from "./money.js";
 import { nameOf } from "./names.js";
-import { isOnHold } from "./questions.js";
-import { atHome, why, whyNotCredited } from "./words.js";
+import { atHome, whyNotCredited, whyUnpaid } from "./words.js";
 
 /** A payment, with where its notes were last seen, and how much of it has come back. */
 export type Followed = Sent & { legs: Leg[]; cameBack: "part" | "all" | undefined; elsewhere?: true };
@@ -28,7 +29,11 @@ export const paymentsOf = (entries: Entry[]): Followed[] => entries.filter((entr
 /** A teller's advice is in the balance already, and is cleared unasked, unless its memo is too long for the chain. */
 export const needsCollecting = (note: Incoming): boolean => !note.treasury || note.memo.length > maxKeptMemo;
 
-/** Reports whether the page goes on repeating an entry until its outcome is known. */
+/** A direct note is like other direct notes only. An earlier release did not record whom it paid, so there the amount alone must do. */
+export const isLike = (sent: Sent, { to, asset, amount }: Payment, direct: boolean): boolean =>
+  [to, ""].includes(sent.to) && sent.asset === asset && sent.amount === amount && sent.direct === direct;
+
+/** Reports whether the page goes on asking after an entry until its outcome is known. */
 export const isSettling = (entry: Entry): boolean => entry.outcome === "in_doubt" && !("to" in entry && isOnHold(entry));
 
 const total = (legs: Leg[]) => legs.reduce((sum, leg) => sum + leg.amount, 0n);
@@ -45,9 +50,9 @@ export function follow(sent: Sent | SentElsewhere, known: Fate | undefined, note
   const back = legsIn(legs, "returned").length;
   const none = back + legsIn(legs, "partly_returned").length === 0;
   const cameBack = none ? (sent as Partial<SentElsewhere>).cameBack : back < legs.length ? "part" : "all";
-  if (!isOnHold(sent)) return { ...sent, legs, cameBack };
-  // What is not sent again has its outcome once the statement has it, or the operators have its note.
-  if (stated?.kind === "refused") return { ...sent, outcome: "refused", reason: reasonText(stated.reason ?? 0), legs, cameBack };
+  if (sent.outcome !== "in_doubt") return { ...sent, legs, cameBack };
+  // Whatever the store says, it has its outcome once the statement has that, or the operators have its note.
+  if (stated?.kind === "refused") return { ...sent, ...refusalFor(stated.reason ?? 0), legs, cameBack };
   return { ...sent, outcome: stated || legs.some(({ state }) => state !== "unknown") ? "saved" : sent.outcome, legs, cameBack };
 }
 
@@ -59,7 +64,7 @@ export function inOrder(entries: Entry[]): Entry[] {
 
 /** Returns what the entry adds to the balance, once it is saved or collected. */
 export function effectOf(entry: Entry): bigint {
-  if ("to" in entry) return entry.direct || entry.outcome === "refused" ? 0n : -entry.amount;
+  if ("to" in entry) return entry.direct || entry.outcome !== "saved" ? 0n : -entry.amount;
   if (entry.takenBack) return -entry.amount;
   return entry.discarded || entry.unjudged ? 0n : entry.amount;
 }
@@ -109,7 +114,10 @@ export function describe(entry: Entry): { party: string; title: string; sum: str
   const effect = effectOf(entry);
   const sum = effect === 0n ? "" : signed(effect, entry.asset);
   if ("to" in entry) {
-    const remarks = [effect === 0n && `${money}${entry.direct ? ", as a direct note" : ""}`, entry.outcome === "refused" && why(entry)];
+    const remarks = [
+      effect === 0n && `${money}${entry.direct ? ", as a direct note" : ""}`,
+      entry.outcome === "refused" && whyUnpaid(entry),
+    ];
     return {
       party: entry.to,
       title: entry.to ? `To ${nameOf(entry.to)}` : "Paid with an earlier release",
@@ -134,7 +142,7 @@ export function describe(entry: Entry): { party: string; title: string; sum: str
     remarks.push(`Its ${money} is part of what this desk kept for you, and counts when the desk hands that over.`);
   } else if (entry.discarded) {
     const fate = entry.returned && !entry.direct ? "is not credited, and goes back" : "is not credited";
-    remarks.push(`Its claim of ${money} ${fate}. ${whyNotCredited(entry.discarded)}`);
+    remarks.push(`Its claim of ${money} ${fate}. ${whyNotCredited(entry.discarded, entry.direct)}`);
   } else if (entry.unjudged && entry.amount > 0n) {
     remarks.push(`It claims ${money}. This is a desk's key, and only the desk's own program can say whether that is money.`);
   }

@@ -32,22 +32,24 @@ export function show(selector: string, children: HTMLElement[]): void {
   drawn.set(selector, markup);
 }
 
-/** Runs a form's task, and locks the form meanwhile. What the task throws goes to the form's notice, until the next edit. */
-export function onSubmit(selector: string, task: (button: string | undefined) => Promise<void>): void {
+/** Runs a form's task, and locks the form meanwhile. What the task throws goes to the form's notice. */
+export async function runInForm(selector: string, task: () => Promise<void>): Promise<void> {
+  const [fields, notice] = [find<HTMLFieldSetElement>(`${selector} fieldset`), `${selector} .notice`];
+  tell(notice, "");
+  fields.disabled = true;
+  const shown = find(notice); // the task may take the form off the page
+  await task().catch((error: Error) => tell(notice, sentence(error.message), "refused"));
+  fields.disabled = false;
+  shown.scrollIntoView({ block: "nearest" });
+}
+
+/** Has a form run a task when it is submitted, and then `after`. Its notice stays until the next edit. */
+export function onSubmit(selector: string, task: (button: string | undefined) => Promise<void>, after?: () => void): void {
   const form = find(selector);
-  const fields = find<HTMLFieldSetElement>("fieldset", form);
-  const notice = `${selector} .notice`;
-  form.oninput = () => tell(notice, "");
+  form.oninput = () => tell(`${selector} .notice`, "");
   form.onsubmit = (event) => {
     event.preventDefault();
-    tell(notice, "");
-    fields.disabled = true;
-    task(event.submitter?.id)
-      .catch((error: Error) => tell(notice, sentence(error.message), "refused"))
-      .finally(() => {
-        fields.disabled = false;
-        find(".notice", form).scrollIntoView({ block: "nearest" });
-      });
+    void runInForm(selector, () => task(event.submitter?.id)).then(after);
   };
 }
 

@@ -7,7 +7,7 @@ export type SentElsewhere = Sent & { elsewhere: true; cameBack: StatementEntry["
 const none = new Uint8Array();
 /** Why a row adds nothing to the balance. */
 export const swept = "it was in the balance before";
-const byAnother = "another page or device has collected it";
+const byAnother = "only the page or device that collected it knows why";
 
 export function paidElsewhere(entries: StatementEntry[], sent: Sent[]): SentElsewhere[] {
   const names = new Set(sent.flatMap(({ noteID, ref }) => [noteID, ref]));

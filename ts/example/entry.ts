@@ -1,5 +1,5 @@
 // The first screen, which unlocks, makes or restores a key, and takes a token.
-import { holderOf, Key, type Network, type Store } from "../src/index.js";
+import { holderOf, isRequest, Key, type Network, type Store } from "../src/index.js";
 import { field, find, onSubmit, say } from "./dom.js";
 import { addressOf, type Keyring } from "./keyring.js";
 import { lock, obeyLocks } from "./lock.js";
@@ -51,6 +51,9 @@ export async function saveToken(network: Network, store: Store, token: string, a
 
 /** Returns the key and the token. */
 export async function enter(network: Network, store: Store, keyring: Keyring): Promise<Login> {
+  const tellOfRequest = () => document.querySelector("#linked")?.toggleAttribute("hidden", !isRequest(location.hash));
+  addEventListener("hashchange", tellOfRequest);
+  tellOfRequest();
   const keyFile = await askForKey(network, store, keyring);
   obeyLocks();
   const address = addressOf(keyFile);

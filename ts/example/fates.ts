@@ -1,6 +1,6 @@
 // Follows the payments that are saved, or left in doubt, until they have arrived or come back.
 import type { Fate, Sent, Wallet } from "../src/index.js";
-import { isOnHold } from "./questions.js";
+import { isOnHold } from "./consent.js";
 
 /** How many payments one look asks after, so that a long list does not use up the token's rate. */
 const perLook = 8;
@@ -40,7 +40,7 @@ export class Fates {
       .sort((a, b) => asked(a).at - asked(b).at);
     const ask = async (sent: Sent) => {
       const [name, ofAccount] = [nameOf(sent), sent.treasury !== undefined];
-      const pauseMs = ofAccount && sent.outcome === "saved" ? Math.min(2 * asked(sent).pauseMs || 1000, longestPauseMs) : 0;
+      const pauseMs = ofAccount ? Math.min(2 * asked(sent).pauseMs || 1000, longestPauseMs) : 0;
       this.#asked.set(name, { at: Date.now(), pauseMs, ofAccount });
       this.#unanswered.add(name);
       this.#known.set(name, await this.wallet.fate(sent));

@@ -70,6 +70,9 @@ export function parseAmount(text: string, asset: string): bigint {
   if (decimals >= 3 && after) {
     throw new Error(`That amount can be read in two ways. Write ${before}${after} or ${unmistakable(`${before}.${after}`)}.`);
   }
+  if (decimals > 0 && after && plain.includes(",")) {
+    throw new Error(`That amount can be read in two ways. Write ${before}${after}, or at most ${decimals} decimals, as in ${example}.`);
+  }
   const significant = decimals >= 3 ? fraction.replace(/0+$/, "") : fraction;
   if (significant.length > decimals) throw new Error(`${asset} has ${decimals || "no"} decimals. Write it like ${example}.`);
   const amount = BigInt(whole.replace(/\D/g, "") + significant.padEnd(decimals, "0"));

@@ -3,6 +3,7 @@ import { encodeQR } from "qr";
 import { browserStore, Key, messageOf, Wallet, type Directory } from "../src/index.js";
 import { needsCollecting } from "./activity.js";
 import { wireBackup } from "./backup.js";
+import { hasLapsed } from "./consent.js";
 import { field, find, ignoreDoubleClicks, onSubmit, say, tell } from "./dom.js";
 import { enter, saveToken } from "./entry.js";
 import { Keyring } from "./keyring.js";
@@ -11,7 +12,6 @@ import { useDecimals } from "./money.js";
 import { useNames } from "./names.js";
 import { keepACopy } from "./offline.js";
 import { openLinkedRequest, wirePayment } from "./payment.js";
-import { isOnHold } from "./questions.js";
 import { Session } from "./session.js";
 import { loadNetwork } from "./start.js";
 import { counted, why } from "./words.js";
@@ -58,7 +58,7 @@ async function main(): Promise<void> {
   keepACopy();
   const keyring = new Keyring(store);
   const { keyFile, token } = await enter(network, store, keyring);
-  const session = new Session(network, new Wallet({ network, token, key: Key.parse(keyFile), keyFile, store, withhold: isOnHold }));
+  const session = new Session(network, new Wallet({ network, token, key: Key.parse(keyFile), keyFile, store, withhold: hasLapsed }));
 
   wireAddress(session.wallet.address);
   wireCollection(session);

@@ -8,20 +8,21 @@ import {
   parseAddress,
   parseRequest,
   Rejected,
-  toText,
+  requestOf,
+  Unanswered,
   type Network,
   type Payment,
   type PaymentRequest,
   type Sent,
 } from "../src/index.js";
-import { effectOf, isSettling, paymentsOf } from "./activity.js";
-import { field, find, onSubmit, say, sentence, tell } from "./dom.js";
+import { effectOf, isLike, isSettling, paymentsOf } from "./activity.js";
+import { field, find, onSubmit, runInForm, sentence, tell } from "./dom.js";
 import { formatMoney, parseAmount, parseAsset } from "./money.js";
-import { whoIs } from "./names.js";
 import { askAbout } from "./questions.js";
 import { repeatsOf, stillSettling, type Repeats } from "./repeats.js";
+import { dropReview, review } from "./review.js";
 import type { Session } from "./session.js";
-import { outcomeOf, when, whyFailed } from "./words.js";
+import { outcomeOf, requestExpired, when, whyFailed } from "./words.js";
 
 const notice = "#payment .notice";
 /** How long the form goes on saying that a payment was saved. */
@@ -65,23 +66,6 @@ function checkFunds({ balances, inbox }: Session, { asset, amount }: Payment): v
   throw new Error(`${tooLow}: it is ${formatMoney(held, asset)}. ${advice}`);
 }
 
-/** Reports whether the user confirms the payment. */
-function review({ to, asset, amount, memo }: Required<Payment>, direct: boolean, warning: string, signed = ""): Promise<boolean> {
-  say("#review-signed", signed);
-  say("#review-title", direct ? "Send this direct note?" : "Pay this from your balance?");
-  say("#review-sum", formatMoney(amount, asset));
-  const meaning = direct ? " A direct note debits nothing, and most recipients take it only as a message." : "";
-  say("#review-units", `That is ${amount} of its smallest unit.${meaning}`);
-  say("#review-who", whoIs(to));
-  say("#review-to", to);
-  say("#review-memo", toText(memo));
-  tell("#review-warning", warning, "in_doubt");
-  const dialog = find<HTMLDialogElement>("#review");
-  dialog.returnValue = "";
-  dialog.showModal();
-  return new Promise((resolve) => (dialog.onclose = () => resolve(dialog.returnValue === "confirmed")));
-}
-
 /**
  * Sends a payment, unless it repeats one that the user was not told of: then it returns undefined.
  * Tabs take turns here. Other devices are caught by the client, which looks for their payments once more just before it pays.
@@ -110,14 +94,14 @@ async function inTurn<T>(session: Session, task: () => Promise<T>): Promise<T> {
   });
 }
 
-/** Returns the payment as it was sent, or undefined if the user went back. */
-async function reviewAndSend(session: Session, payment: Required<Payment>, direct: boolean): Promise<Sent | undefined> {
+/** Returns the payment as it was sent, or undefined if the user went back. One that is `confirmed` is reviewed only if there is a warning. */
+async function reviewAndSend(session: Session, payment: Required<Payment>, direct: boolean, confirmed = false): Promise<Sent | undefined> {
   for (;;) {
     if (!direct && !session.balances.current && !session.balances.error) await session.balances.renew();
     await session.readActivity();
     const told = repeatsOf(session, payment, direct);
     if (!direct) checkFunds(session, payment);
-    if (!(await review(payment, direct, told.warning))) return undefined;
+    if ((told.warning || !confirmed) && !(await review(payment, direct, told.warning))) return undefined;
     tell(notice, "Sending…");
     const sent = await inTurn(session, () => sendIfNoNewRepeat(session, payment, direct, told));
     if (sent) return sent;
@@ -126,25 +110,39 @@ async function reviewAndSend(session: Session, payment: Required<Payment>, direc
 }
 
 /** Is `reviewAndSend` for a shop's request, which cannot be paid twice. */
-async function reviewRequest(session: Session, request: PaymentRequest): Promise<Sent | undefined> {
+async function reviewRequest(session: Session, request: PaymentRequest, confirmed = false): Promise<Sent | undefined> {
   await Promise.allSettled([session.balances.renew(), session.readStatement()]); // they only make the answers below more exact
   await session.readActivity();
+  if (paymentsOf(session.activity).some((sent) => isSettling(sent) && isLike(sent, request, false))) await session.settle();
   const paid = paymentsOf(session.activity).find(
     ({ to, ref, outcome }) => to === request.to && isTryOf(request, ref) && outcome === "saved",
   );
   if (paid) throw new Error(`You have paid this request already${paid.cameBack ? ", and the shop sent it back" : ""}.`);
-  if (Date.now() > request.expires) throw new Error(`This request expired on ${when(request.expires)}. Ask the shop for a new one.`);
+  checkExpiry(request);
   const { warning } = repeatsOf(session, request, false);
   checkFunds(session, request);
-  if (!(await review(request, false, warning, `This address signed the request. It expires on ${when(request.expires)}.`)))
-    return undefined;
+  const signed = `This address signed the request. It expires on ${when(request.expires)}.`;
+  if ((warning || !confirmed) && !(await review(request, false, warning, signed))) return undefined;
+  checkExpiry(request);
   tell(notice, "Sending…");
-  return session.pay(() => session.wallet.payRequest(request));
+  return session
+    .pay(() => session.wallet.payRequest(request))
+    .catch((error: unknown) => {
+      // Only its look at the earlier tries throws that, and nothing has left by then.
+      throw error instanceof Unanswered ? new Error(`Nothing was paid. ${whyFailed(error)}`) : error;
+    });
 }
 
-/** Opens the request in the page's own address, if there is one. It stays in the form, for another try. */
+function checkExpiry({ expires }: PaymentRequest): void {
+  if (Date.now() > expires) throw new Error(requestExpired(expires));
+}
+
+const isBusy = () => find<HTMLFieldSetElement>("#payment fieldset").disabled;
+
+/** Opens the request in the page's own address, if there is one, once the form is free. It stays in the form, for another try. */
 export function openLinkedRequest(): void {
-  if (!isRequest(location.hash) || find<HTMLFieldSetElement>("#payment fieldset").disabled) return;
+  if (!isRequest(location.hash)) return;
+  if (isBusy()) return dropReview();
   field("to").value = location.href;
   history.replaceState(null, "", location.pathname + location.search);
   find<HTMLFormElement>("#payment").requestSubmit(find("#pay"));
@@ -158,25 +156,39 @@ function report(sent: Sent): void {
 
 export function wirePayment(session: Session, network: Network): void {
   let doubtful: Sent | undefined; // the last payment, until its outcome is known
+  const finish = (sent: Sent | undefined) => {
+    if (!sent) return;
+    doubtful = sent.outcome === "in_doubt" ? sent : undefined;
+    report(sent);
+  };
+  const payAgain = (unpaid: Sent, confirmed: boolean) => {
+    if (isBusy()) return false;
+    const request = requestOf(unpaid);
+    const pay = () => (request ? reviewRequest(session, request, confirmed) : reviewAndSend(session, unpaid, false, confirmed));
+    void runInForm("#payment", () => pay().then(finish)).then(openLinkedRequest);
+    return true;
+  };
   session.onActivity = () => {
-    askAbout(paymentsOf(session.activity));
+    askAbout(paymentsOf(session.activity), payAgain);
     if (find(notice).textContent === stillSettling && !session.activity.some(isSettling)) tell(notice, "");
     const now = paymentsOf(session.activity).find((sent) => sent.id === doubtful?.id);
+    if (now && isSettling(now) && find(notice).matches(".in_doubt")) report(now); // its deadline moves, and passes
     if (!now || isSettling(now)) return;
     doubtful = undefined;
     if (now.outcome === "in_doubt") tell(notice, "");
     else report(now);
   };
   session.onBalances = () => find(notice).textContent?.startsWith(tooLow) && tell(notice, "");
-  onSubmit("#payment", async (button) => {
+  const submit = async (button: string | undefined) => {
     const to = field("to").value;
     const sent = await (isRequest(to)
       ? reviewRequest(session, parseRequest(network, to))
       : reviewAndSend(session, readForm(session), button === "send"));
-    if (!sent) return;
-    if (sent.outcome !== "refused" && isRequest(to)) field("to").value = "";
-    if (sent.outcome !== "refused") field("amount").value = field("memo").value = "";
-    doubtful = sent.outcome === "in_doubt" ? sent : undefined;
-    report(sent);
-  });
+    if (sent && sent.outcome !== "refused") {
+      if (isRequest(to)) field("to").value = "";
+      field("amount").value = field("memo").value = "";
+    }
+    finish(sent);
+  };
+  onSubmit("#payment", submit, openLinkedRequest);
 }

@@ -1,6 +1,6 @@
 // Finds the earlier payments that a new one may repeat by mistake.
 import type { Payment } from "../src/index.js";
-import { isSettling, paymentsOf } from "./activity.js";
+import { isLike, isSettling, paymentsOf } from "./activity.js";
 import type { Session } from "./session.js";
 import { when } from "./words.js";
 
@@ -15,12 +15,9 @@ export interface Repeats {
   warning: string;
 }
 
-/** It throws if a like payment may still go through. A direct note is like other direct notes only. */
-export function repeatsOf(session: Session, { to, asset, amount }: Payment, direct: boolean): Repeats {
-  // An earlier release did not record whom it paid, so there the amount alone must do.
-  const alike = paymentsOf(session.activity).filter(
-    (sent) => [to, ""].includes(sent.to) && sent.asset === asset && sent.amount === amount && sent.direct === direct,
-  );
+/** It throws if a like payment may still go through. */
+export function repeatsOf(session: Session, payment: Payment, direct: boolean): Repeats {
+  const alike = paymentsOf(session.activity).filter((sent) => isLike(sent, payment, direct));
   if (alike.some(isSettling)) throw new Error(stillSettling);
 
   const deed = direct ? "sent this address a direct note of" : "paid this address";

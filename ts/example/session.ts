@@ -10,19 +10,23 @@ import {
   type Wallet,
 } from "../src/index.js";
 import { follow, inOrder, isSettling, needsCollecting, paymentsOf, type Entry } from "./activity.js";
+import { hasLapsed } from "./consent.js";
 import { find, tell } from "./dom.js";
 import { allReceived, paidElsewhere } from "./elsewhere.js";
 import { Fates } from "./fates.js";
 import { formatMoney } from "./money.js";
-import { isOnHold } from "./questions.js";
 import { everyMs, Reading } from "./reading.js";
-import { showActivity, showBalances, showInbox, showOperators, type Inbox } from "./view.js";
+import { showActivity, showBalances, showInbox, showLag, showOperators, type Inbox } from "./view.js";
+import { Withdrawals } from "./withdrawals.js";
 import { why, whyFailed } from "./words.js";
 
 /** How many rows a list starts with, and grows by. */
 const pageOfRows = 50;
 /** How often it looks for returns behind the notes that it lists. */
 const unlistedMs = 15_000;
+
+/** A shop chooses the ref of its request, so the verdict on a ref counts only for the same terms. */
+const orderName = (to: string, { ref, asset, amount }: Pick<Sent, "ref" | "asset" | "amount">) => [ref, to, amount, asset].join();
 
 export class Session {
   readonly balances: Reading<Holdings>;
@@ -33,6 +37,7 @@ export class Session {
   onBalances: () => unknown = () => {};
   readonly inbox: Reading<Inbox>;
   readonly #fates: Fates;
+  readonly #withdrawals: Withdrawals;
   readonly #past: Reading<void>; // the statement
   readonly #whereabouts: Reading<void>; // of the payments
   #statement: Statement = { number: 0n, entries: [] };
@@ -42,6 +47,7 @@ export class Session {
   readonly #operators: Reading<OperatorState>[];
   readonly #rows = { inbox: pageOfRows, activity: pageOfRows };
   #lastRead = Promise.resolve();
+  #listedAt = performance.now(); // when the list last had all that the balances have
   #writes = 0;
   #payments = 0; // those of the writes that the user waits for
   #returns = { known: "", at: 0 }; // that it knew of, when it last asked after the payments
@@ -53,6 +59,7 @@ export class Session {
     const draw = () => this.#draw();
     this.balances = new Reading(() => this.#readBalances(), draw);
     this.#fates = new Fates(wallet);
+    this.#withdrawals = new Withdrawals(wallet);
     this.#past = new Reading(() => this.#readPast(), draw, true);
     this.#whereabouts = new Reading(() => this.#readWhereabouts(), draw, true);
     this.inbox = new Reading(() => this.#readInbox(), draw, true);
@@ -105,12 +112,15 @@ export class Session {
     if (this.#writes > 0) return; // a write under way is stored as in doubt, and needs no warning yet
     if (!document.hidden) await this.readActivity();
     // Doubts are settled in a hidden tab too: the recipient may be waiting.
-    if (this.#writes === 0 && this.activity.some(isSettling)) await this.#settle();
+    if (this.#writes === 0) await this.settle();
   }
 
-  async #settle(): Promise<void> {
+  /** Repeats what is in doubt while its user waits for it, and withdraws it afterwards. */
+  async settle(): Promise<void> {
+    const isDue = (entry: Entry) => ("to" in entry && hasLapsed(entry) ? this.#withdrawals.isDue(entry) : isSettling(entry));
+    if (!this.activity.some(isDue)) return;
     try {
-      await this.write(() => this.wallet.settle(isOnHold));
+      await this.write(() => this.#withdrawals.send(paymentsOf(this.activity)).then(() => this.wallet.settle(hasLapsed)));
     } catch (error) {
       if (!(error instanceof Unanswered)) throw error; // the warning stays, and the next tick tries again
     }
@@ -166,8 +176,8 @@ export class Session {
     const received = allReceived(entries, collected);
     const returns = [...received, ...(this.inbox.value?.notes ?? [])].filter((note) => note.returns ?? note.declines);
     const verdicts = entries.filter(({ kind }) => kind === "paid" || kind === "refused");
-    const stated = new Map(verdicts.map((entry) => [entry.treasury ? entry.ref : entry.noteID, entry]));
-    const entryOf = ({ treasury, ref, noteID }: Sent) => stated.get((treasury ? ref : noteID) ?? "");
+    const stated = new Map(verdicts.map((entry) => [entry.treasury ? orderName(entry.party, entry) : entry.noteID, entry]));
+    const entryOf = (payment: Sent) => stated.get(payment.treasury ? orderName(payment.to, payment) : (payment.noteID ?? ""));
     this.activity = inOrder([
       ...[...sent, ...paidElsewhere(entries, sent)].map((payment) => follow(payment, this.#fates.of(payment), returns, entryOf(payment))),
       ...received.map((note) => this.#markHeld(note)).reverse(),
@@ -217,5 +227,8 @@ export class Session {
     showOperators(this.network, this.#operators);
     showBalances(this.balances);
     showInbox(this.inbox, this.#held.noteIDs.size);
+    const { balances, statement } = this.#versions;
+    if (balances && balances === statement) this.#listedAt = performance.now();
+    showLag(performance.now() - this.#listedAt > 2 * everyMs, this.balances.error ?? this.#past.error);
   }
 }

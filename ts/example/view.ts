@@ -14,7 +14,7 @@ import { describe, effectOf, isSettling, signed, stateOf, type Entry } from "./a
 import { formatMoney } from "./money.js";
 import { nameOf } from "./names.js";
 import type { Reading } from "./reading.js";
-import { counted, when, whyFailed } from "./words.js";
+import { counted, outlookOf, when, whyFailed } from "./words.js";
 
 /** The first of the waiting notes. */
 export interface Inbox {
@@ -121,6 +121,14 @@ function row(entry: Entry, recall?: (sent: Sent) => void): HTMLElement {
   return item;
 }
 
+/** Says so while the list lacks some of the key's history. */
+export function showLag(lags: boolean, error: unknown): void {
+  say(
+    "#activity-state",
+    lags ? `This list may be incomplete. ${error ? whyFailed(error) : "The page is still reading your history…"}` : "",
+  );
+}
+
 /** Shows the first of the entries, and warns while any is in doubt. */
 export function showActivity(entries: Entry[], limit: number, recall: (sent: Sent) => void): void {
   show(
@@ -132,7 +140,9 @@ export function showActivity(entries: Entry[], limit: number, recall: (sent: Sen
 
   const doubtful = entries.filter(isSettling);
   const payments = doubtful.filter((entry) => "to" in entry);
-  const warnings = payments.map(({ amount, asset, to }) => `${formatMoney(amount, asset)} to ${nameOf(to)} is not confirmed yet.`);
+  const warnings = payments.map(
+    (sent) => `${formatMoney(sent.amount, sent.asset)} to ${nameOf(sent.to)} is not confirmed yet. ${outlookOf(sent)}`,
+  );
   if (payments.length > 0) warnings.push("Do not pay again.");
   if (doubtful.length > payments.length) warnings.push("A collection is not confirmed yet. Its notes are safe.");
   tell("#doubts", doubtful.length > 0 ? `${warnings.join(" ")} This page keeps checking.` : "", "in_doubt");

@@ -1,5 +1,5 @@
 // What the page says, where the client's own words are for programmers.
-import { messageOf, obstacleOf, Rejected, Unanswered, type Obstacle, type Sent, type Verdict } from "../src/index.js";
+import { messageOf, obstacleOf, Rejected, requestOf, Unanswered, type Obstacle, type Sent, type Verdict } from "../src/index.js";
 import { sentence } from "./dom.js";
 import { formatMoney } from "./money.js";
 
@@ -33,10 +33,11 @@ export function why({ obstacle, reason }: Omit<Verdict, "outcome">): string {
   return (obstacle && obstacles[obstacle]) ?? (reason ? sentence(reason) : "");
 }
 
+const untrusted = "the recipient does not credit this sender";
+
 /** The client's reasons are written for the payer, who reads them in the return. */
 const toRecipient: Record<string, string> = {
-  "the recipient does not credit this sender":
-    "No desk of the treasury stands behind it. Ask the sender to pay with money that a desk has paid them.",
+  [untrusted]: "No desk of the treasury stands behind it. Ask the sender to pay with money that a desk has paid them.",
   "the desk does not owe the sender that much": "It asks you to pass money on, which only a desk does.",
   "the recipient cannot hold more assets, or more of this one": "You hold too many assets to take another from a stranger.",
 };
@@ -44,11 +45,41 @@ const toRecipient: Record<string, string> = {
 /** Why a payment from before there were tellers credits nothing. */
 export const atHome = "its money is in the payee's account at a teller";
 
-export const whyNotCredited = (reason: string): string => toRecipient[reason] ?? sentence(reason);
+export function whyNotCredited(reason: string, direct: boolean): string {
+  if (direct && reason === untrusted)
+    return "A direct note debits nobody, so it is only a message. Ask the sender to pay from their balance.";
+  return toRecipient[reason] ?? sentence(reason);
+}
 
 export function whyFailed(error: unknown): string {
   const known = error instanceof Unanswered || error instanceof Rejected;
   return why({ obstacle: known ? obstacleOf(error) : undefined, reason: messageOf(error) });
+}
+
+export const requestExpired = (expires: number): string => `This request expired on ${when(expires)}. Ask the shop for a new one.`;
+
+/** Returns when its request expired, if that is why a payment was refused. */
+function expiryOf(sent: Sent): number | undefined {
+  const expires = requestOf(sent)?.expires ?? Infinity;
+  const wasLate = expires < Date.now() || (!sent.withdrawn && sent.deadline === expires);
+  return sent.obstacle === "expired" && wasLate ? expires : undefined;
+}
+
+/** The device's clock is in question only if, by that clock, the order still has time. */
+export function whyUnpaid(sent: Sent): string {
+  const { obstacle, withdrawn, deadline = 0 } = sent;
+  const expired = expiryOf(sent);
+  if (expired) return requestExpired(expired);
+  const wasLate = withdrawn ? obstacle === "expired" || obstacle === "refused_before" : obstacle === "expired" && deadline < Date.now();
+  return wasLate ? "It did not get through in time." : why(sent);
+}
+
+/** Says what may still become of a payment that is in doubt. */
+export function outlookOf({ deadline }: Sent): string {
+  if (deadline === undefined) return "It may still go through.";
+  return Date.now() > deadline
+    ? "It may have been paid already."
+    : `It may still be paid until ${when(Math.ceil(deadline / 60_000) * 60_000)}.`;
 }
 
 const passing: (Obstacle | undefined)[] = ["busy", "no_answer", "recipient_full", "disks_full", "rival", "expired"];
@@ -59,7 +90,7 @@ export function outcomeOf(sent: Sent): string {
     saved: sent.direct
       ? "Saved as a direct note. Your balance is unchanged, and the recipient decides whether to credit it."
       : `Saved: ${money} has left your balance. Its row under Activity says when it arrives.`,
-    refused: `Nothing was paid. ${why(sent)}${passing.includes(sent.obstacle) ? " You can safely try again." : ""}`,
-    in_doubt: `Your ${money} is not confirmed yet. ${sent.obstacle === "teller_silent" ? `${why(sent)} ` : ""}Do not pay it again: this page keeps checking, and never pays twice.`,
+    refused: `Nothing was paid. ${whyUnpaid(sent)}${passing.includes(sent.obstacle) && !expiryOf(sent) ? " You can safely try again." : ""}`,
+    in_doubt: `Your ${money} is not confirmed yet. ${sent.obstacle === "teller_silent" ? `${why(sent)} ` : ""}${outlookOf(sent)} Do not pay it again: this page keeps checking, and never pays twice.`,
   }[sent.outcome];
 }

@@ -145,10 +145,17 @@ export class Orders {
     const noteID = noteIDOf(bytesToHex(ref));
     const parts = [{ via: formatAddress(teller), amount: order.amount, noteID }];
     const named = own ? idOf(network, key, source, termsOf(network, order)) : id;
-    await keep({ id: named, treasury: bytesToHex(treasury), ref: bytesToHex(ref), noteID, parts });
+    const life = spent ? {} : { deadline: Number(deadline) };
+    await keep({ id: named, treasury: bytesToHex(treasury), ref: bytesToHex(ref), noteID, parts, ...life });
     let advice: Slip | undefined;
     try {
-      ({ slip: advice } = await this.tellers.ask({ teller, slip, ref, isAnswer: (advice) => answers(advice, slip), withheld }));
+      ({ slip: advice } = await this.tellers.ask({
+        teller,
+        slip,
+        ref,
+        isAnswer: (advice) => answers(advice, slip),
+        ...(!spent && { withheld }),
+      }));
     } catch (error) {
       return failed(error, !own);
     }

@@ -44,6 +44,10 @@ export interface Sent extends Required<Payment>, Verdict {
   number?: bigint;
   /** As given to `pay`. */
   seen?: bigint;
+  /** Until when the teller may pay the last order that this store made for it, in Unix milliseconds. */
+  deadline?: number;
+  /** `withdraw` was called while it was in doubt, so this store sends nothing more that could pay it. */
+  withdrawn?: true;
 }
 
 /** A stored payment. One in doubt has its note or its last transition, once that may have left. */
@@ -132,6 +136,21 @@ export class Outbox {
     });
   }
 
+  async withdraw(id: string): Promise<Sent> {
+    checkID(id);
+    if (isVoid(id)) return this.retry(id);
+    const task = async (stored: Letter | undefined) => {
+      check(stored, "unknown_id", "nothing was sent under this id");
+      check(!stored.sent.direct, "bad_payment", "a direct note cannot be withdrawn");
+      if (hasEnded(stored)) return shown(stored);
+      const letter: Letter = { ...stored, sent: { ...stored.sent, withdrawn: true } };
+      await this.store.put(placeOf(id), letter);
+      return this.#repeat(letter);
+    };
+    // Only the teller ends an order, so a frozen tab that wakes cannot store another outcome.
+    return this.#alone(id, undefined, task, ({ sent }) => sent.treasury !== undefined);
+  }
+
   /** Repeats the payments in doubt, oldest first. */
   async settle(skip: (sent: Sent) => boolean): Promise<Sent[]> {
     const doubtful = (await this.#letters()).filter((letter) => letter.sent.outcome === "in_doubt" && !skip(shown(letter)));
@@ -159,8 +178,13 @@ export class Outbox {
     return (await this.store.list("")) as Letter[];
   }
 
-  /** Runs a task on an id's letter, unless another tab holds on to that. A stored letter must be of the `wanted` payment. */
-  #alone(id: string, wanted: Sent | undefined, task: (letter: Letter | undefined) => Promise<Sent>): Promise<Sent> {
+  /** Runs a task on an id's letter, unless another tab holds on to one that it cannot share. A stored letter must be of the `wanted` payment. */
+  #alone(
+    id: string,
+    wanted: Sent | undefined,
+    task: (letter: Letter | undefined) => Promise<Sent>,
+    mayShare?: (letter: Letter) => boolean,
+  ): Promise<Sent> {
     const read = async () => {
       const letter = (await this.store.get(placeOf(id))) as Letter | undefined;
       check(!letter || !wanted || (letter.sent.id === id && samePayment(letter.sent, wanted)), "id_reused", reused);
@@ -169,6 +193,7 @@ export class Outbox {
     const look = async () => {
       const letter = (await read()) ?? (wanted && { sent: wanted });
       check(letter, "unknown_id", "nothing was sent under this id");
+      if (mayShare?.(letter)) return task(letter);
       return hasEnded(letter) && !restsOnOperators(letter) ? shown(letter) : { ...shown(letter), ...taken };
     };
     return this.#turns.take(placeOf(id), async () => task(await read()), look);
@@ -203,7 +228,7 @@ export class Outbox {
   async #repeat(letter: Letter): Promise<Sent> {
     if (hasEnded(letter)) return restsOnOperators(letter) ? this.#confirm(letter) : shown(letter);
     if (letter.concealed) return this.#end(letter.sent, interrupted, true);
-    const barred = letter.barred === true || letter.sent.outcome === "refused";
+    const barred = letter.barred === true || letter.sent.withdrawn === true || letter.sent.outcome === "refused";
     return this.#attempt({ ...letter, sent: { ...letter.sent, ...unproved }, barred }, "repeat");
   }
 

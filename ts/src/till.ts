@@ -7,6 +7,7 @@ import { check, rejectAs } from "./errors.js";
 import { termsOf } from "./keyed.js";
 import { formatAddress, parseAddress, verifySignature, type Key } from "./keys.js";
 import type { Network } from "./network.js";
+import type { Sent } from "./outbox.js";
 import { checkPayment, type Payment } from "./seal.js";
 import { idOf } from "./slips/source.js";
 import { flawOf } from "./spelling.js";
@@ -77,6 +78,14 @@ const withoutTry = (ref: string) => ref.slice(0, 2 * tryAt) + ref.slice(2 * tryA
 
 /** Reports whether a payment's ref is that of some try to pay a request. */
 export const isTryOf = (request: PaymentRequest, ref = ""): boolean => withoutTry(ref) === withoutTry(request.ref);
+
+/** Returns the request that a payment was a try of, if it was one. */
+export function requestOf({ to, asset, amount, memo, treasury, ref }: Sent): PaymentRequest | undefined {
+  if (!treasury || !ref) return undefined;
+  const first = hexToBytes(ref).fill(0, tryAt, tryAt + 1);
+  const expires = expiryIn(first);
+  return expires < Infinity ? { to, asset, amount, memo, reference: toText(memo), expires, treasury, ref: bytesToHex(first) } : undefined;
+}
 
 /** Returns the id of the first try that is not refused. Every device takes them in that order, so at most one pays. */
 export function idForRequest(network: Network, key: Key, request: PaymentRequest, refused: Set<string | undefined>): string {

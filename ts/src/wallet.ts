@@ -137,6 +137,14 @@ export class Wallet {
     return this.#outbox.retry(id);
   }
 
+  /**
+   * Ends the doubt about a `pay`, and sends nothing that could pay it. It is saved if an earlier try got there first, and otherwise
+   * refused for good. Until then it is in doubt, and an earlier try may still be paid. A stored outcome is returned as it is.
+   */
+  withdraw(id: string): Promise<Sent> {
+    return this.#outbox.withdraw(id);
+  }
+
   /** Repeats each write that is in doubt, oldest first, and returns those payments as they now stand. It starts nothing new. */
   async settle(skip: (sent: Sent) => boolean = () => false): Promise<Sent[]> {
     const settled = await this.#outbox.settle(skip);

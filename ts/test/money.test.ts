@@ -7,7 +7,8 @@ test("amounts are read as people write them", () => {
     "12.50": 1250n,
     "12.5": 1250n,
     "12,50": 1250n,
-    "1,000": 100000n,
+    "1,000.00": 100000n,
+    "1 000": 100000n,
     "5 ": 500n,
     ".07": 7n,
     "1\u202f000,5": 100050n,
@@ -21,6 +22,7 @@ test("amounts are read as people write them", () => {
 test("an amount that is unclear, or that no note can hold, is refused", () => {
   const texts = ["", ".", "0", "0.00", "-5", "1e3", "1.000", "0,500", "12,3456", "1,00,0", "1 2", "$5", "184467440737095516.16"];
   for (const text of texts) assert.throws(() => parseAmount(text, "USD"), Error, text);
+  for (const text of ["1,000", "12,500", "1,005"]) assert.throws(() => parseAmount(text, "USD"), /two ways/, text);
   assert.throws(() => parseAmount("1,250", "KWD"), /two ways/);
   assert.throws(() => parseAmount("1.5", "points"), /no decimals/);
 });

@@ -1,0 +1,6 @@
+# Tests that the page's and the statements' fixes changed
+
+| Test | What changed | Why it is as strict |
+| --- | --- | --- |
+| `TestTheWalletPageOpensWhatTheFirstReleaseStored` | It expected a question about the payment of 2.00, which had got through. Now it expects none. | To offer leaving a paid payment was the bug. Balances and notes are checked as before. |
+| `ts/test/money.test.ts` | `1,000` USD was read as a thousand. Now it must be refused. | `1,000.00` and `1 000` take its place among the amounts that are read. |

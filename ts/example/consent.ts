@@ -1,0 +1,25 @@
+// Decides how long a user's Confirm lets the page go on sending a payment.
+import type { Sent } from "../src/index.js";
+
+/** For this long after confirming a payment, its user is taken to be waiting for it. */
+const waitingMs = 60_000;
+
+/** An answer is "no", "yes" to a new payment in its place, or the time at which the user said to finish it. All tabs share them. */
+export const answerTo = ({ id }: Sent): string | null => localStorage.getItem(`answer/${id}`);
+export const noteAnswer = ({ id }: Sent, answer: "no" | "yes" | number): void => localStorage.setItem(`answer/${id}`, String(answer));
+
+/**
+ * Reports whether a payment is in doubt, and must not be sent again. No consent outlasts the wait, and only that to a payment
+ * with `seen` outlasts a reload, since the statement shows whether another has replaced it. One with no id can never leave.
+ */
+export function hasLapsed(sent: Sent): boolean {
+  if (sent.outcome !== "in_doubt" || sent.id === "") return false;
+  if (sent.withdrawn || answerTo(sent) === "no") return true;
+  const finishedAt = Number(answerTo(sent));
+  const consentedAt = finishedAt || sent.time;
+  const mayBeReplaced = !finishedAt && sent.seen === undefined && sent.time < performance.timeOrigin;
+  return mayBeReplaced || Math.abs(Date.now() - consentedAt) > waitingMs;
+}
+
+/** A direct note cannot be withdrawn, so one that has lapsed waits for its user. Any other payment is brought to its outcome. */
+export const isOnHold = (sent: Sent): boolean => sent.direct && hasLapsed(sent);
