@@ -42,10 +42,13 @@ func PayFile(ctx context.Context, writer *client.Writer, file io.Reader, run str
 		return Payout{}, invalid(err)
 	}
 	keepNames := func() error {
-		if run == "" {
-			return nil
+		byPayee := payfile.NamedByPayee(&rows[0], run)
+		if !byPayee {
+			if err := writer.CheckRunName(ctx, run, rows); err != nil || run == "" {
+				return err
+			}
 		}
-		same, err := writer.BindRun(ctx, run, payfile.NamedByPayee(&rows[0], run))
+		same, err := writer.BindRun(ctx, run, byPayee)
 		if err == nil && !same {
 			return invalid(fmt.Errorf(`the file has gained or lost its column "id" since the run %q began, so every row would pay again. `+
 				"Undo that, and put any further payments in a file and a run of their own", run))

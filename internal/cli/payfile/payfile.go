@@ -93,12 +93,14 @@ func decode(file io.Reader) ([]byte, error) {
 type table struct {
 	*csv.Reader
 	names []string
+	text  []byte
+	raw   []byte // the text of the last row that was read
 }
 
 // openTable takes the separator by which the first row names the columns.
 func openTable(text []byte) (*table, error) {
 	for _, separator := range ",;\t" {
-		t := &table{Reader: csv.NewReader(bytes.NewReader(text))}
+		t := &table{Reader: csv.NewReader(bytes.NewReader(text)), text: text}
 		t.Comma, t.FieldsPerRecord, t.ReuseRecord, t.TrimLeadingSpace = separator, -1, true, separator != '\t'
 		cells, err := t.next()
 		if err == nil && strings.HasPrefix(cells[0], "sep=") { // Excel's hint
@@ -112,6 +114,9 @@ func openTable(text []byte) (*table, error) {
 			t.names = append(t.names, name)
 		}
 		if slices.Contains(t.names, "to") && slices.Contains(t.names, "amount") && slices.Contains(t.names, "asset") {
+			if err := t.checkQuotes(cells); err != nil {
+				return nil, fmt.Errorf("in the row of column names, %w", err)
+			}
 			return t, nil
 		}
 	}
@@ -121,17 +126,32 @@ func openTable(text []byte) (*table, error) {
 // next skips blank rows.
 func (t *table) next() ([]string, error) {
 	for {
+		start := t.InputOffset()
 		cells, err := t.Read()
-		if err != nil || slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" }) {
+		if err != nil || !isBlank(cells) {
+			t.raw = t.text[start:t.InputOffset()]
 			return cells, err
 		}
 	}
 }
 
-func (t *table) row(cells []string, run string) (row client.Row, err error) {
-	if len(cells) > len(t.names) {
-		return row, fmt.Errorf("it has %d cells under %d columns: put quotes around a cell that has a %q", len(cells), len(t.names), t.Comma)
+func isBlank(cells []string) bool {
+	return !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" })
+}
+
+// row is parse for cells that can be read in only one way.
+func (t *table) row(cells []string, run string) (client.Row, error) {
+	if err := cmp.Or(t.checkQuotes(cells), t.checkWidth(cells)); err != nil {
+		return client.Row{}, err
 	}
+	row, err := t.parse(cells, run)
+	if err != nil {
+		return row, err
+	}
+	return row, t.checkNumbers(cells, row.Amount)
+}
+
+func (t *table) parse(cells []string, run string) (row client.Row, err error) {
 	cell := func(name string) string {
 		if i := slices.Index(t.names, name); 0 <= i && i < len(cells) { // empty cells at a row's end may be left out
 			return strings.TrimSpace(cells[i])

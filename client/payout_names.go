@@ -1,0 +1,111 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"noterelay.example/noterelay/internal/clientcore/writer"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/keyed"
+)
+
+// A run's name begins the id of each of its rows. So a repeat that forgets the name, or gains one, would pay them all again.
+
+const (
+	runsKept    = 256
+	twinsSought = 1 << 16 // past that many lookups, rows that are evenly spread stand for the file
+)
+
+// runNames are those of a desk's latest runs whose rows had ids of their own, oldest first.
+type runNames []string
+
+func (n *runNames) Code(c *codec.Coder) {
+	codec.Each(c, (*[]string)(n), runsKept, func(c *codec.Coder, name *string) { c.Text(name, MaxID) })
+}
+
+// CheckRunName is for PayRows' begin, where rows have ids of their own, after the run's name and a slash if it has one.
+// It returns ErrInvalid if a named run would pay again what one without a name has paid, or the other way round.
+// Two names are two runs.
+func (w *Writer) CheckRunName(ctx context.Context, name string, rows []Row) error {
+	var err error
+	if name == "" {
+		var named runNames
+		if _, err = w.client.readSide(ctx, w.runNamesKey(), &named); err == nil {
+			err = w.checkTwins(ctx, rows, name, named...)
+		}
+	} else if err = w.checkTwins(ctx, rows, name, ""); err == nil {
+		err = w.recordRunName(ctx, name)
+	}
+	if err != nil && !errors.Is(err, ErrInvalid) {
+		return fmt.Errorf("%w: %w", ErrInDoubt, idUnchecked(err))
+	}
+	return err
+}
+
+func (w *Writer) runNamesKey() Key { return keyed.SideKey(w.client.net, firstKey(w.key), "payouts") }
+
+func (w *Writer) recordRunName(ctx context.Context, name string) error {
+	for {
+		var names runNames
+		last, err := w.client.readSide(ctx, w.runNamesKey(), &names)
+		if err != nil || slices.Contains(names, name) {
+			return err
+		}
+		names = append(names[max(len(names)+1-runsKept, 0):], name)
+		if won, err := w.client.appendSide(ctx, w.runNamesKey(), last, &names); err != nil || won != nil {
+			return err
+		}
+	}
+}
+
+// checkTwins looks for a row that is new in this run, and that one of some others has paid.
+func (w *Writer) checkTwins(ctx context.Context, rows []Row, name string, others ...string) error {
+	var sample []Row
+	for i := 0; i < len(rows) && len(others) > 0; i += len(rows)*len(others)/twinsSought + 1 {
+		sample = append(sample, rows[i])
+	}
+	for part := range slices.Chunk(sample, rowsAtOnce) {
+		own, err := w.outcomesOf(ctx, part)
+		if err != nil {
+			return err
+		}
+		for _, other := range slices.Backward(others) {
+			twins, err := w.outcomesOf(ctx, renamed(part, name, other))
+			if err != nil {
+				return err
+			}
+			for i, twin := range twins {
+				if own[i] == nil && twin != nil && twin.Outcome != writer.Refused && !errors.Is(twin.Cause, ErrKeyReused) {
+					return paidInOtherRun(&part[i], other)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// renamed returns a run's rows with the ids that they would have in another.
+func renamed(rows []Row, from, to string) []Row {
+	rows = slices.Clone(rows)
+	for i := range rows {
+		if from != "" {
+			rows[i].ID = strings.TrimPrefix(rows[i].ID, from+"/")
+		}
+		if to != "" {
+			rows[i].ID = to + "/" + rows[i].ID
+		}
+	}
+	return rows
+}
+
+func paidInOtherRun(row *Row, name string) error {
+	run, mend := fmt.Sprintf("the run %q", name), "give that as the run's id"
+	if name == "" {
+		run, mend = "a run with no id", "leave the run's id out"
+	}
+	return invalid(fmt.Errorf("this run paid nothing, since %s has paid line %d already. To repeat that run, %s. "+
+		"If these are new payments, give the rows new ids", run, row.Line, mend))
+}
