@@ -33,8 +33,14 @@ func (w *Writer) answerAboutDesk(ctx context.Context, need money.Need) (answer m
 
 // isElder reports whether a key joined an account under a release that had no tellers. Those are refused, so the answer holds for ever.
 func (c *Client) isElder(ctx context.Context, account Hash, key Address) (bool, error) {
-	standing, _, err := link.Do[*wire.Standing](ctx, c.pool, link.Call{Body: &wire.AskStanding{Mailbox: key, Start: true}}, nil)
+	standing, err := c.standingWithStart(ctx, key)
 	return err == nil && standing.Account == account && !standing.Young, err
+}
+
+// standingWithStart is a fresh standing that also tells under which kind of release the chain began.
+func (c *Client) standingWithStart(ctx context.Context, key Address) (*wire.Standing, error) {
+	standing, _, err := link.Do[*wire.Standing](ctx, c.pool, link.Call{Body: &wire.AskStanding{Mailbox: key, Start: true}}, nil)
+	return standing, err
 }
 
 // wasRemoved reports whether a version of the account has removed a desk.

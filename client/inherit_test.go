@@ -81,7 +81,7 @@ func TestATakeoverOfALargeChainEndsWithItsLastEdits(t *testing.T) {
 		try.OK(t, standby.Claim(t.Context()))
 		want := map[string]string{ledger.OwedKey(wallet(0), "USD"): string(codec.Encode(&ledger.Sum{Lo: transitions}))}
 		got := try.Value(standby.Register())
-		for _, converted := range []string{upgrade.VersionKey, upgrade.UnsweptKey, money.FlowTable} {
+		for _, converted := range []string{upgrade.VersionKey, upgrade.ReviewedKey, upgrade.UnsweptKey, money.FlowTable} {
 			want[converted] = got[converted]
 		}
 		if !maps.Equal(got, want) {

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -42,15 +43,14 @@ type shownOutput struct {
 	origin Origin
 }
 
-// mustSurvey reports a desk's chain that may need converting.
+// mustSurvey reports a desk's chain that may need converting, or a review of its conversion.
 func (w *Writer) mustSurvey() bool {
-	version, _ := w.book.register.Get(upgrade.VersionKey) // a folder that fails stops the writer
-	return version == nil && !w.options.Opaque
+	return !w.options.Opaque && (w.chainRecord(upgrade.VersionKey) == nil || w.mustReview())
 }
 
 // planConversion runs outside the loop, once a claim has read the register up to the chain's head.
 func (w *Writer) planConversion(account *Account, head uint64) error {
-	if account == nil || !w.mustSurvey() {
+	if account == nil || account.IsTeller(w.key.Address()) || !w.mustSurvey() {
 		return nil
 	}
 	plan, err := w.survey(w.life, account, head)
@@ -74,17 +74,21 @@ func (w *Writer) survey(ctx context.Context, account *Account, head uint64) (pla
 			s.Departed, err = w.departedToHere(s.Account)
 		}
 	}
-	asked := false
+	asked, reviews := false, w.mustReview()
 	ask := func(needed bool) (err error) {
 		if needed && !asked {
-			s.Unjoined, err = w.client.unjoined(ctx, s.Account)
+			s.Newcomers, s.Joined, err = w.client.newcomers(ctx, s.Account)
 			asked = true
 		}
 		return err
 	}
 	add := func(h *Header, sealed []byte, committed bool) (err error) {
 		change, _ := ledger.OpenChange(net, w.key, h, sealed) // a thief's may make no sense
-		t := upgrade.Transition{Number: h.Number, Pays: h.PaidHash != format.PaidHash(net, nil) && len(change.Movements) == 0, Edits: editsOf(change)}
+		t := upgrade.Transition{Number: h.Number, Pays: h.PaidHash != format.PaidHash(net, nil) && len(change.Movements) == 0, Listed: len(h.Marks), Edits: editsOf(change)}
+		if reviews && t.Edits[upgrade.VersionKey] != nil {
+			s.Conversion = t
+			return errConverted
+		}
 		t.Used = func(id string) bool {
 			key := payoutKey(net, id)
 			payouts, _ := change.AllPayouts(h.Number) // likewise
@@ -106,6 +110,9 @@ func (w *Writer) survey(ctx context.Context, account *Account, head uint64) (pla
 	}
 	if err == nil {
 		err = w.eachTransition(ctx, head, add)
+	}
+	if reviews && (err == nil || errors.Is(err, errConverted)) {
+		return s.Review(w.chainRecord), nil
 	}
 	return s.Plan(), err
 }
@@ -178,18 +185,20 @@ func returnIn(note *Incoming, proved bool) upgrade.Return {
 	return upgrade.Return{Note: note.ID, From: note.From, Asset: note.Asset, Amount: note.Amount, Route: note.Route, Bounce: note.Stamp.IsBounce(), Proved: proved}
 }
 
-// unjoined returns the keys that an account lists, and whose chains are not bound to it.
-func (c *Client) unjoined(ctx context.Context, account *Account) (keys []Address, _ error) {
+// newcomers returns the keys that an account lists and that are not its elders, and those of them that have joined it.
+func (c *Client) newcomers(ctx context.Context, account *Account) (all, joined []Address, _ error) {
 	for _, member := range account.Partitions {
-		standing, err := c.standing(ctx, member, true)
-		if err != nil {
-			return nil, err
-		}
-		if standing.Account != account.ID(c.net) {
-			keys = append(keys, member)
+		standing, err := c.standingWithStart(ctx, member)
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case standing.Account != account.ID(c.net):
+			all = append(all, member)
+		case standing.Young:
+			all, joined = append(all, member), append(joined, member)
 		}
 	}
-	return keys, nil
+	return all, joined, nil
 }
 
 // departedToHere returns the desks that have left, and whose last heir this one is.
@@ -210,8 +219,9 @@ func (w *Writer) departedToHere(account *Account) (desks []Address, _ error) {
 func (w *Writer) reviewConversion() error {
 	c := &w.duties.conversion
 	version, err := w.recorded(upgrade.VersionKey)
-	c.due, c.step = version == nil && !w.options.Opaque && w.account.Load() != nil, 0
-	err = cmp.Or(err, w.reviewMoves())
+	goal, goalErr := w.recorded(c.plan.Goal())
+	c.due, c.step = goal == nil && !w.options.Opaque && w.account.Load() != nil, 0
+	err = cmp.Or(err, goalErr, w.reviewMoves())
 	if err != nil || wasRecovered(w.key) { // a thief could have stopped it for good
 		return err
 	}

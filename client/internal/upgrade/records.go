@@ -1,6 +1,6 @@
 // Package upgrade holds all that is known of the money of earlier releases. It has no I/O: its caller feeds it a chain, and lends it a register.
 //
-//	survey.go    reads an old chain once, and says which records convert it
+//	survey.go    reads an old chain once, and says which records convert it; review.go adds what the fifth release's conversion missed
 //	move.go      empties the old tables: a desk's debts, a wallet's shares, and held returns
 //	notes.go     books the notes to which old records matter
 //	judge.go     decides from those records what becomes of a return that the ordinary rules refuse

@@ -27,6 +27,7 @@ import (
 type Transition struct {
 	Number uint64
 	Pays   bool
+	Listed int // how many partitions its version of the account has
 	Edits  map[string][]byte
 	// Outputs is needed only if IsEarlier, and empty if the state folder lacks them.
 	Outputs []Output
@@ -55,10 +56,14 @@ type Survey struct {
 	Net     *format.Network
 	Key     format.Key
 	Account *format.Account
-	// Unjoined lists the keys that the account lists, and that are not its desks. It is needed from the first transition that IsEarlier, and with Departed.
-	Unjoined []format.Address
+	// Newcomers lists the keys that the account lists, and that did not join it under an earlier release. None of them credits
+	// an earlier payment, whether or not it has joined since. It is needed from the first transition that IsEarlier, and with Departed.
+	Newcomers []format.Address
+	Joined    []format.Address // those of them that have
 	// Departed lists the desks that have left to this one. They may have done so unconverted.
 	Departed []format.Address
+	// Conversion is the transition that converted the chain. Only a Review needs it.
+	Conversion Transition
 
 	records  records
 	open     map[string]payment // by the key that is set once one has come back
@@ -138,7 +143,7 @@ func (s *Survey) PaidUntagged() bool { return len(s.carried) > 0 }
 
 // followCarries notes the debts that were carried over before the account listed their wallets.
 func (s *Survey) followCarries(t *Transition) {
-	for _, payee := range s.Unjoined {
+	for _, payee := range s.Newcomers {
 		for key := range t.Edits {
 			if asset, owed := strings.CutPrefix(key, ledger.OwedKey(payee, "")); owed && t.Used(CarryID(nil, Debt{Wallet: payee, Asset: asset})) {
 				s.carried[purse{payee, asset}] = true
@@ -176,7 +181,7 @@ func (s *Survey) addUntagged(number uint64, outputs []Output) {
 		tag := s.tagOf(out)
 		copy(tags[i*ledger.TagBytes:], tag[:])
 		lacks := lacksAll
-		if s.Account.Index(out.To) >= 0 && !slices.Contains(s.Unjoined, out.To) {
+		if s.Account.Index(out.To) >= 0 && !slices.Contains(s.Newcomers, out.To) {
 			lacks = lacksTag
 		}
 		s.open[ledger.ReturnedKey(number, uint16(i))] = payment{out, number, lacks}
@@ -204,8 +209,8 @@ func (s *Survey) addTagged(t Transition, tags []byte, outputs []Output) {
 			s.records[key] = encodeSum(uint128.From64(1))
 		}
 	}
-	for _, payee := range s.Unjoined {
-		if key := unknownKey(s.Key.Address(), payee); len(outputs) == 0 && s.open[key].number == 0 {
+	for _, payee := range s.Newcomers {
+		if key := unknownKey(s.Key.Address(), payee); len(outputs) == 0 && s.open[key].number == 0 && s.Account.Index(payee) < t.Listed {
 			s.open[key] = payment{Output{To: payee}, t.Number, lacksDebt}
 		}
 	}
@@ -216,7 +221,7 @@ func (s *Survey) addTagged(t Transition, tags []byte, outputs []Output) {
 		out.Route.Payout, payout.Route.Payout = false, true // a folder does not mark a payout, but its tag does
 		if s.tagOf(payout) == tag {
 			s.open[key] = payment{out, t.Number, lacksSum}
-		} else if s.tagOf(out) == tag && !owed && slices.Contains(s.Unjoined, out.To) {
+		} else if s.tagOf(out) == tag && !owed && slices.Contains(s.Newcomers, out.To) {
 			s.open[key] = payment{out, t.Number, lacksDebt}
 		}
 	}
@@ -229,6 +234,7 @@ type Plan struct {
 	suspense []Entry
 	dropped  []Entry
 	begun    bool // the chain has a transition
+	reviews  bool // it is converted already
 	// Removed is all that the chain's policies have dropped, which earlier releases did not record.
 	Removed *ledger.Removed
 }
@@ -246,7 +252,7 @@ func (s *Survey) Plan() Plan {
 	for _, key := range slices.Sorted(maps.Keys(s.open)) {
 		switch p := s.open[key]; {
 		case p.lacks == lacksTag:
-		case p.lacks == lacksAll && (!slices.Contains(s.Unjoined, p.To) || s.carried[purse{p.To, p.Asset}]):
+		case p.lacks == lacksAll && (!slices.Contains(s.Newcomers, p.To) || s.carried[purse{p.To, p.Asset}]):
 			add(s.records, mayReturnKey(p.To, p.Asset), p.Amount)
 		case p.lacks == lacksSum && !told:
 			add(s.records, earlierPayoutsKey(desk, p.To, p.Asset), p.Amount)
@@ -269,10 +275,11 @@ func (s *Survey) Plan() Plan {
 	}
 	for _, departed := range s.Departed {
 		s.paidUnknown(departed, 1)
-		for _, payee := range s.Unjoined { // only that desk's folder says whether it paid them
+		for _, payee := range s.Newcomers { // only that desk's folder says whether it paid them
 			plan.suspense = append(plan.suspense, Entry{Cause: NoDebt, Party: payee, Count: 1, Desk: departed})
 		}
 	}
+	plan.suspense = slices.DeleteFunc(plan.suspense, s.isRuledOut)
 	for _, e := range plan.suspense { // such money can use up a newer debt, whose payment may then come back
 		add(s.records, mayReturnKey(e.Party, e.Asset), max(e.Amount, 1))
 	}
@@ -285,6 +292,12 @@ func (s *Survey) Plan() Plan {
 		*last, size = append(*last, ledger.Edit{Key: key, Value: s.records[key]}), size+len(key)+len(s.records[key])
 	}
 	return plan
+}
+
+// isRuledOut reports an entry with no amount that no payment can explain. Earlier releases had no tellers, and no newcomer has run one.
+func (s *Survey) isRuledOut(e Entry) bool {
+	listedLate := slices.ContainsFunc(s.Account.Partitions[:s.Account.Index(e.Party)+1], s.Account.IsTeller)
+	return e.Amount == 0 && (s.Account.IsTeller(e.Party) || slices.Contains(s.Joined, e.Party) && (listedLate || slices.Contains(s.Newcomers, e.Desk)))
 }
 
 // Steps returns how many transitions the plan takes.
@@ -312,6 +325,9 @@ func (p *Plan) Make(b Books, step int) (last bool) {
 		return false
 	}
 	for _, entry := range p.suspense {
+		if entry.ID != "" { // a review takes its dismissal back
+			b.Set(SettledKey(entry.ID), nil)
+		}
 		enter(b, entry)
 	}
 	for _, entry := range p.dropped {
@@ -321,5 +337,14 @@ func (p *Plan) Make(b Books, step int) (last bool) {
 		b.Set(UnsweptKey, []byte{1})
 	}
 	b.Set(VersionKey, encodeSum(uint128.From64(version)))
+	b.Set(ReviewedKey, []byte{1})
 	return true
+}
+
+// Goal returns the key of a record that is present once the plan is made.
+func (p *Plan) Goal() string {
+	if p != nil && p.reviews {
+		return ReviewedKey
+	}
+	return VersionKey
 }

@@ -49,9 +49,10 @@ const (
 var explanations = map[Cause]string{
 	Uncovered:  "The party returned more than the desk owed it. An earlier release may have paid it without a debt or dropped this return, or the party has spent this money, or has it at its teller.",
 	Unrecorded: "The party returned a payment of an earlier release, which kept no record of it. Look for it in the state folder that paid, or ask the party.",
-	NoDebt: "An earlier release recorded no debt for what it paid the party, a key that the treasury lists and that has not joined. " +
+	NoDebt: "An earlier release recorded no debt for what it paid the party, a key that the treasury lists and that had not joined. " +
 		"If the entry has no amount, that may have happened, and the statement of the folder that paid tells. " +
-		"The party cannot spend that until this is settled to it. Dismiss this if a desk has exchanged that money, or the party has joined since.",
+		"The party does not have that money, even if it has joined since. Settle it to the party, or if that is now a desk, to the balance, and pay it from there. " +
+		"Dismiss this only if a desk has exchanged that money, or it was settled before.",
 	Unreadable: "A payment of an earlier release came back from a desk that has left. Only the state folder that paid it has its amount.",
 	Bank:       "The desk owed this to a key that is now a bank, and no record says whether that has settled it outside. If it has, dismiss this. Otherwise settle it to the bank, as to a wallet.",
 	Unplaced:   "This money could be neither credited nor sent back: its owner has left with no heir or holds too many assets, or only a bank says whose it is.",
