@@ -28,6 +28,7 @@ type moving struct {
 type moves struct {
 	shares, held, debts moving
 	unswept             bool // the register has upgrade.UnsweptKey
+	vacating            vacating
 }
 
 func tableEnd(table string) string { return string([]byte{table[0] + 1}) }
@@ -69,7 +70,7 @@ func (w *Writer) maySweep() bool {
 
 // untilMove returns how soon a move wants a draft.
 func (w *Writer) untilMove(now time.Time) time.Duration {
-	wait := never
+	wait := w.untilVacating(now)
 	for _, m := range w.dueMoves() {
 		wait = min(wait, max(m.notBefore.Sub(now), w.duties.lowDisksUntil.Sub(now), 0))
 	}
@@ -114,6 +115,7 @@ func (w *Writer) draftLast(d *draft) {
 			}
 		}
 	}
+	w.draftVacating(d)
 	if d.account != nil && !d.opaque {
 		upgrade.Summarize(d.Draft, func(key string) []byte {
 			value, err := w.recorded(key)

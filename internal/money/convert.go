@@ -102,7 +102,7 @@ func (d *Draft) changeDues(change func(dues) dues) {
 // debtorFor returns a desk, or its last heir, and whether that one is open.
 func (d *Draft) debtorFor(desk format.Address) (format.Address, bool) {
 	line := d.ask(Need{Question: Heirs, Desk: desk})
-	return append([]format.Address{desk}, line.Heirs...)[len(line.Heirs)], line.Yes
+	return line.last(desk), line.Yes
 }
 
 func (d *Draft) debitAtMost(asset string, less amount) {
