@@ -114,7 +114,7 @@ func TestALargeConversionTakesSmallSteps(t *testing.T) {
 	for i := range outputs {
 		outputs[i] = Output{To: address(i), Asset: "USD", Amount: 1}
 	}
-	if books, steps := converted(outputs...); books.size() != 2*len(outputs)+2 || steps < 10 {
+	if books, steps := converted(outputs...); books.size() != 2*len(outputs)+3 || steps < 10 {
 		t.Errorf("%d steps made %d records", steps, books.size())
 	}
 }
