@@ -48,6 +48,9 @@ func (c *Client) Balance(ctx context.Context, key Key) (State, error) {
 	}
 	w := wallet{client: c, key: key, seals: lazyOpener(c.net, key), purse: newPurse()}
 	state, g, err := w.survey(ctx, skimBytes, e.Number)
+	if err == nil {
+		w.showUse(ctx)
+	}
 	for i := range g.fresh {
 		if a := g.fresh[i].Advice; a != nil && (a.Event == slip.Paid || a.Event == slip.TakenBack) {
 			_ = state.Balances.Credit(a.Asset, 0) // to list what was just spent, if there is room

@@ -74,6 +74,7 @@ type Client struct {
 	onPosted func(Posted)
 	answers  mailbox.LastAnswers
 	wrote    atomic.Bool
+	signs    signsLeft
 
 	mu    sync.Mutex
 	roots map[Hash][]Leaf // of the highest root returned, by account

@@ -249,6 +249,7 @@ func (w *Writer) Collect(ctx context.Context) (Collected, error) {
 			p.see(&fresh[i])
 		}
 	})
+	w.wallet.showUse(ctx)
 	w.clear(ctx, g.whole)
 	news := slices.DeleteFunc(fresh, func(n Incoming) bool { return n.Advice == nil || n.Silent() || n.Advice.Repeat })
 	if len(news) > 0 {

@@ -20,12 +20,14 @@ func (c *Client) Inbox(ctx context.Context, key Key) iter.Seq2[Incoming, error] 
 		opener := lazyOpener(c.net, key)
 		seen, silent := map[NoteID]struct{}{}, new(silences)
 		account := sync.OnceValues(func() (*Account, error) { return c.accountOf(ctx, key) })
+		claim := sync.OnceFunc(func() { _ = c.ClaimPayments(ctx, key) }) // after a failure the next use tries again
 		for more := true; more; {
 			page, err := box.Next(ctx, false, 0)
 			if err != nil {
 				yield(Incoming{}, err)
 				return
 			}
+			claim()
 			var notes []*Note
 			mailbox.Unseen(page, seen, func(_ int, note *Note) { notes = append(notes, note) })
 			opened := openAll(opener, notes)

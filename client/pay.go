@@ -69,7 +69,7 @@ func (w *Writer) route(batch []Outgoing, done func(Result)) {
 	case len(batch) > 1 && keyed.NamesSource(id):
 		done(keyReused(id))
 	case len(batch) == 1 && (keyed.NamesSource(id) || w.mayOrder() && !keyed.IsVoid(id) && !isSendID(id)):
-		w.payAsWallet(id, batch[0].Payment, done)
+		w.payAsWallet(id, batch[0].Payment, w.showingUse(done))
 	case isMisspelt(id):
 		go w.submitIfUsed(batch, done)
 	default:

@@ -9,8 +9,8 @@ import (
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-// endClaimPeriod starts the tellers again, with clocks that are past it.
-func (tr *treasury) endClaimPeriod() {
+// endClaimPeriod starts the tellers again, with clocks that are past it. It returns a client with such a clock.
+func (tr *treasury) endClaimPeriod() *client.Client {
 	later := patient
 	later.Now = func() time.Time { return time.Now().Add(format.DefaultClaimPeriod + time.Minute) }
 	for i, key := range tr.tellers {
@@ -18,6 +18,7 @@ func (tr *treasury) endClaimPeriod() {
 		teller := tr.open(tr.connect(later), key, client.WriterOptions{})
 		go func() { _ = teller.Follow(tr.t.Context()) }() // a teller that stops fails whatever waits for it
 	}
+	return tr.connect(later)
 }
 
 // awaitFate waits until the key alone tells that fate of an id.
@@ -51,7 +52,11 @@ func TestOnlyAnUnclaimedPaymentIsRecalledAndOnlyOnce(t *testing.T) {
 
 			recall := func(id string) client.Result { return result(tr.device(payer).Recall(t.Context(), id)) }
 			expect(t, recall(astray), client.Refused, client.ErrTooSoon)
-			tr.endClaimPeriod()
+			later := tr.endClaimPeriod()
+			expect(t, recall(astray), client.Refused, client.ErrTooSoon) // by its own clock
+			recall = func(id string) client.Result {
+				return result(tr.open(later, payer, client.WriterOptions{}).Recall(t.Context(), id))
+			}
 			expect(t, recall("gift"), client.Refused, client.ErrClaimed)
 			expect(t, recall("lamp"), client.Refused, client.ErrClaimed)
 			expect(t, recall("nothing"), client.Refused, client.ErrUnknownKey)
@@ -78,7 +83,7 @@ func TestARecallTakesBackTheUnclaimedPartOfABatch(t *testing.T) {
 	tr.eventually("the credits", func() bool {
 		return tr.tellerWriters[0].State().Balances.Of("USD").Add(tr.tellerWriters[1].State().Balances.Of("USD")).Equals64(123)
 	})
-	tr.endClaimPeriod()
+	desk = tr.open(tr.endClaimPeriod(), tr.desks[0], client.WriterOptions{})
 	go func() { _ = desk.Follow(t.Context()) }() // the balance shows that it ran
 	expect(t, result(desk.Recall(t.Context(), "payroll")), client.Saved)
 	tr.awaitUSD(tr.desks[0], deposit-100)
@@ -90,11 +95,13 @@ func TestADeskThatHasLeftRecallsAPaymentForItsHeir(t *testing.T) {
 	expect(t, result(tr.device(desk).Pay(t.Context(), "astray", usd(client.GenerateKey(), 30))), client.Saved)
 	tr.awaitFate(desk, "astray", client.Unclaimed)
 	tr.succeed(desk, heir)
-	recall := func() client.Result { return result(tr.device(desk).Recall(t.Context(), "astray")) }
-	expect(t, recall(), client.Refused, client.ErrTooSoon)
-	tr.endClaimPeriod()
+	recall := func(c *client.Client) client.Result {
+		return result(tr.open(c, desk, client.WriterOptions{}).Recall(t.Context(), "astray"))
+	}
+	expect(t, recall(tr.client), client.Refused, client.ErrTooSoon)
+	later := tr.endClaimPeriod()
 	for range 2 {
-		expect(t, recall(), client.Saved)
+		expect(t, recall(later), client.Saved)
 		tr.settleUntil(2*deposit, heir)
 	}
 }

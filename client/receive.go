@@ -26,7 +26,11 @@ func (w *Writer) Receive(ctx context.Context) error {
 	w.openAccounts(ctx, glance{earlier: w.client.net.Trusted}) // it cannot tell what waits
 	w.client.awaitOwnAnswers(ctx, w.key.Address())
 	defer w.emptyOwnAccount(ctx)
-	return w.turns.take(ctx, func() error { return w.receive(ctx, false) })
+	err := w.turns.take(ctx, func() error { return w.receive(ctx, false) })
+	if w.mayOrder() && !passing(err) {
+		w.wallet.showUse(ctx)
+	}
+	return err
 }
 
 // Follow consumes notes as they arrive, through any outage, until ctx ends or the writer stops.
@@ -37,6 +41,7 @@ func (w *Writer) Follow(ctx context.Context) error {
 	defer opening.Wait()
 	defer cancel()
 	opening.Go(func() { w.keepAccountsOpen(ctx) })
+	opening.Go(func() { w.showUseInTime(ctx) })
 	opening.Go(func() { w.keepAnswering(ctx) })
 	return w.turns.follow(ctx, func(ctx context.Context) error { return w.receive(ctx, true) })
 }

@@ -64,6 +64,11 @@ func (c *Client) submitControl(ctx context.Context, call link.Call, claim format
 
 func (c *Client) propose(ctx context.Context, call link.Call, submit *wire.Submit) (*Stretch, error) {
 	c.wrote.Store(true)
+	return c.submit(ctx, call, submit)
+}
+
+// submit is propose for a transition that leaves nothing in doubt if it fails.
+func (c *Client) submit(ctx context.Context, call link.Call, submit *wire.Submit) (*Stretch, error) {
 	t := submit.Transition
 	call.Body = submit
 	committed, _, err := link.Do(ctx, c.pool, call, func(s *Stretch) error {

@@ -65,6 +65,13 @@ func TestAnOrderInDoubtIsPaidOnceWhenItsTellerIsBack(t *testing.T) {
 	n.holds(n.wallet, 40)
 }
 
+// leavesUnclaimed waits for a payment without the payee's key, any use of which would claim it.
+func (n *network) leavesUnclaimed(payer, payee string, amount uint64, id string) {
+	n.Helper()
+	n.startTransfer("pay", payer, payee, amount, "--id", id).wait().exits(0)
+	n.awaitFate(payer, id, "unclaimed")
+}
+
 func TestRecallSaysWhyNothingMoves(t *testing.T) {
 	n := newNetwork(t)
 	desk, friend := n.desk(0), n.newWallet("friend.key")
@@ -72,8 +79,7 @@ func TestRecallSaysWhyNothingMoves(t *testing.T) {
 	n.fund(desk, 10)
 	recall := func(key, id string) result { return n.client("recall", "--key", key, "--id", id) }
 	for _, payer := range []string{n.wallet, desk} {
-		n.credits(payer, friend, 5, "--id", "gift")
-		equal(t, "fate", n.fate(payer, "gift"), "unclaimed")
+		n.leavesUnclaimed(payer, friend, 5, "gift")
 		recall(payer, "gift").exits(3, "has not passed")
 		recall(payer, "gfit").exits(2, "no saved payment")
 	}

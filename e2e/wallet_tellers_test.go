@@ -128,8 +128,8 @@ func TestTheWalletPageTakesBackWhatNobodyHasCollected(t *testing.T) {
 	}
 	other.screenshot("recalled")
 
-	n.credits(n.wallet, nobody, 7, "--id", "named")
-	n.credits(n.wallet, friend, 500, "--id", "gift")
+	n.leavesUnclaimed(n.wallet, nobody, 7, "named")
+	n.leavesUnclaimed(n.wallet, friend, 500, "gift")
 	n.restoredAt(1, friend).shows("#balances", "5.00 USD")
 	b.shows("#activity .state.saved", "Arrived")
 	eventually(t, "the period has passed", func() bool { return script[string](n, b, "recall", n.wallet, nobody, "named") != "refused too_soon" })

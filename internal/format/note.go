@@ -35,7 +35,7 @@ func (id NoteID) Compare(other NoteID) int {
 	return bytes.Compare(id[:], other[:])
 }
 
-// Time is when the sender says that it made the note. No rule depends on it.
+// Time is when the sender says that it made the note. No rule of the operators depends on it.
 func (id NoteID) Time() time.Time {
 	return time.UnixMilli(int64(binary.BigEndian.Uint64(id[:]) >> (64 - 8*timeBytes)))
 }

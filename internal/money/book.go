@@ -49,6 +49,8 @@ func (d *Draft) Book(note *Note) Verdict {
 	if d.facts.isTeller() {
 		limit = orderRoom
 	}
+	d.noteTime = slip.At(note.ID.Time())
+	defer func() { d.noteTime = 0 }()
 	return d.step(limit, func() Verdict {
 		verdict := d.book(note)
 		d.flowsIn(note) // second, since booking opens a bounce

@@ -68,6 +68,8 @@ type Draft struct {
 	// What the step under way has changed, and the first fact that it lacks.
 	undo []func()
 	need Need
+
+	noteTime slip.Time // of the note that is being booked, by its sender's clock
 }
 
 // Used is how much of its limits a draft has taken.

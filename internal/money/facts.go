@@ -72,6 +72,8 @@ const (
 	Archived
 	// Removed asks whether the version of the account that Key gives in decimal has removed Desk. It has no answer until that version exists.
 	Removed
+	// UsedAsWallet asks whether the key of Desk has left this teller a sign of use, and is no desk's. It holds as Heirs does.
+	UsedAsWallet
 )
 
 // An Answer is what the operators said to a Need.

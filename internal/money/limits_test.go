@@ -202,6 +202,7 @@ func TestATellersLiveRecordsDoNotGrowWithItsOrders(t *testing.T) {
 		c.book(t, Paid, purchase(alice, i, []format.Address{shop, bank, bob}[i%3], "USD", 1))
 		maps.DeleteFunc(c.records, func(key string, _ []byte) bool { return Lasting(key) })
 	}
+	delete(c.records, recordingKey) // of which a teller has one
 	if len(c.records) != 3 {
 		t.Errorf("two accounts and one bank take %d records", len(c.records))
 	}

@@ -1,6 +1,8 @@
 package money
 
 import (
+	"cmp"
+
 	"noterelay.example/noterelay/internal/format/slip"
 )
 
@@ -14,10 +16,8 @@ func (d *Draft) question(note *Note, q *slip.Question) Verdict {
 		reason = slip.Claimed
 	}
 	switch {
-	case reason == slip.None && d.facts.Now < credit.until:
-		reason = slip.TooSoon
 	case reason == slip.None:
-		reason = slip.Unclaimed
+		reason = cmp.Or(d.barToRecall(q.Payee, credit), slip.Unclaimed)
 	case reason != slip.Claimed && reason != slip.NoSuchCredit, d.facts.inRoster(note.From):
 	case !d.paceStranger(): // nothing here shows that it ever paid
 		return because(Read, slip.Paced)

@@ -76,18 +76,21 @@ func (d *Draft) recallForWallet(note *Note, r *slip.Recall) Verdict {
 func (d *Draft) creditOf(r *slip.Recall) (credit unclaimed, _ slip.Reason) {
 	a := d.account(slip.WalletOf(r.Payee))
 	if !a.Funded {
-		return credit, slip.NoSuchCredit
+		return credit, d.unrecorded(r, a)
 	}
 	creditKey, undoneKey := creditKeys(r)
 	if undone, found := load[slip.Reason](d, undoneKey); found { // first, since the account may have opened since
 		return credit, max(undone, slip.Recalled)
 	}
 	if a.Holder != nil {
+		if d.unrecorded(r, a) != slip.Claimed && d.get(creditKey) == nil {
+			return credit, slip.NoSuchCredit
+		}
 		return credit, slip.Claimed
 	}
 	credit, found := load[unclaimed](d, creditKey)
 	if !found || !d.facts.inRoster(credit.by) {
-		return credit, slip.NoSuchCredit
+		return credit, d.unrecorded(r, a)
 	}
 	return credit, slip.None
 }
@@ -107,8 +110,8 @@ func (d *Draft) undoCredit(note *Note, r *slip.Recall, asker *format.Address) Ve
 	switch {
 	case asker != nil && *asker != credit.by:
 		return because(Read, slip.NoSuchCredit)
-	case asker != nil && d.facts.Now < credit.until:
-		return because(Read, slip.TooSoon)
+	case asker != nil && d.barToRecall(r.Payee, credit) != slip.None:
+		return because(Read, d.barToRecall(r.Payee, credit))
 	case credit.amount == 0 || !d.debitAccount(a, credit.asset, amountOf(&back.Payment)):
 		return because(Read, slip.NoSuchCredit) // only a thief's record says so
 	case asker != nil:

@@ -94,10 +94,7 @@ func (d *Draft) creditWallet(by format.Address, t *slip.Transfer) slip.Reason {
 	if !d.creditAccount(payee, &t.Payee, advice) {
 		return slip.ManyAssets
 	}
-	if d.account(payee).Holder == nil {
-		key, _ := creditKeys(&slip.Recall{Payer: t.Payer, Payee: t.Payee, Ref: t.Ref})
-		d.put(key, &unclaimed{by, t.Asset, t.Amount, d.facts.Now + slip.Time(d.facts.Account.Tellers.ClaimPeriod().Milliseconds())})
-	}
+	d.recordCredit(by, t)
 	return slip.None
 }
 

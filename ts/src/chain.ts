@@ -105,13 +105,13 @@ export class Chain {
   }
 
   /** Proposes a transition under the last claim. It reports whether that one, and not a rival, is certified at its number. */
-  submit(transition: Transition, withheld?: () => boolean): Promise<boolean> {
+  submit(transition: Transition, withheld?: () => boolean, control = false): Promise<boolean> {
     const isIt = (stretch: Stretch) => {
       const first = this.#verify(stretch);
       check(first.number === transition.header.number, "bad_reply", "it answered for another transition");
       return this.#same(first, transition.header);
     };
-    return ask(this.pool, { type: "submit", claim: this.#claim, transition, control: false, signer: this.key }, "stretch", isIt, withheld);
+    return ask(this.pool, { type: "submit", claim: this.#claim, transition, control, signer: this.key }, "stretch", isIt, withheld);
   }
 
   /** Reports whether a header is the one committed at its number, which the chain must have reached. */

@@ -91,7 +91,8 @@ export const isRefusal = (record: IDRecord, wanted: IDRecord): boolean => equalB
 export const isUseOf = (record: IDRecord, wanted: IDRecord): boolean =>
   record.paid === wanted.paid && (equalBytes(record.terms, wanted.terms) || isRefusal(record, wanted));
 
-const sideKey = (net: Network, owner: Key, name: string) => new Key(net.digest("side chain", owner.seed(), encode(text(1024), name)));
+export const sideKey = (net: Network, owner: Key, name: string): Key =>
+  new Key(net.digest("side chain", owner.seed(), encode(text(1024), name)));
 
 export const recordKey = (net: Network, owner: Key, id: string): Key => sideKey(net, owner, `id ${id}`);
 
@@ -125,6 +126,22 @@ async function openSide(net: Network, side: Key, { header, change }: Step): Prom
   return memo;
 }
 
+/** All writers of a side chain share this claim, so none fences another, and the operators commit exactly one value at each number. */
+const sideClaim = { counter: 1n, nonce: 0n };
+
+async function nextOnSide(net: Network, side: Key, after: Header | undefined, memo: Uint8Array) {
+  const partition = side.address;
+  const { sealed } = await seal(net, side, { to: partition, asset: "", amount: 0n, memo, route: noRoute }, { time: 0 });
+  const place = after ? { number: after.number + 1n, previous: hashOf(net, after) } : { number: 1n, previous: zeroHash };
+  const header = { partition, ...place, account: zeroHash, subRoot: zeroHash, marks: [], checkpoint: 0n };
+  return signTransition(net, side, { header, change: sealed, binding: undefined, consumed: [], sources: [], outputs: [] });
+}
+
+/** Gives a side chain a small first value, unless it has one. Low disks do not keep that out. */
+export async function beginSide(pool: Pool, side: Key, value: Uint8Array): Promise<void> {
+  await new Chain(pool, side, sideClaim).submit(await nextOnSide(pool.login.network, side, undefined, value), undefined, true);
+}
+
 /** A side chain's last record. `isOwn` says that the call which returns it has just written it. */
 interface Recorded {
   record: IDRecord;
@@ -141,8 +158,7 @@ export class RecordChain {
   constructor(pool: Pool, side: Key) {
     this.#net = pool.login.network;
     this.#side = side;
-    // All writers share this claim, so none fences another, and the operators commit exactly one record.
-    this.#chain = new Chain(pool, this.#side, { counter: 1n, nonce: 0n });
+    this.#chain = new Chain(pool, this.#side, sideClaim);
   }
 
   async read(): Promise<Recorded | undefined> {
@@ -163,13 +179,7 @@ export class RecordChain {
   }
 
   async #append(record: IDRecord, after: Header | undefined): Promise<Recorded> {
-    const partition = this.#side.address;
-    const value = { to: partition, asset: "", amount: 0n, memo: encode(IDRecord, record), route: noRoute };
-    const { sealed } = await seal(this.#net, this.#side, value, { time: 0 });
-    const place = after ? { number: after.number + 1n, previous: hashOf(this.#net, after) } : { number: 1n, previous: zeroHash };
-    const header = { partition, ...place, account: zeroHash, subRoot: zeroHash, marks: [], checkpoint: 0n };
-    const body = { header, change: sealed, binding: undefined, consumed: [], sources: [], outputs: [] };
-    const transition = signTransition(this.#net, this.#side, body);
+    const transition = await nextOnSide(this.#net, this.#side, after, encode(IDRecord, record));
     if (await this.#chain.submit(transition)) return { record, header: transition.header, isOwn: true };
     const last = await this.read();
     check(last, "bad_reply", "the id has a record, which an operator did not show");

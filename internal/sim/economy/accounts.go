@@ -28,6 +28,7 @@ type account struct {
 	latest   slip.Time
 	verdicts map[slip.Ref]verdict
 	credits  map[slip.Recall]*credit // from before it was open
+	paidIn   []slip.Recall
 
 	allowance allowance
 }
@@ -102,9 +103,23 @@ func (j judge) creditWallet(by *party, p slip.Payment) {
 	}
 	a := j.account(j.p, p.Payee)
 	j.move(a, slip.Credited, p.Asset, int64(p.Amount))
+	name := slip.Recall{Payer: p.Payer, Payee: p.Payee, Ref: p.Ref}
+	a.paidIn = append(a.paidIn, name)
 	if !a.open {
-		a.credits[slip.Recall{Payer: p.Payer, Payee: p.Payee, Ref: p.Ref}] = &credit{Payment: p, by: by, at: j.facts.Now}
+		a.credits[name] = &credit{Payment: p, by: by, at: j.latestClock(by, p)}
 	}
+}
+
+// latestClock is when a payment was credited, by whichever of its clocks is furthest ahead.
+func (j judge) latestClock(by *party, p slip.Payment) slip.Time {
+	at := j.facts.Now
+	if j.arrival != nil {
+		at = max(at, slip.At(j.arrival.id.Time()))
+	}
+	if p.Payer != by.address {
+		at = max(at, p.Ref.Time())
+	}
+	return at
 }
 
 func (j judge) bookedAtTeller() {
@@ -162,11 +177,13 @@ func (j judge) question(q *slip.Question) {
 			fail("false answer", "%v answers %v", j.p, from)
 		}
 		return
+	case c == nil && slices.Contains(a.paidIn, q.Recall):
+		allowed = []slip.Reason{slip.Claimed}
 	case c == nil:
 		allowed = []slip.Reason{slip.NoSuchCredit, slip.Claimed}
 	case c.undone:
 		allowed = []slip.Reason{slip.Recalled, slip.PayeeIsDesk}
-	case a.open:
+	case a.open, a.holder.usedAsWallet():
 		allowed = []slip.Reason{slip.Claimed}
 	case !j.isDue(c):
 		allowed = []slip.Reason{slip.TooSoon}
@@ -181,7 +198,7 @@ func (j judge) question(q *slip.Question) {
 }
 
 func (j judge) isDue(c *credit) bool {
-	return c != nil && j.facts.Now >= c.at+slip.Time(claimPeriod.Milliseconds())
+	return c != nil && min(j.facts.Now, slip.At(j.arrival.id.Time())) >= c.at+slip.Time(claimPeriod.Milliseconds())
 }
 
 // admitted returns the sender's account, if the teller had to answer it.
@@ -310,7 +327,10 @@ func (j judge) recall(r *slip.Recall) {
 	}
 	turnedDown := from == a.holder && j.arrival.stamp != nil || j.arrival.note.Stamp.IsBounce()
 	entitled := c != nil && (j.arrival.stamp != nil || r.Payer == from.address) && c.by == asker
-	allowed := c != nil && !c.undone && !a.open && (turnedDown || j.isDue(c) && entitled)
+	allowed := c != nil && !c.undone && !a.open && (turnedDown || j.isDue(c) && entitled && !a.holder.usedAsWallet())
+	if entitled && !a.open && j.verdict.Reason == slip.Claimed {
+		j.e.counts["a sign of use stops a recall"]++
+	}
 	switch reason := j.verdict.Reason; {
 	case j.verdict.Outcome != money.SentBack:
 		undone := reason == slip.Recalled || reason == slip.PayeeIsDesk

@@ -192,6 +192,7 @@ func (e *economy) recall() {
 		return
 	}
 	p := pick(e, e.payments)
+	p.payee.used = p.payee.used || p.ref[15] < 16 // its owner has just looked at it
 	recall := slip.Recall{Payer: p.payer.address, Payee: p.payee.address, Ref: p.ref}
 	switch home := e.homeOf(p.treasury, p.payer.address); {
 	case home == nil:

@@ -201,7 +201,7 @@ func (e *economy) judgeClose(k *closing) {
 			unmatched.add(p.name+" to "+e.byAddress[n.Party].name, int64(n.Paid))
 			unmatched.add(e.byAddress[n.Party].name+" to "+p.name, -int64(n.Got))
 		}
-		if fixed, found := e.closes.openings[p]; found && !maps.Equal(opening, fixed) || !p.elder && len(opening) > 0 {
+		if fixed, found := e.closes.openings[p]; found && !maps.Equal(opening, fixed) || !p.elder && !p.heirOfEarlier && len(opening) > 0 {
 			fail("wrong close", "%v has the opening position %v, after %v", p, opening, fixed)
 		}
 		e.closes.openings[p] = opening

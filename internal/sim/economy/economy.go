@@ -66,11 +66,14 @@ type party struct {
 
 	clock     time.Duration // ahead of the true time
 	elder     bool
+	used      bool // it has left its signs of use
 	forges    bool
 	recovered bool
 	full      bool
 	heir      *party
 	closed    bool
+
+	heirOfEarlier bool // an earlier release's note has bounced to it, whose money no flow has counted
 }
 
 type register map[string][]byte

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -84,7 +85,11 @@ func (e *economy) post(l *letter) {
 // model is the operators as the manual describes them.
 type model struct{ *economy }
 
-func (m model) send(l *letter) { m.fill(l.id[:]) }
+func (m model) send(l *letter) {
+	m.fill(l.id[:])
+	dated := format.NewNote(l.to.address, time.UnixMilli(int64(m.timeAt(l.from))), nil)
+	copy(l.id[:6], dated.ID[:])
+}
 
 func (m model) waiting(p *party, _ bool) (all []arrival) {
 	for _, l := range m.lettersFor(p) {
@@ -122,7 +127,7 @@ func asRead(l *letter) slip.Slip {
 func (m model) commit(_ *party, rivals []*transition) *transition {
 	winner := pick(m.economy, rivals)
 	for _, l := range winner.outputs {
-		m.fill(l.id[:])
+		m.send(l)
 	}
 	return winner
 }

@@ -106,6 +106,8 @@ func (e *economy) answer(p *party, facts *money.Facts, need money.Need) bool {
 		p.answers[need] = answer // so that a no goes stale
 	case money.Elder:
 		answer.Yes = desk.elder
+	case money.UsedAsWallet:
+		answer.Yes = desk.usedAsWallet()
 	case money.Heirs:
 		answer.Treasury = desk.treasuryID()
 		for desk.closed && desk.heir != nil && !slices.Contains(answer.Heirs, desk.heir.address) {
@@ -124,6 +126,8 @@ func (e *economy) answer(p *party, facts *money.Facts, need money.Need) bool {
 	facts.Answers[need] = answer
 	return true
 }
+
+func (p *party) usedAsWallet() bool { return p.used && p.treasury == nil }
 
 func isEstate(l *letter) bool {
 	_, is := l.slip.(*slip.Estate)

@@ -1,0 +1,114 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/internal/books"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/pause"
+)
+
+// Any use of a wallet claims its money, also before it is first paid. Keys are free, so that must cost its teller nothing.
+// The wallet leaves a sign of use at the operators, where its teller looks when a payer wants a credit back.
+
+// signOfUse returns the side chain whose first value is that sign. Only a wallet and its home can find it, each from the other's address.
+func signOfUse(net *Network, key Key, other Address) (Key, error) {
+	secret, err := books.PairSecret(net, key, other)
+	return keyed.SideKey(net, format.KeyFromSeed(secret), "used"), err
+}
+
+// ClaimPayments shows the tellers that a wallet's key is in use, so that no payment to it can be recalled, whether it was made before or after.
+// Balance, Inbox, and a Writer's Collect, Receive, Follow and Pay do that by themselves.
+func (c *Client) ClaimPayments(ctx context.Context, key Key) error {
+	return c.leaveSigns(ctx, key, c.treasuries())
+}
+
+func (c *Client) leaveSigns(ctx context.Context, key Key, treasuries []Hash) error {
+	if len(treasuries) == 0 || wasRecovered(key) {
+		return nil
+	}
+	return forEach(ctx, treasuries, func(ctx context.Context, _ int, treasury Hash) error {
+		pair := [2]Address{key.Address(), c.homeOf(treasury, key.Address())}
+		if c.signs.has(pair) {
+			return nil
+		}
+		side, err := signOfUse(c.net, key, pair[1])
+		if err != nil {
+			return err
+		}
+		t, err := keyed.Next(c.net, side, &Header{}, &treasury)
+		if err == nil {
+			_, err = c.submit(ctx, link.Call{Key: &side}, &wire.Submit{Claim: sideClaim, Transition: t, Control: true})
+		}
+		if err == nil {
+			c.signs.add(pair)
+		}
+		return err
+	})
+}
+
+// showUse is ClaimPayments for the accounts that are not known to be open. After a failure the next use tries again.
+func (w *wallet) showUse(ctx context.Context) {
+	w.mu.Lock()
+	d, _ := w.client.trial(w.key, w.purse.records, nil)
+	unopened := slices.DeleteFunc(w.client.treasuries(), func(treasury Hash) bool { return w.purse.desk || d.View(treasury).Open })
+	w.mu.Unlock()
+	_ = w.client.leaveSigns(ctx, w.key, unopened)
+}
+
+// showUseInTime is for a writer that follows its mailbox, and so may have no next use.
+func (w *Writer) showUseInTime(ctx context.Context) {
+	for w.mayOrder() && w.client.ClaimPayments(ctx, w.key) != nil && pause.For(ctx, inquiryPatience) {
+	}
+}
+
+// showingUse has a payment that the operators have answered show the wallet's use, before it reports.
+func (w *Writer) showingUse(done func(Result)) func(Result) {
+	return func(result Result) {
+		if w.mayOrder() && (result.Outcome == Saved || result.Outcome == Refused && !passing(result.Err) || !result.Acked.IsZero()) {
+			w.wallet.showUse(w.ordering.life)
+		}
+		done(result)
+	}
+}
+
+// wasUsedAsWallet answers money.UsedAsWallet for a teller.
+func (c *Client) wasUsedAsWallet(ctx context.Context, teller Key, wallet Address) (bool, error) {
+	side, err := signOfUse(c.net, teller, wallet)
+	if err != nil {
+		return false, nil //nolint:nilerr // nobody has such a key
+	}
+	if sign, err := c.Head(ctx, side, side.Address()); err != nil || sign.Number == 0 {
+		return false, err
+	}
+	standing, err := c.standing(ctx, wallet, true)
+	return err == nil && standing.Account == Hash{}, err
+}
+
+// signsLeft remembers some of the signs that a client has left, by wallet and home.
+type signsLeft struct {
+	mu   sync.Mutex
+	left map[[2]Address]bool
+}
+
+const maxSignsRemembered = 4096
+
+func (s *signsLeft) has(pair [2]Address) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.left[pair]
+}
+
+func (s *signsLeft) add(pair [2]Address) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.left == nil || len(s.left) >= maxSignsRemembered {
+		s.left = map[[2]Address]bool{}
+	}
+	s.left[pair] = true
+}

@@ -1,0 +1,8 @@
+# Tests replaced with the rules of money at tellers and desks
+
+| Test | Why it rejected a right fix | What it checks now |
+| --- | --- | --- |
+| The three of client/recall_test.go | They ended the period by setting only the tellers' clocks ahead, which must no longer end it. | The payer's clock moves too. One also checks that the tellers' clocks alone end nothing. |
+| `TestATellersLiveRecordsDoNotGrowWithItsOrders` | A teller has one more record, `"G"`, whatever its orders. | The same count of all others. |
+| The economy's "wrong close" | A desk that joined late may be the heir to which an earlier release's note bounces. That is an opening position, as closing.md says. Seeds 98 and 242 reached it once recalls went otherwise. | Only such an heir may have one, and it must still stand still. |
+| `TestRecallSaysWhyNothingMoves`, `TestTheWalletPageTakesBackWhatNobodyHasCollected` | They waited for a payment by the payee's `inbox`, which now claims it. | They wait by the payer's `fate`, and check the same. |

@@ -1,0 +1,22 @@
+# How a teller learns that a wallet is in use
+
+**Problem.** A wallet that ran `balance` before its first payment lost that payment to a recall. Only an inquiry opened an account, and a key with no
+sign of money sent none, because keys are free and each account stays for ever.
+
+| Option | Why not |
+| --- | --- |
+| Always send an inquiry | Free keys fill the teller. The pace of strangers drops inquiries, so a flood would undo the claim. |
+| The wallet's chain has begun | `balance` would have to begin it, and the key could then never join as a desk. A teller may not read that chain. |
+| A side chain that follows from the address alone | Anybody could read it, and write it. |
+| **A side chain from the secret of the wallet and its home** | Chosen. The wallet's token pays for it, and the teller reads it only for a recall or a question. |
+
+A key that has since become a desk counts as unused, so that its payer can still recall.
+A teller's old key can still work out the secret, and so make a credit final. That moves no money, and the payee can spend it.
+
+**Clocks.** The chain's last time was the first idea for a slow clock. It fails for a teller that was idle, and after the first slow transition. A time that
+only rises lets one fast clock delay every recall. So the period goes by two parties' clocks: it begins at the later, and ends by the earlier.
+A payer that lies gains only while the teller's clock is wrong too. The operators give no time that could settle that.
+
+**Strangers' questions.** "Claimed" for any open account told anybody that an address had been paid. One answer for all that has no record would call a payment
+that is still on its way arrived. So a wallet's payment to an open account now leaves a record, and the answer without one depends only on the `Ref`'s time.
+A host of 31ef0d4c that takes over after a newer one records nothing, and `fate` then calls such payments between wallets `waiting`.

@@ -1,0 +1,41 @@
+// Any use of a wallet claims its money, also before it is first paid. Keys are free, so that must cost its teller nothing.
+// The wallet leaves a sign of use at the operators, where its teller looks when a payer wants a credit back.
+import { ed25519, x25519 } from "@noble/curves/ed25519.js";
+import { hexToBytes } from "@noble/hashes/utils.js";
+import { beginSide, sideKey } from "./keyed.js";
+import { Key } from "./keys.js";
+import type { Network } from "./network.js";
+import type { Pool } from "./pool.js";
+import { Unanswered } from "./request.js";
+
+/** Returns the side chain whose first value is that sign. Only a wallet and its home can find it. */
+function signOfUse(net: Network, key: Key, home: Uint8Array): Key {
+  const shared = x25519.getSharedSecret(ed25519.utils.toMontgomerySecret(key.seed()), ed25519.utils.toMontgomery(home));
+  return sideKey(net, new Key(net.digest("pair secret", shared)), "used");
+}
+
+export class Use {
+  /** By treasury. */
+  readonly #signs = new Map<string, Promise<void>>();
+
+  constructor(private readonly pool: Pool) {}
+
+  /** Leaves the sign for each treasury, unless the account there is known to be open. After a failure the next use tries again. */
+  async show(open: (string | undefined)[] = []): Promise<void> {
+    for (const treasury of open) if (treasury) this.#signs.set(treasury, Promise.resolve());
+    for (const treasury of this.pool.login.network.trustedAccounts)
+      if (!this.#signs.has(treasury)) this.#signs.set(treasury, this.#leave(treasury));
+    await Promise.all(this.#signs.values());
+  }
+
+  async #leave(treasury: string): Promise<void> {
+    const { network, key } = this.pool.login;
+    const home = network.homeOf(key.address, hexToBytes(treasury));
+    try {
+      if (home && !key.forDesk) await beginSide(this.pool, signOfUse(network, key, home), hexToBytes(treasury));
+    } catch (error) {
+      this.#signs.delete(treasury);
+      if (!(error instanceof Unanswered)) throw error;
+    }
+  }
+}
