@@ -48,7 +48,11 @@ func newStageOn(t *testing.T, listen func() net.Listener) *stage {
 	for i, l := range listeners {
 		seed := s.keys[i].Seed()
 		serving.Go(func() {
-			_ = transport.NodeEntrance().Serve(t.Context(), l, ed25519.NewKeyFromSeed(seed[:]), transport.Room{Clients: 100, Handshakes: 4096}, func(c *transport.Conn) { s.serve(i, c) })
+			_ = transport.NodeEntrance().Serve(t.Context(), l, ed25519.NewKeyFromSeed(seed[:]), transport.Room{Clients: 100, Handshakes: 4096}, func(c *transport.Conn) {
+				if c.Seat() {
+					s.serve(i, c)
+				}
+			})
 		})
 	}
 	return s

@@ -9,6 +9,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"noterelay.example/noterelay/internal/node/admin"
 	"noterelay.example/noterelay/internal/store"
 	"noterelay.example/noterelay/internal/transport"
 )
@@ -17,7 +18,6 @@ const (
 	leastMemory = 128 << 20
 	leastFiles  = 256
 
-	otherFiles      = 64       // logs, listeners, polls and the admin port's connections
 	mostPeerSockets = 4096     // that peers have dialled
 	connectionBytes = 24 << 10 // of memory, for one that is idle
 )
@@ -50,13 +50,16 @@ func ProcessLimits() (Limits, error) {
 	return l, nil
 }
 
+// otherFiles is how many of a process's files are for its logs, listeners and polls, and for the admin port's connections.
+func otherFiles(files int) int { return 48 + admin.MostStrangers(files) }
+
 // room shares out the files that the store leaves, so that no number of sockets can keep it from opening one.
 //
 // A sixth is for the sockets that peers dial, and as many for those that this node does. The rest is
 // split between the main port and the browsers', if there is one. On each, a fifth is for handshakes.
 func (cfg Config) room() transport.Room {
 	files := cmp.Or(cfg.Files, math.MaxInt32)
-	sockets := files - store.OpenFiles(files) - otherFiles
+	sockets := files - store.OpenFiles(files) - otherFiles(files)
 	peers := min(sockets/6, mostPeerSockets)
 	return portRoom(sockets-2*peers, cfg.Web != "", cfg.MaxConnections, peers, cmp.Or(cfg.Memory, math.MaxInt64)/6)
 }

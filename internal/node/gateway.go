@@ -94,7 +94,8 @@ func RunGateway(ctx context.Context, cfg GatewayConfig) error {
 		Network: cfg.Network, Appointment: cfg.Appointment, Deputy: &transport.Deputy{Key: tlsKeyOf(cfg.Key)},
 		Nodes: cfg.Nodes, QueueBytes: cfg.queueBytes(), Log: cfg.Log,
 	}, workers...)
-	sockets := cmp.Or(cfg.Files, math.MaxInt32) - otherFiles - 3*len(workers) - g.Links()
+	files := cmp.Or(cfg.Files, math.MaxInt32)
+	sockets := files - otherFiles(files) - 3*len(workers) - g.Links()
 	room := portRoom(sockets, cfg.Web != "", cmp.Or(cfg.MaxConnections, DefaultGatewayConnections), 0, cmp.Or(cfg.Memory, math.MaxInt64)/3)
 	registry := meter.NewRegistry()
 	g.Register(registry, room.Clients)

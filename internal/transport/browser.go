@@ -8,7 +8,6 @@ import (
 	"net/http"
 
 	"github.com/gobwas/ws"
-	"golang.org/x/sync/semaphore"
 )
 
 // browsers serves the same frames to browsers, as anonymous clients of an HTTP/1.1
@@ -16,20 +15,18 @@ import (
 //
 // A connection is closed when handle returns
 // or the server's BaseContext ends, unless a Worker has adopted it.
-func browsers(most int, handle func(*Conn)) http.Handler {
-	places := semaphore.NewWeighted(int64(most))
+func browsers(h *hall, handle func(*Conn)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !places.TryAcquire(1) {
+		if h.full() {
 			http.Error(w, ErrFull.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		c := upgradeBrowser(w, r)
 		if c == nil {
-			places.Release(1)
 			return
 		}
 		defer context.AfterFunc(r.Context(), func() { _ = c.Close() })()
-		c.hand(handle, places)
+		h.receive(c, handle)
 	})
 }
 

@@ -20,7 +20,7 @@ import (
 func serveWeb(t *testing.T, secure *tls.Config, handle func(*Conn)) (address string) {
 	l, serving := listen(t), new(sync.WaitGroup)
 	serving.Go(func() {
-		_ = NodeEntrance().ServeWeb(t.Context(), l, secure, roomFor(100), http.NotFoundHandler(), handle)
+		_ = NodeEntrance().ServeWeb(t.Context(), l, secure, roomFor(100), http.NotFoundHandler(), seated(handle))
 	})
 	t.Cleanup(serving.Wait)
 	return l.Addr().String()

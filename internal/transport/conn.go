@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 
 	"github.com/gobwas/ws"
-	"golang.org/x/sync/semaphore"
 )
 
 // DefaultReadLimit is the largest frame that a new Conn reads.
@@ -40,10 +39,12 @@ type Conn struct {
 
 	asksChallenge bool
 
-	users atomic.Int32        // the server's call of its handler, and a worker
-	place *semaphore.Weighted // that it has one of until both are done; or nil
+	users atomic.Int32 // the server's call of its handler, and a worker
+	leave func()       // gives up its place in a server, once both are done; or nil
+	hall  *hall        // nil unless an anonymous client has dialled it
 
 	in       io.Reader
+	meter    Meter // or nil
 	incoming incoming
 	lends    bool
 	lent     *[]byte // the buffer of the frame that is being read, if it goes back to a pool
@@ -60,16 +61,15 @@ func newConn(s *socket, in io.Reader, out io.Writer, side ws.State, peer ed25519
 }
 
 // hand has a server's handler use the connection, and then closes it unless a worker has adopted it.
-func (c *Conn) hand(handle func(*Conn), place *semaphore.Weighted) {
-	c.place = place
+func (c *Conn) hand(handle func(*Conn)) {
 	c.users.Add(1)
 	defer c.letGo()
 	handle(c)
 }
 
 func (c *Conn) letGo() {
-	if c.users.Add(-1) == 0 && c.place != nil {
-		c.place.Release(1)
+	if c.users.Add(-1) == 0 && c.leave != nil {
+		c.leave()
 		_ = c.socket.Conn.Close()
 	}
 }

@@ -39,7 +39,8 @@ func newEntrance(share float64) *Entrance {
 type greeter func(*socket) (then func())
 
 // serve closes l, and returns once all that it has started is done: nil after ctx ends, or an error if someone else closed l.
-func (e *Entrance) serve(ctx context.Context, l net.Listener, opening *Lobby, greet greeter) error {
+// On a secure port, a dialer that will send no more can finish no handshake. On a plain one it may have sent a whole request.
+func (e *Entrance) serve(ctx context.Context, l net.Listener, opening *Lobby, secure bool, greet greeter) error {
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -76,7 +77,7 @@ func (e *Entrance) serve(ctx context.Context, l net.Listener, opening *Lobby, gr
 	for {
 		raw, err := l.Accept()
 		switch {
-		case err == nil && hungUp(raw): // it gave up while it waited, and must not delay those behind it
+		case err == nil && secure && hungUp(raw): // it gave up while it waited, and must not delay those behind it
 			_ = raw.Close()
 		case err == nil:
 			e.budget.admit(ctx) // once ctx ends, so does the handshake

@@ -14,8 +14,8 @@ import (
 const (
 	// MaxUnsent is how much may wait for an anonymous reader before its connection is dropped.
 	MaxUnsent = 32 << 20
-	// visitBytes is the most that one connection is read for, before the others have their turn.
-	visitBytes = 512 << 10
+	// visitCost is the most that one connection is read for, before the others have their turn.
+	visitCost = 512 << 10
 )
 
 // errNoData means that nothing more can be read now. TLS survives this error, and no other.
@@ -36,7 +36,7 @@ type line struct {
 	faulty  Faulty // or nil
 
 	readable bool // a poll has said so, and no read has come up short since
-	budget   int  // bytes that this visit may still read
+	until    int  // the socket's cost at which this visit reads no more
 	skipping bool // all that it sends, after a frame that was too large
 	unsent   backlog
 
@@ -90,8 +90,10 @@ func (l *line) transfer(call uintptr, p []byte) (int, error) {
 	return 0, errno
 }
 
+func (l *line) spent() bool { return l.conn.socket.cost >= l.until }
+
 func (l *line) Read(p []byte) (int, error) {
-	if !l.readable || l.budget <= 0 {
+	if !l.readable || l.spent() {
 		return 0, errNoData
 	}
 	if l.faulty != nil && l.faulty.Held(false) {
@@ -99,7 +101,7 @@ func (l *line) Read(p []byte) (int, error) {
 		return 0, errNoData
 	}
 	n, err := l.transfer(unix.SYS_RECVFROM, p)
-	l.readable, l.budget = n == len(p), l.budget-n
+	l.readable = n == len(p)
 	if n == 0 && err == nil {
 		return 0, io.EOF
 	}
@@ -161,8 +163,7 @@ func (l *line) visit() (more bool) {
 		err = l.sendRest()
 	}
 	if err == nil {
-		l.readWaits, l.budget = false, visitBytes
-		err = l.takeFrames()
+		err = l.readAllowed()
 	}
 	switch err {
 	case errNoRoom:
@@ -173,7 +174,21 @@ func (l *line) visit() (more bool) {
 		return false
 	}
 	l.watch()
-	return l.budget <= 0
+	return l.spent() && !l.readWaits
+}
+
+// readAllowed reads one visit's worth, or what the connection's meter allows of that. It returns why it stopped.
+func (l *line) readAllowed() error {
+	s, allowed := l.conn.socket, visitCost
+	before := s.cost
+	if meter := l.conn.meter; meter != nil {
+		if allowed = meter.Allows(allowed); allowed <= 0 {
+			return errNoRoom
+		}
+		defer func() { meter.Charge(s.cost - before) }()
+	}
+	l.readWaits, l.until = false, before+allowed
+	return l.takeFrames()
 }
 
 // takeFrames returns why it could take no more.
@@ -191,7 +206,7 @@ func (l *line) takeFrames() error {
 			return err
 		}
 	}
-	_, err := io.Copy(io.Discard, l) // closing with input unread could lose the refusal
+	_, err := io.Copy(io.Discard, l.conn.socket) // closing with input unread could lose the refusal
 	return cmp.Or(err, io.EOF)
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/gobwas/ws"
 )
@@ -29,7 +30,23 @@ type incoming struct {
 
 // Read returns the next frame, which the caller owns, or io.EOF once the other
 // end has closed. After any error the caller must Close the connection.
-func (c *Conn) Read() ([]byte, error) { return c.read(func(int, bool) bool { return true }) }
+// In a server it fails once far more has come than the largest frame would need.
+func (c *Conn) Read() ([]byte, error) {
+	if s := c.socket; c.side.ServerSide() {
+		s.most = s.cost + StrangerCost + 2*int(c.limit.Load())
+		defer func() { s.most = 0 }()
+	}
+	return c.read(func(int, bool) bool { return true })
+}
+
+// Linger throws input away until the other end closes or the time is up, since closing with input unread could lose what was last written.
+func (c *Conn) Linger(longest time.Duration) {
+	until := time.Now().Add(longest)
+	_ = c.socket.SetReadDeadline(until) // if that fails, so does the read
+	if _, err := io.CopyN(io.Discard, c.socket, StrangerCost); err == nil {
+		time.Sleep(time.Until(until))
+	}
+}
 
 // read is Read that asks for room before it buffers each part. After errNoRoom or errNoData it can go on.
 func (c *Conn) read(room func(bytes int, whole bool) bool) ([]byte, error) {
@@ -116,6 +133,7 @@ func (c *Conn) readHeader() error {
 		return fmt.Errorf("%w: the limit is %d bytes", ErrTooLarge, limit)
 	}
 	in.header, in.parsed, in.filled = h, true, 0
+	c.socket.cost += pieceCost
 	return nil
 }
 

@@ -18,7 +18,7 @@ var errHungUp = errors.New("the dialer has hung up")
 
 // Room is how many sockets a port may hold at once.
 type Room struct {
-	Clients    int // anonymous connections
+	Clients    int // anonymous connections that are seated
 	Peers      int // those whose dialers presented a certificate
 	Handshakes int // sockets that are neither yet
 }
@@ -29,8 +29,8 @@ var rejectFull = ws.RejectConnectionError(
 // Serve accepts connections on l and calls handle for each in a goroutine of
 // its own. A connection is closed when handle returns or ctx ends, unless a Worker has adopted it.
 //
-// At most room.Clients anonymous connections are served at once; further dialers
-// get ErrFull. Dialers with a key have places of their own, so handle
+// An anonymous connection has the time and the room of a handshake until handle calls Seat. While room.Clients
+// are seated, further dialers get ErrFull. Dialers with a key have places of their own, so handle
 // should return at once for a key that it does not know.
 //
 // Serve closes l and returns once all handlers have: nil after ctx ends, or an
@@ -49,66 +49,67 @@ func (e *Entrance) Serve(ctx context.Context, l net.Listener, self ed25519.Priva
 }
 
 type server struct {
-	config, direct   *tls.Config
-	anonymous, keyed *semaphore.Weighted
+	config, direct *tls.Config
+	anonymous      *hall
+	keyed          *semaphore.Weighted
 }
 
 func (e *Entrance) serveFrames(ctx context.Context, l net.Listener, config *tls.Config, room Room, handle func(*Conn)) error {
-	s := &server{config, config.Clone(), semaphore.NewWeighted(int64(room.Clients)), semaphore.NewWeighted(int64(room.Peers))}
+	s := &server{config, config.Clone(), newHall(room), semaphore.NewWeighted(int64(room.Peers))}
 	s.direct.NextProtos = []string{directProtocol}
 	config.ClientAuth = tls.RequestClientCert
-	return e.serve(ctx, l, &Lobby{Size: room.Handshakes}, func(sock *socket) func() {
-		c, place, err := s.handshake(sock)
-		if err == nil {
-			return func() { c.hand(handle, place) }
+	return e.serve(ctx, l, s.anonymous.lobby, true, func(sock *socket) func() {
+		switch c, err := s.handshake(sock); {
+		case err != nil:
+			return nil
+		case c.peer == nil:
+			return func() { s.anonymous.receive(c, handle) }
+		default:
+			return func() { c.hand(handle) }
 		}
-		if place != nil {
-			place.Release(1)
-		}
-		return nil
 	})
 }
 
-// handshake also returns the limit it took a place from, even when it fails.
-func (s *server) handshake(sock *socket) (c *Conn, place *semaphore.Weighted, err error) {
-	stream := tls.Server(sock, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+func (s *server) handshake(sock *socket) (c *Conn, err error) {
+	direct := false
+	stream := sock.secure(&tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if hungUp(sock.Conn) { // while it waited for its turn, as when another operator answered first
 			return nil, errHungUp
 		}
 		// A client for whom there is no place goes on to the upgrade, which says so before it can have sent a request.
-		if slices.Contains(hello.SupportedProtos, directProtocol) && s.anonymous.TryAcquire(1) {
-			place = s.anonymous
+		if direct = slices.Contains(hello.SupportedProtos, directProtocol) && !s.anonymous.full(); direct {
 			return s.direct, nil
 		}
 		return s.config, nil
 	}, SessionTicketsDisabled: true})
 	if err := stream.Handshake(); err != nil {
-		return nil, place, err
+		return nil, err
 	}
-	if place == nil {
+	if !direct {
 		return s.upgrade(sock, stream)
 	}
 	c = newConn(sock, stream, stream, ws.StateServerSide, nil)
 	c.binding, err = directBinding(stream)
-	return c, place, err
+	return c, err
 }
 
-// upgrade is the rest of the handshake for a node, and for a client that speaks plain WebSocket.
-func (s *server) upgrade(sock *socket, stream *tls.Conn) (c *Conn, place *semaphore.Weighted, err error) {
+// upgrade is the rest of the handshake for a node, which it gives a place, and for a client that speaks plain WebSocket.
+func (s *server) upgrade(sock *socket, stream *tls.Conn) (*Conn, error) {
 	peer, err := presentedKey(stream.ConnectionState())
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	room := s.anonymous
-	if peer != nil {
-		room = s.keyed
-	}
+	c := newConn(sock, stream, stream, ws.StateServerSide, peer)
 	_, err = ws.Upgrader{OnBeforeUpgrade: func() (ws.HandshakeHeader, error) {
-		if !room.TryAcquire(1) {
+		if peer != nil && s.keyed.TryAcquire(1) {
+			c.leave = func() { s.keyed.Release(1) }
+		} else if peer != nil || s.anonymous.full() {
 			return nil, rejectFull
 		}
-		place = room
 		return ws.HandshakeHeaderString(""), nil
 	}}.Upgrade(&cappedStream{stream, maxUpgradeBytes})
-	return newConn(sock, stream, stream, ws.StateServerSide, peer), place, err
+	if err != nil && c.leave != nil {
+		c.leave()
+	}
+	return c, err
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"io"
 	"math"
@@ -27,6 +28,10 @@ type socket struct {
 	line  *line // once a worker has taken it over
 
 	turn *turn // nil once the handshake is over
+
+	records *recordEnds // nil unless a server's TLS lies on it
+	cost    int         // of all that has been read
+	most    int         // that the cost may reach, or 0
 
 	mu       sync.Mutex // TLS also writes while it reads, to send alerts
 	gathered *bufio.Writer
@@ -100,12 +105,26 @@ func (s *socket) takeTurns(places turns, charge func(held time.Duration)) (done 
 	}
 }
 
+// secure puts a server's TLS on a socket that has not been read yet.
+func (s *socket) secure(config *tls.Config) *tls.Conn {
+	s.records = new(recordEnds)
+	return tls.Server(s, config)
+}
+
 func (s *socket) Read(p []byte) (int, error) {
+	if s.most > 0 && s.cost > s.most {
+		return 0, errCostly
+	}
 	if s.turn != nil {
 		s.turn.give()
 		defer s.turn.take()
 	}
-	return s.stream.Read(p)
+	n, err := s.stream.Read(p)
+	s.cost += n
+	if s.records != nil {
+		s.cost += pieceCost * s.records.count(p[:n])
+	}
+	return n, err
 }
 
 func (s *socket) Write(p []byte) (int, error) {

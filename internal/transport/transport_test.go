@@ -52,13 +52,22 @@ const maxKeyedConns = 4096
 
 func roomFor(clients int) Room { return Room{clients, maxKeyedConns, clients + maxKeyedConns} }
 
+// seated gives each anonymous client a place, as a node does for one with a token.
+func seated(handle func(*Conn)) func(*Conn) {
+	return func(c *Conn) {
+		if c.PeerKey() != nil || c.Seat() {
+			handle(c)
+		}
+	}
+}
+
 func serve(t testing.TB, l net.Listener, maxConns int, handle func(*Conn)) testServer {
 	public, private := newKey(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		if err := NodeEntrance().Serve(ctx, l, private, roomFor(maxConns), handle); err != nil {
+		if err := NodeEntrance().Serve(ctx, l, private, roomFor(maxConns), seated(handle)); err != nil {
 			t.Errorf("Serve: %v", err)
 		}
 	}()
@@ -169,6 +178,7 @@ func TestDefaultReadLimit(t *testing.T) {
 func TestFullServerRefusesClientsButNotNodes(t *testing.T) {
 	s := serve(t, listen(t), 1, echo)
 	first := s.dial(t, nil)
+	roundTrip(t, first, 10)
 	_, err := Dial(t.Context(), s.addr, s.key, nil)
 	wantError(t, err, ErrFull)
 	_, node := newKey(t)

@@ -19,12 +19,17 @@ const RelayPath = "/relay"
 // the time and the room of a handshake. ServeWeb closes l.
 func (e *Entrance) ServeWeb(ctx context.Context, l net.Listener, secure *tls.Config, room Room, pages http.Handler, handle func(*Conn)) error {
 	ctx, cancel := context.WithCancel(ctx)
-	lobby, admitted := &Lobby{Size: room.Handshakes}, handedOn{l, make(chan net.Conn), ctx.Done()}
+	h, admitted := newHall(room), handedOn{l, make(chan net.Conn), ctx.Done()}
 	mux := http.NewServeMux()
-	mux.Handle("/", pages)
-	mux.Handle(RelayPath, browsers(room.Clients, handle))
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		// The request's own context ends when the caller shuts its sending side, though it may still want the answer.
+		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		defer cancel()
+		pages.ServeHTTP(w, r.WithContext(ctx))
+	})
+	mux.Handle(RelayPath, browsers(h, handle))
 	server := &http.Server{
-		Handler: mux, MaxHeaderBytes: maxUpgradeBytes, ConnState: seat(lobby),
+		Handler: mux, MaxHeaderBytes: maxUpgradeBytes, ConnState: seat(h.lobby),
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    log.New(io.Discard, "", 0), // strangers' bad requests
 	}
@@ -33,11 +38,11 @@ func (e *Entrance) ServeWeb(ctx context.Context, l net.Listener, secure *tls.Con
 		_ = server.Close()
 	}()
 	go func() { _ = server.Serve(admitted) }() // it ends only with ctx
-	return e.serve(ctx, l, lobby, func(s *socket) func() {
+	return e.serve(ctx, l, h.lobby, secure != nil, func(s *socket) func() {
 		if secure == nil {
 			return func() { admitted.hand(s) }
 		}
-		stream := tls.Server(s, secure)
+		stream := s.secure(secure)
 		if err := stream.Handshake(); err != nil {
 			if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
 				_, _ = io.WriteString(s, "HTTP/1.0 400 Bad Request\r\n\r\nThis port serves only https.\n")

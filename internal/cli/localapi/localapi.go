@@ -16,6 +16,7 @@ import (
 	strictjson "github.com/go-json-experiment/json"
 
 	"noterelay.example/noterelay/internal/files/loopback"
+	"noterelay.example/noterelay/internal/node/admin"
 )
 
 // CheckAddress refuses what is no host:port. Any other failure to listen may pass, as when a port is taken
@@ -39,12 +40,14 @@ func CheckListen(address string) error {
 	return CheckAddress(address)
 }
 
-// NewServer returns a server that bounds what a request's headers may cost.
+// NewServer returns a server that bounds what a request's headers may cost, and the connections that have not shown the secret.
 func NewServer(handler http.Handler, log *slog.Logger) *http.Server {
-	return &http.Server{
+	server := &http.Server{
 		Handler: handler, ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
+	admin.BoundStrangers(server)
+	return server
 }
 
 // SetHeaders marks a reply as JSON that nobody may store.
@@ -60,10 +63,14 @@ func FromWebPage(r *http.Request) bool {
 	return !loopback.Is(r.Host) || r.Header.Get("Origin") != "" || site != "" && site != "none"
 }
 
-// Shows reports whether the request bears the secret.
+// Shows reports whether the request bears the secret, and if so vouches for its connection.
 func Shows(r *http.Request, secret string) bool {
 	scheme, shown, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	return strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(shown), []byte(secret)) == 1
+	shows := strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(shown), []byte(secret)) == 1
+	if shows {
+		admin.Vouch(r)
+	}
+	return shows
 }
 
 // ReadBody reads a JSON object of at most limit bytes into value.

@@ -38,10 +38,12 @@ func Listen(address string, routes http.Handler) (*Server, error) {
 		return nil, err
 	}
 	host, _, _ := net.SplitHostPort(address)
-	return &Server{listener, http.Server{
+	s := &Server{listener, http.Server{
 		Handler: sameSiteOnly(host, routes), MaxHeaderBytes: 8 << 10,
 		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute,
-	}}, nil
+	}}
+	BoundStrangers(&s.http)
+	return s, nil
 }
 
 // Serve serves until ctx ends.
@@ -88,6 +90,7 @@ func Require(secret string, next http.Handler) http.Handler {
 			http.Error(w, "this needs the operator's key: use the noterelay command, with this node's configuration", http.StatusUnauthorized)
 			return
 		}
+		Vouch(r)
 		next.ServeHTTP(w, r)
 	})
 }

@@ -35,6 +35,7 @@ type Conn struct {
 	session Session
 
 	unproven bool // its token is bound, and it has yet to show the key
+	unpaid   int  // what it has cost meanwhile
 	answered bool // by its session
 	finished bool
 	ended    bool
@@ -49,6 +50,7 @@ func (k *Counter) Adopt(conn *transport.Conn, caller *Caller, open func(*Conn) S
 	c := &Conn{Caller: caller, front: k.front, counter: k, conn: conn, share: k.front.shares.Of(caller.Token), open: open}
 	c.place = place{tenant: &c.share.tenant, evict: c.Close}
 	conn.LendFrames()
+	conn.SetMeter(c)
 	return k.Worker.Adopt(conn, c) == nil
 }
 
@@ -90,10 +92,13 @@ func (c *Conn) Take(frame []byte) {
 			c.expel(wire.Problemf(wire.Denied, "the access token works only with the key of %v", c.Token.Holder))
 			return
 		}
+		if !c.conn.Seat() {
+			c.expel(noPlace())
+			return
+		}
 		c.unproven = false
 		c.conn.SetReadLimit(wire.MaxFrame)
 	}
-	c.Spend(len(frame) + RequestBytes)
 	c.session.Take(frame)
 }
 
@@ -105,9 +110,6 @@ func (c *Conn) showsHolder(frame []byte) bool {
 	key := first[0].Key
 	return key != nil && key.Address == c.Token.Holder && c.Holds(c.front.network, key)
 }
-
-// Spend counts work against what the token may send, as if it were this many bytes.
-func (c *Conn) Spend(bytes int) { c.share.reading.spend(c.counter.Clock(), bytes) }
 
 // Write sends a frame of replies, and does not keep it. It reports whether the connection takes more.
 func (c *Conn) Write(frame []byte) bool {
@@ -130,6 +132,7 @@ func (c *Conn) Finish() {
 	}
 	c.finished = true
 	c.conn.Skip()
+	c.conn.Unseat()
 	c.releaseRoom()
 	c.deadline = time.AfterFunc(lastWords, c.Close)
 }

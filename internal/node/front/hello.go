@@ -2,7 +2,6 @@ package front
 
 import (
 	"crypto/rand"
-	"errors"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
@@ -95,23 +94,23 @@ func (g *Greeting) Client() *Caller {
 		g.Dismiss(wire.Problemf(wire.Denied, "%v", err))
 		return nil
 	}
+	if !g.Token.Bound() && !g.conn.Seat() { // a bound token counts only once its key is shown
+		g.Dismiss(noPlace())
+		return nil
+	}
 	return &Caller{Token: g.Token, Issuer: issuer, Challenge: g.challenge}
+}
+
+func noPlace() *wire.Problem {
+	return wire.Problemf(wire.Overloaded, "%v; try another", transport.ErrFull)
 }
 
 // Dismiss tells a connection why it ends. Closing at once could lose the message.
 func (g *Greeting) Dismiss(problem *wire.Problem) {
 	conn := g.conn
 	defer time.AfterFunc(lastWords, func() { _ = conn.Close() }).Stop()
-	conn.SetReadLimit(transport.DefaultReadLimit)
-	if conn.Write(wire.Dismissal(problem, g.front.network.Handovers())) != nil {
-		return
-	}
-	var err error
-	for err == nil { // requests may have come behind the hello
-		_, err = conn.Read()
-	}
-	if errors.Is(err, transport.ErrTooLarge) {
-		time.Sleep(lastWords)
+	if conn.Write(wire.Dismissal(problem, g.front.network.Handovers())) == nil {
+		conn.Linger(lastWords) // requests may have come behind the hello
 	}
 }
 

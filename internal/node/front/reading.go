@@ -3,6 +3,8 @@ package front
 import (
 	"sync/atomic"
 	"time"
+
+	"noterelay.example/noterelay/internal/transport"
 )
 
 // A token's rate pays only for the requests that are admitted, but a worker must read the others too, and answer pings.
@@ -15,8 +17,32 @@ const (
 	smallCredit   = 3 * readCredit
 )
 
-// RequestBytes is what each frame and each request counts for, besides its own.
+// RequestBytes is what each request counts for, besides its own.
 const RequestBytes = 256
+
+// Allows implements transport.Meter.
+func (c *Conn) Allows(cost int) int {
+	switch {
+	case c.unproven:
+		return transport.StrangerCost - c.unpaid
+	case c.share.reading.delays(c.counter.Clock(), 0):
+		return 0
+	}
+	return cost
+}
+
+// Charge implements transport.Meter.
+func (c *Conn) Charge(cost int) {
+	if c.unproven { // a copy of a bound token uses up nothing of its holder's
+		c.unpaid += cost
+		return
+	}
+	c.Spend(cost)
+	c.tally(int64(c.conn.Unsent()))
+}
+
+// Spend counts work against what the token may send, as if it were this many bytes.
+func (c *Conn) Spend(bytes int) { c.share.reading.spend(c.counter.Clock(), bytes) }
 
 // A readAllowance is one token's. Any counter may use it.
 type readAllowance struct {

@@ -27,19 +27,25 @@ func Part(token *format.Token, whole int64) int64 {
 
 // Shares keeps one value for all the uses of each recent token. Any goroutine may use it.
 type Shares[T any] struct {
-	known *lru.Cache[access.Name, *T]
+	known *lru.Cache[shareName, *T]
 	fresh func(*format.Token) *T
+}
+
+// A shareName has the rate too, since a token that is renewed at another keeps its id.
+type shareName struct {
+	access.Name
+	rate uint32
 }
 
 // NewShares returns shares that each begin as fresh makes them.
 func NewShares[T any](fresh func(*format.Token) *T) Shares[T] {
-	known, _ := lru.New[access.Name, *T](maxTokens) // fails only for a size below 1
+	known, _ := lru.New[shareName, *T](maxTokens) // fails only for a size below 1
 	return Shares[T]{known, fresh}
 }
 
 // Of returns a token's share.
 func (s Shares[T]) Of(token *format.Token) *T {
-	name := access.NameOf(token)
+	name := shareName{access.NameOf(token), token.Rate}
 	if shared, found := s.known.Get(name); found {
 		return shared
 	}
