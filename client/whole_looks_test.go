@@ -76,3 +76,27 @@ func TestAReplacedDeskDoesNotOmitItsStandbysRefund(t *testing.T) {
 		t.Errorf("a new request for the paid reference got %v", err)
 	}
 }
+
+func TestTypeScriptDecidesNothingByTheStartOfAMailbox(t *testing.T) {
+	tr := newTreasury(newWorld(t, withWeb), 2)
+	wallet, lamp, link := tr.paidWallet(20), usd(tr.desks[0], 7), tr.request(tr.client, "vase").Link("")
+	tr.junk(wallet, 2)
+	if poor := tr.newDevice().ask("payRequest", wallet, link, lamp); poor.Outcome != "refused" {
+		t.Fatalf("with too little it says %+v", poor)
+	}
+	tr.pay(tr.desks[0], usd(wallet, 100))
+	tr.awaitUSD(wallet, 120)
+	for range 2 {
+		tr.newDevice().call("payRequest", wallet, link, lamp)
+	}
+	if again := tr.newDevice().ask("payUnlessPaid", wallet, "lamp", lamp); again.Rejected == "" {
+		t.Errorf("after another device has paid it says %+v", again)
+	}
+}
+
+func TestTypeScriptAsksTheTellersBeforeItBindsAnID(t *testing.T) {
+	tr, _, wallet := hiddenWages(t, false)
+	phone, rent := tr.newDevice(), usd(client.GenerateKey(), 200)
+	tr.eventually("an outcome", func() bool { return phone.ask("pay", wallet, "rent", rent).Outcome != "in_doubt" })
+	phone.call("pay", wallet, "rent", rent)
+}

@@ -1,6 +1,6 @@
 // A second device for a Go test's wallets, with the committed bundle. It answers each line of JSON with one.
 import { createInterface } from "node:readline";
-import { Key, memoryStore, Network, Rejected, Wallet } from "../../ts/wallet/noterelay.js";
+import { Key, memoryStore, Network, parseRequest, Rejected, Wallet } from "../../ts/wallet/noterelay.js";
 
 const network = await Network.fetch(process.argv[2]);
 const [token, store, wallets] = [process.argv[3], memoryStore(), new Map()];
@@ -11,6 +11,8 @@ const calls = {
     return { outcome, reason, credited: notes.filter((note) => !note.discarded && !note.returns).map((note) => note.amount) };
   },
   pay: (wallet, { id, to, amount }) => wallet.pay(id, { to, asset: "USD", amount: BigInt(amount) }),
+  payUnlessPaid: (wallet, { id, to, amount }) => wallet.pay(id, { to, asset: "USD", amount: BigInt(amount) }, 0n),
+  payRequest: (wallet, { id }) => wallet.payRequest(parseRequest(network, id)),
   send: (wallet, { id, to, amount }) => wallet.send(id, { to, asset: "USD", amount: BigInt(amount) }),
   async balance(wallet) {
     const { balances, mayBeOld } = await wallet.balance();

@@ -11,7 +11,7 @@ import type { Balances, Head } from "./ledger.js";
 import type { Waiting } from "./opening.js";
 import type { Pool } from "./pool.js";
 import { Edits, emptyRegister } from "./register.js";
-import { Unanswered } from "./request.js";
+import { TellerSilent, Unanswered } from "./request.js";
 import { Books, factsOf } from "./slips/book.js";
 import { sealSlip } from "./slips/sealing.js";
 import { events, type Slip } from "./slips/slip.js";
@@ -46,8 +46,15 @@ export interface Look {
   whole: boolean;
 }
 
+/** Books that have taken in the waiting advices, and are never committed. */
+interface Trial {
+  books: Books;
+  edits: Edits;
+}
+
 export class Accounts {
-  readonly #inquiries = new Map<string, { at: number; answer: Promise<Waiting | undefined> }>();
+  /** The last one in each treasury. */
+  readonly #inquiries = new Map<string, { question: string; at: number; answer: Promise<Waiting | undefined> }>();
 
   constructor(
     private readonly pool: Pool,
@@ -95,19 +102,36 @@ export class Accounts {
     return viewed.some((treasury) => isUnlisted(treasury) && books.view(treasury).balances.size > 0);
   }
 
-  /** Returns the treasury that a new payment should come from, or zero for the key's own balance. */
+  /**
+   * Returns the treasury that a new payment should come from, or zero for the key's own balance. The choice is for good, so unless a whole
+   * look shows a source that covers the payment, the tellers are asked. It throws a TellerSilent if one that is silent may have the money.
+   */
   async choose({ to, asset, amount }: Order, head: Head): Promise<Uint8Array> {
-    const [first, second] = [...this.pool.login.network.tellers].filter(([, tellers]) => tellers.length > 0);
-    if (!first || amount === 0n) return zeroHash;
-    if (!second && !head.balances.get(asset)) return hexToBytes(first[0]);
-    const [{ books, edits }, payee] = await Promise.all([
-      this.look(true).then((look) => (look.whole ? this.#booksAt(look) : this.#statedAt(look))),
-      standingsAt(this.pool)(to),
-    ]);
-    const treasury = books.choose(payee.account, asset, amount);
-    // A bank's overdraft must not depend on a teller.
-    const hasOnlyItsOwn = books.balances.get(asset) && !books.view(treasury).balances.get(asset) && duesIn(edits).length === 0;
-    return hasOnlyItsOwn ? zeroHash : treasury;
+    const all = [...this.pool.login.network.tellers].flatMap(([treasury, tellers]) => (tellers.length > 0 ? treasury : []));
+    const onlyOf = ([first, second]: string[]) => first && !second && !head.balances.get(asset) && hexToBytes(first);
+    if (all.length === 0 || amount === 0n) return zeroHash;
+    let only = onlyOf(all);
+    if (only) return only;
+    const [look, payee] = await Promise.all([this.look(true), standingsAt(this.pool)(to)]);
+    const usable = all.includes(bytesToHex(payee.account)) ? [bytesToHex(payee.account)] : all;
+    only = onlyOf(usable);
+    if (only) return only;
+
+    const pick = ({ books, edits }: Trial) => {
+      const treasury = books.choose(payee.account, asset, amount);
+      const [view, own = 0n] = [books.view(treasury), books.balances.get(asset)];
+      const held = view.balances.get(asset) ?? 0n;
+      // A bank's overdraft must not depend on a teller.
+      const isOwn = treasury === zeroHash || (own > 0n && held === 0n && duesIn(edits).length === 0);
+      return isOwn ? { treasury: zeroHash, covers: own >= amount } : { treasury, covers: !view.stale && held >= amount };
+    };
+    const known = look.whole && pick(await this.#booksAt(look));
+    if (known && known.covers) return known.treasury;
+    const stated = await this.#statedAt(look);
+    const { treasury, covers } = pick(stated);
+    const mayHaveIt = (other: string) => other !== bytesToHex(treasury) && usable.includes(other);
+    if (treasury !== zeroHash && !covers && stated.silent.some(mayHaveIt)) throw new TellerSilent();
+    return treasury;
   }
 
   /** A teller omits its advices while the mailbox is full. Once there is room, this has it state the account, and does not wait for that. */
@@ -125,8 +149,7 @@ export class Accounts {
     return new Books(factsOf(network, key), new Edits(await this.writer.registerAt(head)), new Map()).view(treasury).number;
   }
 
-  /** Returns books that have taken in the waiting advices, and are never committed. */
-  async #booksAt({ head, waiting }: Look): Promise<{ books: Books; edits: Edits }> {
+  async #booksAt({ head, waiting }: Look): Promise<Trial> {
     const { network, key } = this.pool.login;
     const edits = new Edits({ ...emptyRegister(), records: await this.writer.recordsAt(head) });
     const books = new Books(factsOf(network, key), edits, head.balances);
@@ -141,15 +164,16 @@ export class Accounts {
     return { books, edits };
   }
 
-  /** The same, with what the tellers add when they are asked. If one cannot make up for an unread mailbox, it reads that after all. */
-  async #statedAt(look: Look): Promise<{ books: Books; edits: Edits; mayBeOld: boolean }> {
+  /** Adds what the tellers say when they are asked. If one cannot make up for an unread mailbox, it reads that after all. */
+  async #statedAt(look: Look): Promise<Trial & { silent: string[]; mayBeOld: boolean }> {
     const { books, edits } = await this.#booksAt(look);
     const inquire = (treasury: string) => this.#inquire(hexToBytes(treasury), books, edits, look);
     const known = await Promise.all(this.pool.login.network.trustedAccounts.map(inquire));
-    if (known.every(Boolean)) return { books, edits, mayBeOld: false };
+    const silent = this.pool.login.network.trustedAccounts.filter((_, i) => !known[i]);
+    if (silent.length === 0) return { books, edits, silent, mayBeOld: false };
     const read = look.whole ? { books, edits } : await this.#booksAt(await this.look(false));
     const isStale = (treasury: string) => read.books.view(hexToBytes(treasury)).stale;
-    return { ...read, mayBeOld: this.tellers.mayOmit || this.pool.login.network.trustedAccounts.some(isStale) };
+    return { ...read, silent, mayBeOld: this.tellers.mayOmit || this.pool.login.network.trustedAccounts.some(isStale) };
   }
 
   /** Reports whether all is known that the teller could add. A key with no sign of money asks nothing, since tellers pace strangers. */
@@ -161,9 +185,11 @@ export class Accounts {
     const mayOmit = this.tellers.mayOmit && view.number > 0n;
     if (!teller || !(!whole || mayOmit || view.stale || desks.length > 0 || (!view.open && mayHaveMoney))) return true;
 
-    const question = `${name} ${whole} ${mayOmit} ${view.open && !view.stale ? "dues" : view.number}`;
-    let inquiry = this.#inquiries.get(question);
-    if (!inquiry || performance.now() - inquiry.at > (whole ? askAgainMs : earlyMs)) {
+    const question = `${whole} ${mayOmit} ${view.open && !view.stale ? "dues" : `${view.number} ${head.number}`}`;
+    let inquiry = this.#inquiries.get(name);
+    const isRecent = inquiry?.question === question && performance.now() - inquiry.at <= (whole ? askAgainMs : earlyMs);
+    // Where later advices may be missing, an earlier answer says nothing of now.
+    if (!inquiry || !isRecent || ((!whole || mayOmit) && (await inquiry.answer))) {
       const ref = newRef();
       const isAnswer = (slip: Slip) => slip.type === "advice" && slip.event === events.stated;
       const asking = this.tellers.ask({
@@ -175,10 +201,10 @@ export class Accounts {
       });
       const answer = asking.catch((error: unknown) => {
         if (!(error instanceof Unanswered)) throw error;
-        if (!error.doubt) this.#inquiries.delete(question);
+        if (!error.doubt) this.#inquiries.delete(name);
         return undefined;
       });
-      this.#inquiries.set(question, (inquiry = { at: performance.now(), answer }));
+      this.#inquiries.set(name, (inquiry = { question, at: performance.now(), answer }));
     }
     const answer = await inquiry.answer;
     if (answer) books.book(answer);

@@ -40,7 +40,7 @@ interface Batch {
 }
 
 const doubtful = "collecting";
-/** Where the notes are that `clear` has consumed, until `collect` returns them. */
+/** Where each committed batch is, until `collect` returns its notes. Earlier releases kept single notes there. */
 const untold = "untold";
 
 /** So many advices share one transition, which then costs each payment little. */
@@ -116,11 +116,11 @@ export class Collector {
 
   /** Consumes all that waits, and first settles the collections that were left in doubt. */
   async collect(): Promise<Collected> {
-    const notes: Incoming[] = [];
-    const verdict = await this.#run(async (limits, first) => {
-      notes.push(...(await this.#takeUntold()));
-      return this.#consumeAll(notes, limits, first, false);
-    });
+    let notes: Incoming[] = [];
+    const verdict = await this.#run(
+      async (limits, first) => this.#consumeAll(limits, first, false),
+      async () => void (notes = notes.concat(await this.#takeUntold())),
+    );
     return { ...verdict, notes };
   }
 
@@ -128,8 +128,7 @@ export class Collector {
   clear(atLeast = 0): Promise<Verdict> {
     return this.#run(async (limits, first) => {
       if (atLeast > 0 && !(await this.hasToClear(atLeast))) return saved; // the clearing before this one has taken them
-      const notes: Incoming[] = [];
-      return this.#consumeAll(notes, limits, first, true).finally(() => this.#keepUntold(notes));
+      return this.#consumeAll(limits, first, true);
     });
   }
 
@@ -137,20 +136,23 @@ export class Collector {
     return (await this.#clearable((await this.inbox.ofBalance(true)).notes)).length >= atLeast;
   }
 
-  async #keepUntold(notes: Incoming[]): Promise<void> {
-    await Promise.all(notes.map((note) => this.store.put(`${untold}/${note.noteID}`, note)));
+  #untoldName(kept: Batch | Incoming): string {
+    return `${untold}/${"header" in kept ? this.#hashOf(kept.header) : kept.noteID}`;
   }
 
+  /** It leaves a batch whose filing was cut short, since that is filed again. */
   async #takeUntold(): Promise<Incoming[]> {
-    const notes = (await this.store.list(untold)) as Incoming[];
-    await Promise.all(notes.map((note) => this.store.delete(`${untold}/${note.noteID}`)));
-    return notes;
+    const unfiled = new Set((await this.#doubtful()).map((batch) => this.#untoldName(batch)));
+    const taken = ((await this.store.list(untold)) as (Batch | Incoming)[]).filter((kept) => !unfiled.has(this.#untoldName(kept)));
+    await Promise.all(taken.map((kept) => this.store.delete(this.#untoldName(kept))));
+    const numberOf = (kept: Batch | Incoming) => ("header" in kept ? kept.header.number : 0n);
+    return taken.sort((a, b) => Number(numberOf(a) - numberOf(b))).flatMap((kept) => ("header" in kept ? kept.notes : kept));
   }
 
-  /** Runs a collection in its turn, and again whenever the operators have taught it a limit. */
-  #run(consume: (limits: Limits, first: boolean) => Promise<Verdict>): Promise<Verdict> {
+  /** Runs a collection in its turn, and again whenever the operators have taught it a limit. Each round ends with `then`. */
+  #run(consume: (limits: Limits, first: boolean) => Promise<Verdict>, then?: () => Promise<void>): Promise<Verdict> {
     const limits = new Limits(Math.ceil(this.pool.login.token.grant.rate / 2)); // so the token is never in debt for returns
-    return this.writer.inRounds(async (first) => {
+    const round = async (first: boolean) => {
       try {
         for (;;) {
           const before = limits.lessons;
@@ -160,14 +162,19 @@ export class Collector {
       } catch (error) {
         return (await this.#doubtful()).length > 0 ? failed(error, true) : unsent(error);
       }
+    };
+    return this.writer.inRounds(async (first) => {
+      const verdict = await round(first);
+      await then?.();
+      return verdict;
     });
   }
 
-  /** Adds what it consumes to `notes`. It stops at the first transition that fails, and goes on past a note that lacks an answer. */
-  async #consumeAll(notes: Incoming[], limits: Limits, mayPresume: boolean, onlyAdvices: boolean): Promise<Verdict> {
+  /** Stops at the first transition that fails, and goes on past a note that lacks an answer. */
+  async #consumeAll(limits: Limits, mayPresume: boolean, onlyAdvices: boolean): Promise<Verdict> {
     const open = await this.#doubtful();
     const presumed = mayPresume && open.length === 0 ? await this.writer.presume() : undefined;
-    let head = presumed ?? (await this.#settle(open, notes));
+    let head = presumed ?? (await this.#settle(open));
     let draft = await this.writer.draft(head, limits);
     const advice = "name the treasury under trusted_accounts in the network file, or give the wallet creditFrom";
     const trustsAny = this.pool.login.network.trustedAccounts.length > 0;
@@ -185,7 +192,7 @@ export class Collector {
       const verdict = await this.writer.submit(signed, (problem) => limits.learn(problem, signed.transition));
       if (verdict.outcome === "refused") await this.store.delete(batch.name);
       if (verdict.outcome !== "saved") return verdict;
-      notes.push(...(await this.#file(batch)));
+      await this.#file(batch);
       limits.maxReturns -= outputs.length;
       head = signed.next;
       draft = await this.writer.draft(head, limits);
@@ -221,15 +228,15 @@ export class Collector {
     if ((await this.#doubtful()).length === 0) return;
     await this.writer.inTurn(async () => {
       const open = await this.#doubtful();
-      if (open.length > 0) await this.#settle(open, []);
+      if (open.length > 0) await this.#settle(open);
     });
   }
 
-  /** Claims the chain, which decides these batches. It adds the notes of those that committed to `notes`. */
-  async #settle(open: Batch[], notes: Incoming[]): Promise<Head> {
+  /** Claims the chain, which decides these batches. */
+  async #settle(open: Batch[]): Promise<Head> {
     const head = await this.chain.claim(open.reduce((above, { counter = 0n }) => (counter > above ? counter : above), 0n));
     for (const batch of open) {
-      if (await this.writer.committed(batch.header, head)) notes.push(...(await this.#file(batch)));
+      if (await this.writer.committed(batch.header, head)) await this.#file(batch);
       else await this.store.delete(batch.name ?? doubtful);
     }
     return head;
@@ -249,10 +256,10 @@ export class Collector {
     return (await this.store.list(doubtful)) as Batch[];
   }
 
-  async #file(batch: Batch): Promise<Incoming[]> {
+  async #file(batch: Batch): Promise<void> {
+    if (batch.notes.length > 0) await this.store.put(this.#untoldName(batch), batch);
     await this.store.put(`collected/${this.#hashOf(batch.header)}`, batch);
     await this.store.delete(batch.name ?? doubtful);
-    return batch.notes;
   }
 
   #hashOf(header: Header): string {

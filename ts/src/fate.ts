@@ -119,10 +119,9 @@ export class Tracer {
     const teller = network.homeOf(payee, hexToBytes(treasury));
     if (!teller || !entries.some(({ kind }) => kind === "paid")) return { state: "unknown" };
 
-    // An account that is open stays so, and a desk has none.
-    const claims = `claims/${treasury}/${to}`;
-    if ((await this.store.get(claims)) ?? bytesToHex((await standingsAt(this.pool)(payee)).account) === treasury)
-      return { state: "arrived" };
+    if (bytesToHex((await standingsAt(this.pool)(payee)).account) === treasury) return { state: "arrived" }; // a desk has no account
+    const arrival = `arrived/${treasury}/${ref}`; // only a return undoes that, and the statement has those
+    if (await this.store.get(arrival)) return { state: "arrived" };
     const asked = newRef();
     const question = { type: "question", payer: key.address, payee, ref: hexToBytes(ref), asked } as const;
     const isAnswer = (slip: Slip) => slip.type === "denial" && equalBytes(slip.ref, asked);
@@ -131,7 +130,7 @@ export class Tracer {
     if (undone.includes(reason)) return { state: "returned", reason: reasonText(reason) };
     if (reason === reasons.tooSoon || reason === reasons.unclaimed) return { state: "unclaimed", recallable: reason === reasons.unclaimed };
     if (reason !== reasons.claimed) return { state: "waiting" };
-    await this.store.put(claims, true);
+    await this.store.put(arrival, true);
     return { state: "arrived" };
   }
 

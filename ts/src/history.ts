@@ -1,7 +1,7 @@
 // What a wallet's chain and mailbox say of its past, whichever device wrote it.
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import type { Accounts } from "./accounts.js";
+import type { Accounts, Look } from "./accounts.js";
 import type { Chain } from "./chain.js";
 import { guessEntries } from "./earlier/entries.js";
 import { returnsIn } from "./earlier/tags.js";
@@ -69,9 +69,18 @@ export class History {
     return movements;
   }
 
-  /** Lists all that the chain records, and then what the waiting advices add. It reads each transition only once. A `hasty` one may miss advices behind large notes. */
-  async statement(hasty = false): Promise<Statement> {
-    const { head, waiting } = await this.accounts.look(hasty);
+  /** Lists all that the chain records, and then what the waiting advices add. It reads each transition only once. */
+  async statement(): Promise<Statement> {
+    return this.#at(await this.accounts.look(false));
+  }
+
+  /** The same, but it may miss advices behind large notes. So unless it is `whole`, it shows only what did happen, and never what did not. */
+  async skim(): Promise<{ some: StatementEntry[]; whole: boolean }> {
+    const look = await this.accounts.look(true);
+    return { some: (await this.#at(look)).entries, whole: look.whole };
+  }
+
+  async #at({ head, waiting }: Look): Promise<Statement> {
     if (head.bound) return { number: head.number, entries: [] }; // a desk's own program has its statement
     const movements = await this.#reading.exclusive("", () => this.#upTo(head));
     const guesses = guessEntries(movements);

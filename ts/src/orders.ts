@@ -15,6 +15,7 @@ import type { Head } from "./ledger.js";
 import { failed, saved, type Obstacle, type Verdict } from "./outcome.js";
 import { paidSince, type Payer, type Paying, type Result } from "./payer.js";
 import type { Pool } from "./pool.js";
+import { TellerSilent } from "./request.js";
 import { reasons, reasonText } from "./slips/reasons.js";
 import { enclose } from "./slips/sealing.js";
 import { answers, events, type Slip } from "./slips/slip.js";
@@ -82,8 +83,8 @@ export class Orders {
 
   /** Reports whether the chain or the mailbox has the verdict that a store remembers. Operators that resume from old disks can lose one. */
   async isOnRecord({ treasury, ref, outcome }: Pick<Result, "outcome"> & { treasury?: string; ref?: string }): Promise<boolean> {
-    const { entries } = await this.history.statement(true);
-    return entries.some(
+    const { some } = await this.history.skim(); // if this misses it, the teller is asked
+    return some.some(
       (entry) => entry.treasury === treasury && entry.ref === ref && entry.kind === (outcome === "saved" ? "paid" : "refused"),
     );
   }
@@ -104,24 +105,29 @@ export class Orders {
       const named = sourceOf(network, key, id, terms, network.trustedAccounts.map(hexToBytes));
       return own ? { ...named, treasury: await this.accounts.choose(order, head) } : named;
     }
-    const { treasury, ref } = source ?? { treasury: await this.accounts.choose(order, head), ref: newRef() };
+    const records = new RecordChain(this.pool, recordKey(network, key, id));
+    const unlessBound = async (error: unknown) => {
+      if (error instanceof TellerSilent && (await records.read())) return zeroHash; // a repeat needs no choice
+      throw error;
+    };
+    const { treasury, ref } = source ?? { treasury: await this.accounts.choose(order, head).catch(unlessBound), ref: newRef() };
     const bound = equalBytes(treasury, zeroHash) ? { note: zeroHash } : { note: hexToBytes(noteIDOf(bytesToHex(ref))), treasury };
     const wanted = { paid: true, terms, to: order.to, saved: false, ...bound };
-    const { record } = await new RecordChain(this.pool, recordKey(network, key, id)).begin(wanted);
+    const { record } = await records.begin(wanted);
     check(isUseOf(record, wanted), "id_reused", reused);
     const isOpen = !record.saved && !isRefusal(record, wanted);
     return { treasury: (isOpen && record.treasury) || zeroHash, ref: record.note.slice(0, 16) };
   }
 
-  /** Reports whether another store has paid from an account since the caller last looked, unless this payment has its verdict. */
-  async #isReplaced({ seen, madeHere }: Paying, { ref }: Source): Promise<boolean> {
+  /** Reports whether another payment was made since the caller last looked, unless this one has its verdict. */
+  async #isReplaced({ seen, madeHere }: Paying, source: Source): Promise<boolean> {
     if (seen === undefined) return false;
-    const verdicts = (await this.history.statement(true)).entries.filter(
-      ({ treasury, kind }) => treasury && ["paid", "refused"].includes(kind),
-    );
-    if (verdicts.some((verdict) => verdict.ref === bytesToHex(ref))) return false;
+    const verdicts = (await this.history.statement()).entries.filter(({ kind }) => kind === "paid" || kind === "refused");
+    if (verdicts.some(({ treasury, ref }) => treasury && ref === bytesToHex(source.ref))) return false;
     const here = await madeHere();
-    return verdicts.some(({ kind, number, ref = "" }) => kind === "paid" && (number === undefined || number > seen) && !here.has(ref));
+    const since = verdicts.filter(({ kind, number }) => kind === "paid" && (number === undefined || number > seen));
+    // A payment from the key's own balance looks for others from there by itself, under its claim.
+    return since.some(({ treasury, ref = "" }) => (treasury ? !here.has(ref) : !equalBytes(source.treasury, zeroHash)));
   }
 
   /** Puts the other payments into the chain. Until then no transition's number could say that the caller has seen them. */

@@ -2,6 +2,7 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
+import { search } from "./direct.js";
 import { check, Rejected } from "./errors.js";
 import { zeroHash, type Header, type Transition } from "./format.js";
 import { flipped, isPayID, isRefusal, isUseOf, payoutOf, RecordChain, recordKey, reused, termsOf, type Order } from "./keyed.js";
@@ -52,6 +53,8 @@ const grounds: (Obstacle | undefined)[] = ["overdraft", "bad_payment", "malforme
 
 export const paidSince = "this key has made another payment meanwhile";
 
+const lostNote: Verdict = { outcome: "in_doubt", reason: "the operators have lost its note, and the chain still has its debit" };
+
 export class Payer {
   constructor(
     private readonly pool: Pool,
@@ -101,17 +104,27 @@ export class Payer {
   async isOnRecord({ id, outcome, number, noteID, ...payment }: Sent): Promise<boolean> {
     const { network, key } = this.pool.login;
     const isIt = (payout: Payout) => (outcome === "saved" ? bytesToHex(payout.note) === noteID : !isPaid(payout));
+    const stands = async (payout: Payout, number: bigint) =>
+      !isPaid(payout) || !(await this.#isLost(parseAddress(payment.to), payout, number));
     if (number !== undefined) {
       const [last] = await this.chain.read(0n);
       if (!last || last.header.number < number) return false;
       const [step = last] = last.header.number > number ? await this.chain.read(number) : [];
-      return openChange(network, key, step).payouts.some(isIt);
+      const payout = openChange(network, key, step).payouts.find(isIt);
+      return payout !== undefined && stands(payout, number);
     }
     const head = await this.chain.head();
     if (head.bound) return true; // the key has since become a desk's, whose own program answers for its ids
     const wanted = payoutOf(network, id, { ...payment, to: parseAddress(payment.to) });
     const payout = (await this.writer.registerAt(head)).payouts.get(bytesToHex(wanted.key));
-    return payout !== undefined && isIt(payout);
+    return payout !== undefined && isIt(payout) && stands(payout, payout.number);
+  }
+
+  /** A recovery can keep a transition, and lose a note that this had delivered. Such a payment is in doubt for good. */
+  async #isLost(payee: Uint8Array, { note }: Payout, number: bigint): Promise<boolean> {
+    if (await search(this.pool, payee, note, number)) return false;
+    const [{ network, key }, [step]] = [this.pool.login, await this.chain.read(number)];
+    return !step || openChange(network, key, step).movements !== undefined; // an earlier release paid through desks, and did not record which
   }
 
   /** Reports whether any device has begun a payment or a direct note under an id. It writes nothing. */
@@ -129,7 +142,12 @@ export class Payer {
     // A transition from before chains recorded their ids is known only by its header.
     if (!payout) return header && (await this.writer.committed(header, head)) ? saved : undefined;
     check(equalBytes(payout.terms, isPaid(payout) ? terms : flipped(terms)), "id_reused", reused);
-    return isPaid(payout) ? { ...saved, noteID: bytesToHex(payout.note), recorded: true } : refusedBefore;
+    if (!isPaid(payout)) return refusedBefore;
+    const found = { ...saved, noteID: bytesToHex(payout.note), recorded: true };
+    return this.#isLost(order.to, payout, payout.number).then(
+      (lost) => (lost ? lostNote : found),
+      (error: unknown) => failed(error, true),
+    );
   }
 
   /** Records that a named id is for this payment, and for no direct note. It returns an outcome that the record has. */

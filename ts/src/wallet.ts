@@ -7,7 +7,7 @@ import { Sender } from "./direct.js";
 import { heldReturns } from "./draft.js";
 import { check } from "./errors.js";
 import { isTaken, partsOf, Tracer, type Fate } from "./fate.js";
-import { History, type Movement, type Statement } from "./history.js";
+import { History, type Movement, type Statement, type StatementEntry } from "./history.js";
 import { Inbox } from "./inbox.js";
 import type { Incoming } from "./incoming.js";
 import { formatAddress, Key } from "./keys.js";
@@ -127,9 +127,17 @@ export class Wallet {
    */
   async payRequest(request: PaymentRequest): Promise<Sent> {
     const { network, key } = this.#pool.login;
-    const [{ entries }, stored] = await Promise.all([this.#history.statement(true), this.sent()]);
-    const refused = [...entries.filter(({ kind }) => kind === "refused"), ...stored.filter(({ outcome }) => outcome === "refused")];
-    return this.pay(idForRequest(network, key, request, new Set(refused.map(({ ref }) => ref))), request);
+    const payNextTry = async (entries: StatementEntry[]) => {
+      const refused = [
+        ...entries.filter(({ kind }) => kind === "refused"),
+        ...(await this.sent()).filter(({ outcome }) => outcome === "refused"),
+      ];
+      return this.pay(idForRequest(network, key, request, new Set(refused.map(({ ref }) => ref))), request);
+    };
+    const { some, whole } = await this.#history.skim();
+    const sent = await payNextTry(some);
+    // That may be an old refusal, from the part of the mailbox that was not read.
+    return sent.outcome === "refused" && !whole ? payNextTry((await this.statement()).entries) : sent;
   }
 
   /** Repeats the `send` or `pay` with this id. */

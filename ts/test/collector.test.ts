@@ -18,28 +18,52 @@ import { left, position, treasury } from "./ledger.js";
 import { Operators, problem, token } from "./operators.js";
 import { alice, bob, home } from "./world.js";
 
-/** Collects pages of one deposit each from a listed sender, about whose key no operator answers. */
-async function collectUnanswered(pages: number) {
+/** Sets up pages of one deposit each from a listed sender, about whose key an operator may answer. No transition gets an answer, though each commits. */
+async function collectorOf(pages: number, answers: boolean, store = memoryStore()) {
   const deposit = { to: alice.address, asset: "USD", amount: 1n, memo: new Uint8Array(), route: noRoute };
   const notes = await Promise.all(Array.from({ length: pages }, () => seal(home, bob, deposit, {})));
-  const [operators, end] = [new Operators(), BigInt(pages)];
-  let questions = 0;
-  operators.fate = () => (questions++, problem(Reason.invalid));
+  const [operators, end, asked] = [new Operators(), BigInt(pages), { questions: 0 }];
+  operators.fate = () => (asked.questions++, answers ? { type: "fate", consumed: false } : problem(Reason.invalid));
   operators.page = ({ next }) => {
-    const runs = [{ position, notes: notes.slice(Number(next), Number(next) + 1) }];
+    const runs = notes.slice(Number(next), Number(next) + 1).map((note) => ({ position, notes: [note] }));
     return { type: "page", runs, cursor: { session: 1n, next: next + 1n, end }, more: next + 1n < end, number: 0n };
   };
   const pool = new Pool({ network: home, token: home.parseToken(token), key: alice, dial: operators.dial }, 60_000);
   const policy = { anyone: false, senders: [bob.address], label: undefined };
-  const writer: Pick<Writer, "inRounds" | "presume" | "draft"> = {
+  const writer: Pick<Writer, "inRounds" | "inTurn" | "presume" | "draft" | "submit" | "committed"> = {
     inRounds: (write) => write(true),
+    inTurn: (write) => write(),
     presume: () => Promise.resolve(emptyHead()),
     draft: (head) => Draft.begin({ network: home, key: alice, policy, ...left(treasury) }, head, emptyRegister()),
+    submit: () => (notes.splice(0), Promise.resolve({ outcome: "in_doubt" })),
+    committed: () => Promise.resolve(true),
   };
-  const collector = new Collector(pool, {} as Chain, writer as Writer, memoryStore(), {} as Inbox, new Opener(home, alice));
-  const collected = await collector.collect().finally(() => pool.close());
-  return { ...collected, questions };
+  const chain = { claim: () => Promise.resolve(emptyHead()) } as Chain;
+  return { pool, asked, collector: new Collector(pool, chain, writer as Writer, store, {} as Inbox, new Opener(home, alice)) };
 }
+
+async function collectUnanswered(pages: number) {
+  const { pool, asked, collector } = await collectorOf(pages, false);
+  const collected = await collector.collect().finally(() => pool.close());
+  return { ...collected, ...asked };
+}
+
+test("what `settle` finds to be consumed is returned by the next collection, and only by that", async (t) => {
+  const { pool, collector } = await collectorOf(1, true);
+  t.after(() => pool.close());
+  const counts = [(await collector.collect()).notes.length];
+  await collector.settle();
+  for (let i = 0; i < 2; i++) counts.push((await collector.collect()).notes.length);
+  assert.deepEqual(counts, [0, 1, 0]);
+});
+
+test("a collection returns the notes that an earlier release has cleared", async (t) => {
+  const [store, note] = [memoryStore(), { noteID: "ab", amount: 5n }];
+  await store.put("untold/ab", note);
+  const { pool, collector } = await collectorOf(0, true, store);
+  t.after(() => pool.close());
+  assert.deepEqual([(await collector.collect()).notes, (await collector.collect()).notes], [[note], []]);
+});
 
 test("a collection that leaves a deposit for want of an answer is not saved", async () => {
   const { outcome, notes } = await collectUnanswered(1);
