@@ -5,8 +5,11 @@ import (
 	"errors"
 
 	"noterelay.example/noterelay/client/internal/layout"
+	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/client/internal/statestore"
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // A desk that has reserved all its idempotency keys reads no record of single ones, and would pay under a message's.
@@ -33,10 +36,8 @@ func (o *Outbox) takeFromDesk(ctx context.Context, id string, all *idRecord) err
 	if record, err := o.client.findRecord(ctx, o.key, id); err != nil || record != nil {
 		return err
 	}
-	if !sharesIDs(all) {
-		if err := o.shareIDs(ctx); err != nil {
-			return err
-		}
+	if err := o.shareIDs(ctx, all); err != nil {
+		return err
 	}
 	used, err := o.client.chainHasID(ctx, o.key, id)
 	if used {
@@ -45,15 +46,53 @@ func (o *Outbox) takeFromDesk(ctx context.Context, id string, all *idRecord) err
 	return err
 }
 
-func (o *Outbox) shareIDs(ctx context.Context) error {
-	switch desk, err := o.client.Presence(ctx, o.key); {
-	case err != nil:
+// shareIDs returns nil once no writer can pay by the record that kept all ids. One may start, and read that, just before it
+// changes. So the change ends by fencing the chain, and a record of its own has every sender finish it until then.
+func (o *Outbox) shareIDs(ctx context.Context, all *idRecord) error {
+	c, side := o.client, keyed.SideKey(o.client.net, o.key, "sharing ids")
+	change, err := c.readRecord(ctx, side)
+	if err != nil || sharesIDs(all) && (change == nil || change.Saved) {
 		return err
-	case desk.Host != "":
+	}
+	if err := o.checkDeskStopped(ctx); err != nil {
+		return err
+	}
+	change, err = c.putRecord(ctx, side, &keyed.Record{})
+	if err != nil {
+		return err
+	}
+	if _, err := c.shareIDs(ctx, o.key, false); err != nil {
+		return err
+	}
+	if err := o.checkDeskStopped(ctx); err != nil { // again, to spare one that has just started
+		return err
+	}
+	if err := c.fence(ctx, o.key); err != nil {
+		return err
+	}
+	_, err = c.decide(ctx, side, change, &keyed.Record{Saved: true})
+	return err
+}
+
+func (o *Outbox) checkDeskStopped(ctx context.Context) error {
+	desk, err := o.client.Presence(ctx, o.key)
+	if desk.Host != "" {
 		return errDeskKeepsIDs
 	}
-	_, err := o.client.shareIDs(ctx, o.key, false)
 	return err
+}
+
+// fence stops each writer that has claimed key's chain. It only just outranks the last, so that none which is still starting gives way.
+func (c *Client) fence(ctx context.Context, key Key) error {
+	custody := key.Custody()
+	for claim := (format.Claim{Counter: custody.FirstCounter() + 1}); ; {
+		_, _, err := link.Do[*wire.Claimed](ctx, c.pool, link.Call{Body: &wire.Claim{Claim: claim}, Key: &key}, nil)
+		rival, declined := errors.AsType[*wire.Problem](err)
+		if !declined || rival.Reason != wire.Fenced || rival.Claim.Counter+1 <= claim.Counter {
+			return err
+		}
+		claim.Counter = rival.Claim.Counter + 1
+	}
 }
 
 // shareIDs has a desk's writers record each key from their next start on, and returns the record that says so.
