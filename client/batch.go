@@ -144,7 +144,7 @@ func (w *Writer) Lookup(id string) (Settlement, error) {
 	if !w.post(func() { w.tellAgain(id, r, func(r writer.Result) { settled <- w.withNotes(id, w.resultOf(r)) }) }) {
 		return Settlement{}, ErrClosed
 	}
-	return w.withForgottenNotes(w.life, id, <-settled), nil
+	return w.settleUnlessLost(id, w.withForgottenNotes(w.life, id, <-settled), nil), nil
 }
 
 var errStillOpen = errors.New("the writer is still working on it")

@@ -57,10 +57,16 @@ func (o *Outbox) Fate(ctx context.Context, id string) (Fate, error) {
 	return legs[0].Fate, nil
 }
 
-// Find is Get that asks the operators too. A direct note that they have lost is in doubt.
-func (o *Outbox) Find(ctx context.Context, id string) (Sent, error) { return o.findAfter(ctx, id, 0) }
+// Find is Get that asks the operators too. A note that they have lost is in doubt.
+func (o *Outbox) Find(ctx context.Context, id string) (Sent, error) {
+	sent, err := o.findAfter(ctx, id, 0)
+	if err != nil || sent.Number == 0 {
+		return sent, err
+	}
+	return o.client.unlessLost(ctx, o.key, sent)
+}
 
-// findAfter is Find for an id that no transition has up to a number.
+// findAfter is Find for an id that no transition has up to a number. It leaves a payment's notes for Trace to look for.
 func (o *Outbox) findAfter(ctx context.Context, id string, after uint64) (Sent, error) {
 	sent, err := o.find(ctx, id, after)
 	if leg := sent.Leg(); !leg.Saved || !leg.Direct() {
@@ -98,9 +104,13 @@ func (o *Outbox) find(ctx context.Context, id string, after uint64) (Sent, error
 
 // Find asks the operators what key sent or paid under id, from any state folder. It may read
 // the key's whole chain. The Sent's To is zero unless the id has one note, and they know its mailbox.
-// They know nothing of a direct note under a key that an Outbox drew: that is ErrUnknownKey.
+// They know nothing of a direct note under a key that an Outbox drew: that is ErrUnknownKey. A note that they have lost is in doubt.
 func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
-	return c.findAfter(ctx, key, id, 0)
+	sent, err := c.findAfter(ctx, key, id, 0)
+	if err != nil {
+		return sent, err
+	}
+	return c.unlessLost(ctx, key, sent)
 }
 
 func (c *Client) findAfter(ctx context.Context, key Key, id string, after uint64) (Sent, error) {

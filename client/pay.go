@@ -19,7 +19,8 @@ import (
 // has paid and refused, so both answers hold in every state folder. A keyed payment that the chain has
 // neither paid nor refused is InDoubt. The error is the Result's. Bad input is ErrInvalid or ErrKeyReused.
 // A new id is invalid if it has anything that cannot be seen, such as a carriage return or a space at its end.
-// A repeat reads the chain, and is InDoubt with ErrAstray if that has lost what the folder has. In an outage it is InDoubt too.
+// A repeat reads the chain, and is InDoubt with ErrAstray if that has lost what the folder has. In an outage it is InDoubt too,
+// and so it is if the operators have lost its note.
 // No Outbox of the key sends money under the same id. For a wallet that costs a second write, unless the id is from NewID.
 // A writer with 131,072 payments or 64 MiB of memos open takes no more, and answers ErrBusy at once.
 //
@@ -99,7 +100,11 @@ func (w *Writer) enqueue(batch []Outgoing, done func(Result)) {
 	tell := func(r writer.Result) {
 		result := w.resultOf(r)
 		result.Ref = batch[0].Ref
-		done(result)
+		if r.Earlier {
+			w.tellUnlessLost(batch, result, done)
+		} else {
+			done(result)
+		}
 	}
 	ended := func(r writer.Result) {
 		if next.Recalled {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -25,13 +26,17 @@ type repeat struct {
 type repeats struct {
 	waiting []repeat
 	pace    *rate.Limiter
+
+	searches  *rate.Limiter // for the notes of those that were saved, outside the loop
+	searching *atomic.Int64
 }
 
 // The reads get one part in so many of the token's rate, or a loop of lookups would leave none for payments.
 const repeatShare = 8
 
 func newRepeats(tokenRate uint32) repeats {
-	return repeats{pace: rate.NewLimiter(max(rate.Limit(tokenRate)/repeatShare, 1), 1)}
+	half := max(int(tokenRate/2), 1) // each takes a search of its own, and a payout file that is run again has very many
+	return repeats{pace: rate.NewLimiter(max(rate.Limit(tokenRate)/repeatShare, 1), 1), searches: rate.NewLimiter(rate.Limit(half), half), searching: new(atomic.Int64)}
 }
 
 // A privateRefusal is the cause of a refusal that no transition holds, so no loss can undo it.

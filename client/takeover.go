@@ -156,7 +156,7 @@ func (w *Writer) inheritedResult(id string, terms *Hash) (writer.Result, bool) {
 
 // payoutResult returns what a committed payout means to a request with these terms, which may be nil. The reason is a refusal's.
 func payoutResult(id string, paid *ledger.PastPayout, terms *Hash, reason string) writer.Result {
-	result := writer.Result{Outcome: writer.Saved, NoteID: paid.Note, Number: paid.Number}
+	result := writer.Result{Outcome: writer.Saved, NoteID: paid.Note, Number: paid.Number, Earlier: true}
 	if paid.Refuses() {
 		result = writer.Result{Outcome: writer.Refused, Cause: closedKey(reason)}
 	}

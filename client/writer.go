@@ -34,7 +34,7 @@ import (
 //	pay.go       taking payments, and the outcomes of earlier ones
 //	orders.go    a wallet's payments from its accounts, which pass the loop by; source.go binds their ids, and ask.go waits for the teller
 //	collect.go   reading a wallet's advices; purse.go is what it knows of them, and clearing.go consumes them
-//	repeat.go    asking the chain before such an outcome is given again; astray.go compares the two
+//	repeat.go    asking the chain before such an outcome is given again; astray.go compares the two, and lost_notes.go looks for the notes
 //	refuse.go    refusing their idempotency keys, for every state folder
 //	reserve.go   keeping their idempotency keys apart from those of direct notes
 //	build.go     the next transition; draft.go and outputs.go have internal/money book it, and sign.go seals it
@@ -337,7 +337,7 @@ func (w *Writer) loop() {
 // finished reports whether the loop may end.
 func (w *Writer) finished() bool {
 	_, storing := w.core.Storing()
-	return w.core.Finished() && len(w.repeats.waiting) == 0 || w.crashed.Load() && !storing
+	return w.core.Finished() && len(w.repeats.waiting) == 0 && w.repeats.searching.Load() == 0 || w.crashed.Load() && !storing
 }
 
 // A watcher waits for a condition of the loop's state, for as long as the chain makes progress.

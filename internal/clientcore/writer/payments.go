@@ -43,6 +43,7 @@ type Result struct {
 	NoteID  format.NoteID // zero if no note was made
 	Number  uint64        // of the transition that holds a saved payment
 	Cause   error         // nil if and only if it is saved
+	Earlier bool          // it was saved before this request, as the host has found
 }
 
 // KeyReused is the result of a payment whose key belongs to another. It leaves the key as it was.

@@ -1,0 +1,48 @@
+package client_test
+
+import (
+	"strings"
+	"testing"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/testnet/try"
+)
+
+// withoutNotes returns a key whose chain records all that another's does, and of whose payments the operators have no note.
+func (w *world) withoutNotes(model client.Key) client.Key {
+	ctx, key := w.t.Context(), client.GenerateKey()
+	var previous client.Hash
+	for number := range try.Value(w.client.Head(ctx, model, model.Address())).Number {
+		x := &format.Transition{Header: format.Header{Partition: key.Address(), Number: number + 1, Previous: previous}}
+		ledger.Record(w.Network, key, x, nil, try.Value(w.client.ChangeAt(ctx, model, x.Number)), format.MaxChange)
+		x.Sign(w.Network, key)
+		try.OK(w.t, w.client.Submit(ctx, key, x))
+		previous = x.Hash(w.Network)
+	}
+	return key
+}
+
+func TestNothingSaysSavedOfAPaymentWhoseNoteIsLost(t *testing.T) {
+	w, ctx, rent := newWorld(t, withWeb), t.Context(), usd(client.GenerateKey(), 7)
+	whole := w.funded(100)
+	expect(t, result(w.open(w.client, whole, client.WriterOptions{}).Pay(ctx, "rent", rent)), client.Saved)
+	for key, want := range map[*client.Key]client.Outcome{&whole: client.Saved, new(w.withoutNotes(whole)): client.InDoubt} {
+		device := w.open(w.client, *key, client.WriterOptions{})
+		for _, r := range []client.Result{
+			result(device.Pay(ctx, "rent", rent)),
+			result(device.Pay(ctx, "rent", rent)), // which the folder now answers
+			try.Value(device.Lookup("rent")).Result,
+			try.Value(w.client.Find(ctx, *key, "rent")).Result,
+			try.Value(w.outbox(w.client, *key).Find(ctx, "rent")).Result,
+		} {
+			if expect(t, r, want).Err != nil && !strings.Contains(r.Err.Error(), "lost its note") {
+				t.Errorf("Go says %v", r.Err)
+			}
+		}
+		if answer := w.newDevice().ask("pay", *key, "rent", rent); answer.Outcome != want.String() {
+			t.Errorf("TypeScript says %+v, want %v", answer, want)
+		}
+	}
+}
