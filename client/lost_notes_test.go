@@ -16,7 +16,11 @@ func (w *world) withoutNotes(model client.Key) client.Key {
 	var previous client.Hash
 	for number := range try.Value(w.client.Head(ctx, model, model.Address())).Number {
 		x := &format.Transition{Header: format.Header{Partition: key.Address(), Number: number + 1, Previous: previous}}
-		ledger.Record(w.Network, key, x, nil, try.Value(w.client.ChangeAt(ctx, model, x.Number)), format.MaxChange)
+		change := try.Value(w.client.ChangeAt(ctx, model, x.Number))
+		for i := range change.Payouts {
+			change.Payouts[i].Note[31]++
+		}
+		ledger.Record(w.Network, key, x, nil, change, format.MaxChange)
 		x.Sign(w.Network, key)
 		try.OK(w.t, w.client.Submit(ctx, key, x))
 		previous = x.Hash(w.Network)

@@ -85,7 +85,8 @@ func TestADeskThatPaysUnderIDsSendsNoMoneyUnderThem(t *testing.T) {
 	expect(t, result(outbox.Send(ctx, "a", usd(bob, 7))), client.Refused, client.ErrInvalid)
 	expect(t, result(outbox.Send(ctx, "a message", usd(bob, 0))), client.Saved)
 	w.expectPaid(bob, 2)
-	w.raceSendAndPay(outbox, running)
+	expect(t, result(running.Pay(ctx, "a message", usd(bob, 7))), client.InDoubt, client.ErrFenced)
+	w.raceSendAndPay(outbox, w.writer(w.client, key, client.WriterOptions{}))
 }
 
 func TestADeskDoesNotPayWhatItsKeySentBeforeItJoined(t *testing.T) {

@@ -235,7 +235,11 @@ func TestTheBrowserClientPaysFromBehindAStuffedMailbox(t *testing.T) {
 	n.fund(n.desk(0), 100)
 	n.transfer("pay", n.desk(0), n.wallet, 100)
 	n.awaitBalance(n.wallet, 100)
-	got := script[struct{ Balance, Bytes int }](n, n.openWalletPage(), "payAndCount", n.wallet, n.desk(1))
+	got := script[struct {
+		Balance, Bytes int
+		Guarded        string
+	}](n, n.openWalletPage(), "payAndCount", n.wallet, n.desk(1))
 	equal(t, "its balance", got.Balance, 99)
 	equal(t, "it has left most of the junk unread", got.Bytes < 10*client.MaxMemo, true)
+	equal(t, "a payment with `seen`", got.Guarded, "saved")
 }

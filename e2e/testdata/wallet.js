@@ -208,8 +208,11 @@
       return socket;
     };
     const wallet = await open(login, { dial });
-    await wallet.pay(undefined, { to: login.to, asset: "USD", amount: 1n }, (await wallet.balance()).number);
-    return { Balance: Number((await wallet.balance()).balances.get("USD")), Bytes };
+    const payment = { to: login.to, asset: "USD", amount: 1n };
+    const { number } = await wallet.balance();
+    await wallet.pay(undefined, payment);
+    const plain = { Balance: Number((await wallet.balance()).balances.get("USD")), Bytes };
+    return { ...plain, Guarded: (await wallet.pay(undefined, payment, number)).outcome }; // which must read on
   }
 
   // Recalls a payment, as a device that has nothing but the key.
