@@ -8,8 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/money"
 )
 
@@ -138,16 +140,23 @@ func (w *Writer) newSource(ctx context.Context, p *Payment, asked time.Time) (ke
 	if err != nil {
 		return keyed.Source{}, err
 	}
-	known, payees, usable := w.wallet.copy(), Hash{}, c.treasuries()
+	known, usable := w.wallet.copy(), c.treasuries()
+	var payees []Hash
 	if len(usable) > 1 && !known.desk {
-		standing, err := c.standing(ctx, p.To, true)
-		if err != nil {
+		if payees, err = c.treasuriesOf(ctx, w.key.Address(), p.To); err != nil {
 			return keyed.Source{}, err
-		} else if slices.Contains(usable, standing.Account) {
-			payees, usable = standing.Account, []Hash{standing.Account}
+		} else if payees != nil {
+			usable = payees
 		}
 	}
-	treasury := known.choose(c, w.key, p, payees)
+	choose := func() Hash {
+		if payees == nil {
+			return known.choose(c, w.key, p, Hash{})
+		}
+		covering := slices.IndexFunc(payees, func(treasury Hash) bool { return known.covers(c, w.key, p, treasury) })
+		return known.choose(c, w.key, p, payees[max(covering, 0)])
+	}
+	treasury := choose()
 	hasNoChoice := known.desk || len(usable) == 1 && known.own.Of(p.Asset).IsZero()
 	if hasNoChoice || !partial && known.covers(c, w.key, p, treasury) {
 		return keyed.NewSource(treasury, c.now()), nil
@@ -157,7 +166,7 @@ func (w *Writer) newSource(ctx context.Context, p *Payment, asked time.Time) (ke
 		return keyed.Source{}, err
 	}
 	known = w.wallet.copy()
-	treasury = known.choose(c, w.key, p, payees)
+	treasury = choose()
 	if treasury != (Hash{}) && !known.covers(c, w.key, p, treasury) {
 		for _, other := range silent {
 			if other != treasury && slices.Contains(usable, other) {
@@ -166,6 +175,26 @@ func (w *Writer) newSource(ctx context.Context, p *Payment, asked time.Time) (ke
 		}
 	}
 	return keyed.NewSource(treasury, c.now()), nil
+}
+
+// treasuriesOf returns the trusted ones of which a payee is a desk or a bank. It takes no other's money.
+func (c *Client) treasuriesOf(ctx context.Context, payer, payee Address) (found []Hash, _ error) {
+	standing, err := c.standing(ctx, payee, true)
+	if err != nil {
+		return nil, err
+	} else if slices.Contains(c.treasuries(), standing.Account) {
+		return []Hash{standing.Account}, nil
+	}
+	for _, treasury := range c.treasuries() {
+		question := &wire.AskStanding{Mailbox: c.homeOf(treasury, payer), Start: true, Towards: &payee}
+		answer, _, err := link.Do[*wire.Standing](ctx, c.pool, link.Call{Body: question}, nil)
+		if err != nil {
+			return nil, err
+		} else if answer.Bank {
+			found = append(found, treasury)
+		}
+	}
+	return found, nil
 }
 
 // lookSince brings the purse up to a time, and reports whether that left some of the mailbox unread.

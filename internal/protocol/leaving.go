@@ -12,6 +12,10 @@ func (c *Core) standing(s *host.Replica, caller host.Caller, call *wire.Call, m 
 		c.reads.Standing(s, caller, token, m)
 		return
 	}
+	if m.Start {
+		c.reads.StandingWithBank(s, caller, token, m.Mailbox, *m.Towards)
+		return
+	}
 	reply := func() {
 		standing := c.chains.Standing(m.Mailbox)
 		if standing.Closed || standing.Leaving != nil {

@@ -1,10 +1,11 @@
 // What a wallet has: its own balance, and its account in each trusted treasury. To read those takes no transition.
+import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
 import { post } from "./direct.js";
 import { convert, duesIn, followDues } from "./earlier/shares.js";
 import { isOfAccount, zeroHash } from "./format.js";
-import { lineOf, standingsAt } from "./heirs.js";
+import { isBankAt, lineOf, standingsAt } from "./heirs.js";
 import type { Order } from "./keyed.js";
 import { formatAddress } from "./keys.js";
 import type { Balances, Head } from "./ledger.js";
@@ -112,18 +113,20 @@ export class Accounts {
     if (all.length === 0 || amount === 0n) return zeroHash;
     let only = onlyOf(all);
     if (only) return only;
-    const [look, payee] = await Promise.all([this.look(true), standingsAt(this.pool)(to)]);
-    const usable = all.includes(bytesToHex(payee.account)) ? [bytesToHex(payee.account)] : all;
+    const [look, payees] = await Promise.all([this.look(true), this.#treasuriesOf(to, all)]);
+    const usable = payees.length > 0 ? payees.filter((treasury) => all.includes(treasury)) : all;
     only = onlyOf(usable);
     if (only) return only;
 
     const pick = ({ books, edits }: Trial) => {
-      const treasury = books.choose(payee.account, asset, amount);
-      const [view, own = 0n] = [books.view(treasury), books.balances.get(asset)];
-      const held = view.balances.get(asset) ?? 0n;
+      const heldIn = (treasury: Uint8Array) => books.view(treasury).balances.get(asset) ?? 0n;
+      const covers = (treasury: Uint8Array) => !books.view(treasury).stale && heldIn(treasury) >= amount;
+      const takes = payees.map(hexToBytes);
+      const treasury = books.choose(takes.find(covers) ?? takes[0] ?? zeroHash, asset, amount);
+      const [held, own = 0n] = [heldIn(treasury), books.balances.get(asset)];
       // A bank's overdraft must not depend on a teller.
       const isOwn = treasury === zeroHash || (own > 0n && held === 0n && duesIn(edits).length === 0);
-      return isOwn ? { treasury: zeroHash, covers: own >= amount } : { treasury, covers: !view.stale && held >= amount };
+      return isOwn ? { treasury: zeroHash, covers: own >= amount } : { treasury, covers: covers(treasury) };
     };
     const known = look.whole && pick(await this.#booksAt(look));
     if (known && known.covers) return known.treasury;
@@ -132,6 +135,16 @@ export class Accounts {
     const mayHaveIt = (other: string) => other !== bytesToHex(treasury) && usable.includes(other);
     if (treasury !== zeroHash && !covers && stated.silent.some(mayHaveIt)) throw new TellerSilent();
     return treasury;
+  }
+
+  /** Returns the treasuries of which a payee is a desk or a bank. It takes no other's money. */
+  async #treasuriesOf(payee: Uint8Array, trusted: string[]): Promise<string[]> {
+    const [{ network, key }, { account }] = [this.pool.login, await standingsAt(this.pool)(payee)];
+    const desks = equalBytes(account, zeroHash) ? [] : [bytesToHex(account)];
+    if (trusted.length < 2 || trusted.includes(bytesToHex(account))) return desks;
+    const homes = trusted.map((treasury) => network.homeOf(key.address, hexToBytes(treasury)));
+    const serves = await Promise.all(homes.map(async (home) => home && isBankAt(this.pool, home, payee)));
+    return serves.some(Boolean) ? trusted.filter((_, i) => serves[i]) : desks;
   }
 
   /** A teller omits its advices while the mailbox is full. Once there is room, this has it state the account, and does not wait for that. */

@@ -12,7 +12,11 @@ export type AskStanding = (address: Uint8Array) => Promise<ReplyOf<"standing">>;
 export const standingsAt =
   (pool: Pool): AskStanding =>
   (mailbox) =>
-    ask(pool, { type: "askStanding", mailbox, fresh: true }, "standing", (reply) => reply);
+    ask(pool, { type: "askStanding", mailbox, ofBank: undefined }, "standing", (reply) => reply);
+
+/** Asks whether a payee is a bank of the treasury that a teller or a desk is in. */
+export const isBankAt = (pool: Pool, member: Uint8Array, payee: Uint8Array): Promise<boolean> =>
+  ask(pool, { type: "askStanding", mailbox: member, ofBank: payee }, "standing", ({ bank = false }) => bank);
 
 /** The heirs that follow from a desk, and whether they end in one that is open, which may be that desk itself. */
 export interface Line {

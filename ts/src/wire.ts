@@ -1,5 +1,5 @@
 // The client protocol's messages, as docs/internals/encoding.md lists them.
-import { bool, fixed, list, option, struct, text, u16, u32, u64, u8, union, type Codec, type Of } from "./codec.js";
+import { bool, fixed, list, mapped, option, struct, text, u16, u32, u64, u8, union, type Codec, type Of } from "./codec.js";
 import * as f from "./format.js";
 import type { Key } from "./keys.js";
 import { Handovers } from "./seats.js";
@@ -15,6 +15,21 @@ export const awaitMs = 1000;
 
 const Cursor = struct({ session: u64, next: u64, end: u64 });
 
+/** The flags of an `askStanding`. It always wants a fresh answer, and may ask whether an address is a bank of the chain's account. */
+const BankQuestion: Codec<Uint8Array | undefined> = {
+  write(out, payee) {
+    u8.write(out, payee ? 7 : 1);
+    if (payee) f.Address.write(out, payee);
+  },
+  read: (input) => (u8.read(input) & 2 ? f.Address.read(input) : undefined),
+};
+
+const Standing = mapped(
+  struct({ account: f.Hash, flags: u8, leaving: option(struct({ heir: option(f.Address) })) }),
+  ({ flags, ...standing }) => ({ ...standing, closed: (flags & 1) > 0, ...((flags & 16) > 0 && { bank: true }) }),
+  ({ closed, bank, ...standing }) => ({ ...standing, flags: Number(closed) + (bank ? 16 : 0) }),
+);
+
 const Request = union({
   ping: struct({}),
   send: struct({ notes: list(f.Note, 4096) }),
@@ -27,7 +42,7 @@ const Request = union({
   status: struct({}),
   readKept: struct({}), // A wallet never asks for this. It keeps the tags in step.
   follow: struct({ redirects: bool }),
-  askStanding: struct({ mailbox: f.Address, fresh: bool }),
+  askStanding: struct({ mailbox: f.Address, ofBank: BankQuestion }),
   search: struct({ address: f.Address, note: f.NoteID, number: u64 }),
   await: struct({ mailbox: f.Address, ticket: fixed(4) }),
 });
@@ -68,7 +83,7 @@ const Reply = union({
   redirect: struct({}),
   keptPage: struct({}),
   handovers: struct({ handovers: Handovers }),
-  standing: struct({ account: f.Hash, closed: bool, leaving: option(struct({ heir: option(f.Address) })) }),
+  standing: Standing,
   grant: struct({
     windows: struct({ notes: u32, read: u32 }),
     queuedMs: struct({ notes: u16, read: u16, chain: u16 }),

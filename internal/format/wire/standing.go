@@ -14,13 +14,14 @@ type Standing struct {
 	Sending  bool            // an output or a bounce of it may still be on its way to AskStanding.Towards
 	Bouncing bool            // a bounce may
 	Young    bool            // as its first transition states, if AskStanding.Start asks
+	Bank     bool            // AskStanding.Towards is a bank of its account, if AskStanding.Start asks
 	Leaving  *format.Leaving // as its last transition states
 }
 
 // Code implements codec.Value.
 func (m *Standing) Code(c *codec.Coder) {
 	m.Account.Code(c)
-	codeFlags(c, &m.Closed, &m.Sending, &m.Bouncing, &m.Young)
+	codeFlags(c, &m.Closed, &m.Sending, &m.Bouncing, &m.Young, &m.Bank)
 	codec.Option(c, &m.Leaving)
 }
 
@@ -28,7 +29,7 @@ func (m *Standing) Code(c *codec.Coder) {
 type AskStanding struct {
 	Mailbox format.Address
 	Fresh   bool // as a majority has it. Otherwise the answer for an open chain comes at once, and may be stale.
-	Start   bool // asks for Standing.Young, unless Towards is set. That answer is always fresh.
+	Start   bool // asks for Standing.Young, or with Towards for Standing.Bank alone. That answer is always fresh.
 	// Towards asks for Standing.Sending, which is told only of a chain that is leaving or closed, or to its own key. That answer is always fresh.
 	Towards *format.Address
 }

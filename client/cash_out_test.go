@@ -1,0 +1,21 @@
+package client_test
+
+import (
+	"testing"
+
+	"noterelay.example/noterelay/client"
+)
+
+func TestACashOutComesFromTheTreasuryThatItsBankServes(t *testing.T) {
+	w, wallet, bank := newWorld(t, withWeb), client.GenerateKey(), client.GenerateKey()
+	richer, served := found(w, 1, 1), found(w, 2, 1)
+	served.nameBank(bank)
+	w.Network.Trusted = append(w.Network.Trusted, richer.account.ID(w.Network))
+	w.pay(richer.desks[0], usd(wallet, 500))
+	w.pay(served.desks[0], usd(wallet, 300))
+	w.awaitUSD(wallet, 800)
+	w.pay(wallet, usd(bank, 200))
+	w.expectBalance(served.tellers[0], 100)
+	w.newDevice().call("pay", wallet, "rest", usd(bank, 100))
+	w.expectBalance(served.tellers[0], 0)
+}

@@ -1,0 +1,27 @@
+package read
+
+import (
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/host"
+)
+
+// StandingWithBank replies with a member's standing, and whether a payee is one of its account's banks.
+// A wallet may not read the roster, and must cash out from the treasury that the bank serves.
+func (rs *Reads) StandingWithBank(s *host.Replica, caller host.Caller, token format.TokenID, member, payee format.Address) {
+	rs.chains.Barrier(s, member, rs.orDecline(s, caller, rs.metered(caller, token, func() {
+		standing, account := rs.chains.Standing(member), rs.chains.Account(s, member)
+		if account == nil {
+			rs.h.Reply(caller, standing)
+			return
+		}
+		rs.latest(account.ID(rs.h.Net), func(answer *wire.Roster) {
+			if answer.Problem != nil {
+				rs.h.ReplyNow(caller, answer.Problem)
+				return
+			}
+			standing.Bank = account.Newer(answer.Account).IsBank(payee)
+			rs.h.Reply(caller, standing)
+		})
+	})))
+}
