@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"noterelay.example/noterelay/client"
@@ -112,7 +113,15 @@ func TestAFormerBankIsNotCreditedOrPaidButCanReturnAPayout(t *testing.T) {
 	tr.refuses(desk, usd(tr.bank, 1), slip.FormerBank)
 
 	tr.receiveWith(tr.bank, turnDown, 2)
-	tr.awaitUSD(wallet, 50)
+	home := tr.tellerWriters[slices.IndexFunc(tr.tellers, func(k client.Key) bool { return k.Address() == tr.home(wallet).Address() })]
+	tr.eventually("the return is in suspense", func() bool { return len(try.Value(home.SuspenseEntries())) == 1 })
+	tr.expectBalance(wallet, 30)
+	try.Value(home.Settle(t.Context(), try.Value(home.SuspenseEntries())[0].ID, client.Decision{To: client.ToWallet, Wallet: new(wallet.Address()), Amount: 15}))
+	try.Value(home.Settle(t.Context(), try.Value(home.SuspenseEntries())[0].ID, client.Decision{To: client.Dismissed}))
+	tr.awaitUSD(wallet, 45)
 	tr.expectBalance(desk, deposit-50)
-	tr.expectBalance(tr.home(wallet), 50)
+	tr.expectBalance(tr.home(wallet), 45)
+	if left := try.Value(home.SuspenseEntries()); len(left) > 0 {
+		t.Errorf("%+v is still in suspense", left)
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/money"
 )
 
 // A desk that holds nothing and owes nobody may still get a payment or a return back. So it names an heir by itself as it
@@ -18,8 +19,12 @@ const adviceHandOver = "payments may yet come back to this desk, or to one that 
 
 // planBequest returns the records that a desk must leave to an heir, and that heir, or ErrStranded if it takes a hand-over.
 func (w *Writer) planBequest(ctx context.Context, named *Address) (records []string, heir *Address, err error) {
-	records, err = w.firstKeys(slip.MaxEstate, ledger.OutputKeyPrefix, ledger.PaidOutPrefix)
+	tables := []string{ledger.OutputKeyPrefix, ledger.PaidOutPrefix}
 	handedTo, handedErr := w.lastHandedTo()
+	if handedTo == nil {
+		tables = append(tables, money.CopiedTables...)
+	}
+	records, err = w.firstKeys(slip.MaxEstate, tables...)
 	account, accountErr := w.client.joinedAccount(ctx, w.key)
 	switch err := errors.Join(err, handedErr, accountErr); {
 	case err != nil, len(records) == 0 && (handedTo != nil || account == nil):

@@ -69,6 +69,9 @@ func (w *Writer) handOver(ctx context.Context, heir Address) error {
 	}
 	err := w.handBalances(ctx, heir)
 	if err == nil {
+		err = w.handCopies(ctx, heir)
+	}
+	if err == nil {
 		err = w.handEstate(ctx, heir)
 	}
 	if err != nil {
@@ -227,6 +230,24 @@ var estateTables = append([]string{upgrade.SuspensePrefix}, money.EstateTables..
 
 // recordsInEstate keeps both desks' transitions small enough for operators that are short of space.
 const recordsInEstate = 100
+
+// handCopies comes before handEstate, without which the desk cannot leave. A repeat does no harm.
+func (w *Writer) handCopies(ctx context.Context, heir Address) error {
+	if rest, err := w.firstKeys(1, estateTables...); err != nil || len(rest) == 0 {
+		return err
+	}
+	keys, err := w.firstKeys(math.MaxInt, money.CopiedTables...)
+	if err != nil {
+		return err
+	}
+	for part := range slices.Chunk(keys, recordsInEstate) {
+		verdict, err := w.commitStep(ctx, func(d *draft) money.Verdict { return d.Bequeath(heir, part, 0) })
+		if err != nil || verdict.Outcome == money.Refused {
+			return cmp.Or(err, error(verdict.Reason))
+		}
+	}
+	return nil
+}
 
 // handEstate sends those tables to the heir.
 func (w *Writer) handEstate(ctx context.Context, heir Address) error {

@@ -3,14 +3,19 @@ package money
 import (
 	"slices"
 	"strconv"
+	"strings"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/slip"
 )
 
 // EstateTables are those that a desk hands to its heir.
-var EstateTables = []string{ledger.OutputKeyPrefix, ledger.OwedPrefix, ledger.PaidOutPrefix, SuspenseTable}
+var EstateTables = []string{ledger.OutputKeyPrefix, ledger.OwedPrefix, ledger.PaidOutPrefix, SuspenseTable, DisputedTable}
+
+// CopiedTables are those that the heir gets a copy of, since a return may reach either desk.
+var CopiedTables = []string{SettledTable}
 
 // maxHandedRecord is more than any true record takes. A thief's longer ones must not make the note too long.
 const maxHandedRecord = 512
@@ -102,6 +107,14 @@ func (d *Draft) inherit(stamp *format.Stamp, estate *slip.Estate) Verdict {
 	}
 	for _, paid := range estate.Payouts {
 		d.add(ledger.PaidOutPrefix+paid.Key, amount(paid.Sum))
+	}
+	for _, record := range estate.Records {
+		var handed disputes
+		if strings.HasPrefix(record.Key, SettledTable) && len(record.Value) == len(slip.Wallet{}) {
+			d.set(record.Key, record.Value)
+		} else if strings.HasPrefix(record.Key, DisputedTable) && codec.Decode(record.Value, &handed) == nil {
+			d.addDisputes(record.Key, handed...)
+		}
 	}
 	for _, left := range estate.Keys {
 		d.set(ledger.OutputKeyKey(left.Desk), left.Key[:])

@@ -71,6 +71,9 @@ func (d *Draft) returned(note *Note, r *slip.Return) Verdict {
 // undoPayout credits a payout that has come back. A desk does not take an outsider's word that it was
 // a wallet's, or a bank could move all that the desk has paid it to one.
 func (d *Draft) undoPayout(note *Note, r *slip.Return) Verdict {
+	if d.facts.hasRemoved(note, r) {
+		return d.suspendDisputed(r)
+	}
 	if f := d.facts; f.Account != nil && !f.isTeller() && r.Payer != r.By && !note.Tagged {
 		return d.suspend(slip.WalletOf(r.Payer), r.Asset, amountOf(&r.Payment), slip.PayerUnproved)
 	}
@@ -106,13 +109,25 @@ func (d *Draft) awaitEstate(desk format.Address) {
 	}
 }
 
+// ownerOf returns whose money a payment was, and whether it was paid out of suspense, here or by a desk whose heir this is.
+func (d *Draft) ownerOf(r *slip.Return) (owner slip.Wallet, settled bool) {
+	if r.Payer == r.By && !d.facts.isTeller() {
+		d.awaitEstate(r.By)
+	}
+	if owner, settled = load[slip.Wallet](d, settledKey(r.Ref)); settled && r.Payer == r.By {
+		return owner, true
+	}
+	return slip.WalletOf(r.Payer), false
+}
+
 // undoPayment credits money that has come back to the books that it was taken from.
 func (d *Draft) undoPayment(r *slip.Return) Verdict {
 	f, payer, sum := d.facts, slip.WalletOf(r.Payer), amountOf(&r.Payment)
-	owner, settled := load[slip.Wallet](d, settledKey(r.Ref))
+	owner, settled := d.ownerOf(r)
+	d.undoRefund(r)
 	credited := true
 	switch {
-	case settled && r.Payer == f.Self:
+	case settled:
 		return d.suspend(owner, r.Asset, sum, r.Reason)
 	case f.isTeller():
 		advice := slip.Advice{Event: slip.Returned, Ref: r.Ref, Party: r.Payee, Asset: r.Asset, Amount: ledger.Sum(sum), Why: r.Why}

@@ -35,21 +35,45 @@ func (s *Sale) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Amount)
 }
 
-// saleKey holds a Sale, or from 1 on the total after so many refunds.
-func saleKey(reference string, refunds int) string {
+// A saleName stands for a reference.
+type saleName [16]byte
+
+func nameOf(reference string) saleName {
 	digest := sha256.Sum256([]byte(reference))
-	return SaleTable + string(append(digest[:16], byte(refunds)))
+	return saleName(digest[:])
+}
+
+// key holds a Sale, or from 1 on its total after so many refunds, and returns of those.
+func (n saleName) key(totals int) string { return SaleTable + string(append(n[:], byte(totals))) }
+
+// A refund says which sale a payment was counted for.
+type refund struct {
+	sale   saleName
+	amount uint64
+}
+
+func (r *refund) Code(c *codec.Coder) {
+	c.Fixed(r.sale[:])
+	codec.Uint(c, &r.amount)
+}
+
+// refundKeys returns the keys of a refund, and of the mark that it has come back. No total's ends so.
+func refundKeys(ref slip.Ref) (made, back string) {
+	return saleName(ref).key(255), saleName(ref).key(254)
 }
 
 // acceptTransfer is accept for a payment, which may be that of a request. Each reference is credited once.
 func (d *Draft) acceptTransfer(note *Note, t *slip.Transfer) slip.Why {
-	switch f := d.facts; {
-	case f.Recovered && f.OutputKey != f.SignerKey && till.Answers(f.OutputKey, &t.Payment, note.Enclosed):
+	f := d.facts
+	asked := till.Answers(f.SignerKey, &t.Payment, note.Enclosed)
+	// Only a wallet's Ref shows that it is a request's. This key cannot check the tags of those before it.
+	switch fromWallet := f.isColleague(note.Stamp) && f.Account.IsTeller(note.From) && t.Payer != note.From; {
+	case !asked && fromWallet && f.OutputKey != f.SignerKey && till.IsRequest(t.Ref):
 		return slip.Why{Reason: slip.TurnedDown, Words: "the shop has replaced the key that made the request: ask for a new one"}
-	case !f.isColleague(note.Stamp) || !till.Answers(f.SignerKey, &t.Payment, note.Enclosed):
+	case !f.isColleague(note.Stamp) || !asked:
 		return d.accept(note, t.Asset, t.Amount)
 	}
-	key := saleKey(string(note.Enclosed), 0)
+	key := nameOf(string(note.Enclosed)).key(0)
 	if d.get(key) != nil {
 		return slip.Why{Reason: slip.AlreadyPaid}
 	}
@@ -61,14 +85,30 @@ func (d *Draft) acceptTransfer(note *Note, t *slip.Transfer) slip.Why {
 }
 
 // Sale returns the payment of a reference, if it has one.
-func (d *Draft) Sale(reference string) (sale Sale, paid bool) {
-	sale, paid = load[Sale](d, saleKey(reference, 0))
-	for paid && sale.Refunds < MaxRefunds {
-		total, found := load[ledger.Sum](d, saleKey(reference, sale.Refunds+1))
+func (d *Draft) Sale(reference string) (_ Sale, paid bool) {
+	sale, paid := d.sale(nameOf(reference))
+	return sale.Sale, paid
+}
+
+// A tallied is a Sale, with how many totals it has, and how many refunds were ever made of it.
+type tallied struct {
+	Sale
+	totals, made int
+}
+
+func (d *Draft) sale(name saleName) (sale tallied, paid bool) {
+	sale.Sale, paid = load[Sale](d, name.key(0))
+	for paid && sale.totals < 2*MaxRefunds {
+		total, found := load[ledger.Sum](d, name.key(sale.totals+1))
 		if !found {
 			break
 		}
-		sale.Refunded, sale.Refunds = min(total.Lo, sale.Amount), sale.Refunds+1
+		if total.Lo < sale.Refunded {
+			sale.Refunds--
+		} else {
+			sale.Refunds, sale.made = sale.Refunds+1, sale.made+1
+		}
+		sale.Refunded, sale.totals = min(total.Lo, sale.Amount), sale.totals+1
 	}
 	return sale, paid
 }
@@ -78,15 +118,33 @@ func (d *Draft) countRefund(p *Payment) slip.Reason {
 	if p.Refunds == "" {
 		return slip.None
 	}
-	sale, paid := d.Sale(p.Refunds)
+	sale, paid := d.sale(nameOf(p.Refunds))
 	switch {
 	case !paid || p.To != sale.Payer || p.Asset != sale.Asset:
 		return slip.NoSuchSale
 	case p.Amount > sale.Amount-sale.Refunded:
 		return slip.OverRefund
-	case sale.Refunds == MaxRefunds:
+	case sale.made >= MaxRefunds:
 		return slip.ManyRefunds
 	}
-	d.put(saleKey(p.Refunds, sale.Refunds+1), &ledger.Sum{Lo: sale.Refunded + p.Amount})
+	made, _ := refundKeys(p.Ref)
+	d.put(made, &refund{nameOf(p.Refunds), p.Amount})
+	d.put(nameOf(p.Refunds).key(sale.totals+1), &ledger.Sum{Lo: sale.Refunded + p.Amount})
 	return slip.None
+}
+
+// undoRefund takes a payment that has come back off its sale's total, if it was a refund.
+func (d *Draft) undoRefund(r *slip.Return) {
+	if f := d.facts; f.Account == nil || f.isTeller() || r.Payer != f.Self {
+		return
+	}
+	made, back := refundKeys(r.Ref)
+	counted, found := load[refund](d, made)
+	if !found || counted.amount != r.Amount || d.get(back) != nil {
+		return
+	}
+	if sale, _ := d.sale(counted.sale); sale.Payer == r.Payee && sale.Asset == r.Asset && sale.Refunded >= r.Amount {
+		d.set(back, []byte{1})
+		d.put(counted.sale.key(sale.totals+1), &ledger.Sum{Lo: sale.Refunded - r.Amount})
+	}
 }

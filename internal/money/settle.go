@@ -11,7 +11,7 @@ type Settlement struct {
 	To     format.Address // a key's own address stands for its balance
 	Ref    slip.Ref       // which must be new, as a Payment's is
 	Amount uint64
-	// WrittenOff is a further amount, which its owner, a bank, has settled outside. It counts as paid out.
+	// WrittenOff is a further amount, which a bank has settled outside: its owner, or a removed one that returned it. It counts as paid out.
 	WrittenOff uint64
 }
 
@@ -25,9 +25,14 @@ func (d *Draft) Settle(key string, s Settlement) Verdict {
 		if !ok || key[:1] != SuspenseTable || !d.take(key, amount{Lo: s.Amount}) || !d.take(key, amount{Lo: s.WrittenOff}) {
 			return slip.LowBalance
 		}
-		if s.WrittenOff > 0 {
+		if bank := d.facts.bankOf(held.Owner); bank == (format.Address{}) || s.WrittenOff == 0 {
+			if !d.settleDisputes(key, held.Asset, amount{Lo: s.WrittenOff}) {
+				return slip.LowBalance
+			}
+		} else {
+			d.settleDisputes(key, held.Asset, amount{})
 			d.add(WrittenOffKey(held.Owner, held.Asset), amount{Lo: s.WrittenOff})
-			d.flow(PaidOut, d.facts.bankOf(held.Owner), 0, held.Asset, amount{Lo: s.WrittenOff})
+			d.flow(PaidOut, bank, 0, held.Asset, amount{Lo: s.WrittenOff})
 		}
 		p := slip.Payment{Payer: d.facts.Self, Payee: s.To, Ref: s.Ref, Asset: held.Asset, Amount: s.Amount}
 		switch keeps := s.To == d.facts.Self && !d.facts.isTeller(); {

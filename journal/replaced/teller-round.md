@@ -6,3 +6,4 @@
 | `TestATellersLiveRecordsDoNotGrowWithItsOrders` | A teller has one more record, `"G"`, whatever its orders. | The same count of all others. |
 | The economy's "wrong close" | A desk that joined late may be the heir to which an earlier release's note bounces. That is an opening position, as closing.md says. Seeds 98 and 242 reached it once recalls went otherwise. | Only such an heir may have one, and it must still stand still. |
 | `TestRecallSaysWhyNothingMoves`, `TestTheWalletPageTakesBackWhatNobodyHasCollected` | They waited for a payment by the payee's `inbox`, which now claims it. | They wait by the payer's `fate`, and check the same. |
+| `TestAFormerBankIsNotCreditedOrPaidButCanReturnAPayout` | It had a removed bank's return credited at once. | The return waits in suspense. A part is settled to the wallet, and the rest dismissed. |

@@ -23,6 +23,7 @@ export type Recallable = Pick<Sent, "to" | "treasury" | "ref">;
 /** These say that the credit is undone, and its money is back or on its way. */
 export const undone: number[] = [reasons.recalled, reasons.payeeIsDesk];
 const obstacles: Record<number, Obstacle> = { [reasons.claimed]: "claimed", [reasons.tooSoon]: "too_soon", [reasons.payeeFull]: "busy" };
+const denied = (reason: number): Verdict => ({ outcome: "refused", reason: reasonText(reason), obstacle: obstacles[reason] ?? "claimed" });
 const notFromAccount = "only a payment from an account at a teller can be recalled, and this id has made none";
 
 export class Recaller {
@@ -46,6 +47,10 @@ export class Recaller {
           (entry) => entry.kind === "refunded" && entry.treasury === treasury && entry.ref === ref,
         );
       if (await isBack()) return saved;
+      // Another home sees this wallet's clock only in a question.
+      const home = network.homeOf(slip.payee, hexToBytes(treasury ?? "")) ?? teller;
+      if (!equalBytes(home, teller) && (await this.tellers.question(home, slip.payee, slip.ref)) === reasons.tooSoon)
+        return denied(reasons.tooSoon);
 
       const earlier = await this.#denials(slip.ref);
       let note = await sealSlip(network, key, teller, slip);
@@ -64,9 +69,7 @@ export class Recaller {
           await post(this.pool, note);
         }
         if (reason === undefined) continue;
-        return undone.includes(reason)
-          ? saved
-          : { outcome: "refused", reason: reasonText(reason), obstacle: obstacles[reason] ?? "claimed" };
+        return undone.includes(reason) ? saved : denied(reason);
       }
       throw new TellerSilent();
     } catch (error) {

@@ -8,8 +8,10 @@ import { checkPage, type Sealed } from "./mailbox.js";
 import { Opener, type Waiting } from "./opening.js";
 import type { Pool } from "./pool.js";
 import { ask, TellerSilent, Unanswered } from "./request.js";
+import { reasons } from "./slips/reasons.js";
 import { isSlip, sealSlip } from "./slips/sealing.js";
 import type { Slip, SlipOf } from "./slips/slip.js";
+import { newRef } from "./slips/source.js";
 
 export interface Errand {
   teller: Uint8Array;
@@ -76,6 +78,15 @@ export class Tellers {
       throw error instanceof Unanswered ? new Unanswered(error.message, true, error.problem) : error;
     }
     throw new TellerSilent();
+  }
+
+  /** Returns the reason that a recall of this wallet's payment would come to at the payee's home. It changes nothing. */
+  async question(teller: Uint8Array, payee: Uint8Array, ref: Uint8Array): Promise<number> {
+    const asked = newRef();
+    const question = { type: "question", payer: this.pool.login.key.address, payee, ref, asked } as const;
+    const isAnswer = (slip: Slip) => slip.type === "denial" && equalBytes(slip.ref, asked);
+    const { slip } = await this.ask({ teller, slip: question, ref: asked, isAnswer });
+    return slip?.type === "denial" ? slip.reason : reasons.none;
   }
 
   /** A full mailbox gets no advice. So this repeats an order, and has the verdict sent to a key that it draws for that. */

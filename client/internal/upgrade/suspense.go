@@ -43,6 +43,7 @@ const (
 	Unreadable Cause = "unreadable" // a bounce that cannot be opened
 	Overflow   Cause = "overflow"   // returns that found no room
 	Bank       Cause = "bank"       // a debt to a key that is now a bank
+	Disputed   Cause = "disputed"   // the return of a payout by a key that was removed
 	Unplaced   Cause = "unplaced"   // money that can be neither credited nor sent back
 )
 
@@ -56,6 +57,7 @@ var explanations = map[Cause]string{
 	Unreadable: "A payment of an earlier release came back from a desk that has left. Only the state folder that paid it has its amount.",
 	Bank:       "The desk owed this to a key that is now a bank, and no record says whether that has settled it outside. If it has, dismiss this. Otherwise settle it to the bank, as to a wallet.",
 	Unplaced:   "This money could be neither credited nor sent back: its owner has left with no heir or holds too many assets, or only a bank says whose it is.",
+	Disputed:   "A bank or a listed sender that was removed has returned this payout, and its key may be a thief's. If the payout was settled outside, dismiss this. Otherwise settle it to its owner.",
 	Overflow:   "More returns came than the list takes from one party, or from strangers. The desk's statement has each.",
 }
 
@@ -65,7 +67,7 @@ type Entry struct {
 	ID    string         `json:"id"`
 	Cause Cause          `json:"cause"`
 	Party format.Address `json:"party,omitzero"` // who was paid
-	// Owner is how the address begins whose money an entry of the cause Bank or Unplaced is. Party is then that address, if the roster has it.
+	// Owner is how the address begins whose money an entry of the cause Bank, Disputed or Unplaced is. Party is then that address, if the roster has it.
 	Owner string `json:"owner,omitempty"`
 	// Asset and Amount are empty if nothing says how much it is.
 	Asset  string `json:"asset"`
@@ -202,7 +204,7 @@ func (e *Entry) vouched() uint64 {
 }
 
 // IsSum reports an entry that stands for a record of money.SuspenseTable.
-func (e *Entry) IsSum() bool { return e.Cause == Bank || e.Cause == Unplaced }
+func (e *Entry) IsSum() bool { return e.Cause == Bank || e.Cause == Unplaced || e.Cause == Disputed }
 
 // takeNoDebt takes an amount from what a party was paid without a debt, if that covers it.
 func takeNoDebt(b Books, party format.Address, asset string, amount uint64) bool {

@@ -46,12 +46,18 @@ func EntryAt(get func(key string) []byte, account *format.Account, key string) (
 			}
 		}
 	}
+	disputed, by := money.Disputed(get(money.DisputedKey(key)))
 	if account.EverBank(e.Party) {
 		e.Cause = Bank
+	} else if disputed.Cmp(sum) >= 0 {
+		e.Cause = Disputed
 	}
 	// The count tells it from a like sum that was settled before.
 	digest := sha256.Sum256(slices.Concat([]byte(key), get(key), get(settlementsKey(key))))
 	e.ID, e.Why = hex.EncodeToString(digest[:8]), explanations[e.Cause]
+	if by != nil {
+		e.Why += fmt.Sprintf(" Removed keys have returned %v of it: %v.", disputed, by)
+	}
 	return e, nil
 }
 
@@ -69,7 +75,7 @@ func (s Decision) completeForSum(e Entry) (Decision, error) {
 		return s, errors.New("this entry is real money, so it cannot be dismissed: settle it to the balance or to a wallet")
 	case e.Cause == Bank && s.To == ToWallet:
 		s.Wallet = cmp.Or(s.Wallet, &e.Party)
-	case e.Cause == Unplaced && s.To == ToWallet && s.Wallet == nil:
+	case e.IsSum() && s.To == ToWallet && s.Wallet == nil:
 		return s, fmt.Errorf("give the wallet. The owner's address begins with %s", e.Owner)
 	}
 	return s, nil
@@ -78,7 +84,7 @@ func (s Decision) completeForSum(e Entry) (Decision, error) {
 // SettleSum is Settle for such an entry, and makes its payment too. The rest of a bank's is written off, and any other rest stays.
 func SettleSum(d *money.Draft, self format.Address, key string, e Entry, s Decision, ref slip.Ref) money.Verdict {
 	settlement := money.Settlement{To: *cmp.Or(s.Wallet, &self), Ref: ref, Amount: s.Amount}
-	if e.Cause == Bank {
+	if e.Cause == Bank || s.To == Dismissed {
 		settlement.WrittenOff = e.Amount - s.Amount
 	}
 	verdict := d.Settle(key, settlement)

@@ -45,6 +45,8 @@ type Sale struct {
 	Asset     string         `json:"asset,omitempty"`
 	Amount    uint64         `json:"amount,string"`
 	Refunded  uint64         `json:"refunded,string"`
+	// AskAlso has, if it is not paid, the desks whose heir this one is. A sale of theirs may have the same reference.
+	AskAlso []client.Address `json:"ask_also,omitempty"`
 }
 
 // A Refund is the body of a call that pays a sale back. With no amount it is of the whole price.
@@ -122,9 +124,10 @@ func (t LocalTill) Request(ctx context.Context, ask Ask) (Asked, error) {
 func (t LocalTill) Sale(ctx context.Context, reference string) (Sale, error) {
 	sale, err := t.Writer.Sale(ctx, reference)
 	if errors.Is(err, client.ErrNotPaid) {
-		return Sale{Reference: reference}, nil
+		leavers, err := t.Writer.InheritedFrom()
+		return Sale{Reference: reference, AskAlso: leavers}, err
 	}
-	return Sale{reference, true, sale.Payer, sale.Ref, sale.Asset, sale.Amount, sale.Refunded}, err
+	return Sale{reference, true, sale.Payer, sale.Ref, sale.Asset, sale.Amount, sale.Refunded, nil}, err
 }
 
 // Refund implements Till.

@@ -95,6 +95,9 @@ has been refunded. It exits with 0 if it is paid, and otherwise with 1.
 		switch {
 		case err != nil:
 			return err
+		case sale.AskAlso != nil:
+			return errors.Join(command.Emit(cmd, sale, "unpaid at this desk"),
+				fmt.Errorf("%w\nIf the request was made by a desk that has left its balance to this one, ask with that desk's key: %v\n%s", client.ErrNotPaid, sale.AskAlso, receiveFirst))
 		case !sale.Paid:
 			return errors.Join(command.Emit(cmd, sale, "unpaid"), fmt.Errorf("%w\n%s", client.ErrNotPaid, receiveFirst))
 		}

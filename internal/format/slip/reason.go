@@ -80,6 +80,9 @@ const (
 	// The answers to a Control.
 	ControlsSet
 	ControlsChanged
+
+	// Why the return of a payout is in suspense.
+	RemovedKey
 )
 
 var reasonTexts = map[Reason]string{
@@ -123,6 +126,7 @@ var reasonTexts = map[Reason]string{
 	BarredAsset:      "the payer's limits allow no payment of this asset",
 	ControlsSet:      "the controls are set",
 	ControlsChanged:  "another change of the controls came first",
+	RemovedKey:       "it returns a payout, and its sender has been removed since",
 	Paced:            "too many keys that were never paid have sent orders",
 	Unproved:         "it may bring back a payment of an earlier release, and is in suspense until someone settles it",
 }

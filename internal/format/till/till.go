@@ -92,11 +92,14 @@ func NewRef(shop seal.OutputKey, terms Terms, now slip.Time, life time.Duration)
 
 // Answers reports whether a payment and its memo are those that the shop with this key has asked for.
 func Answers(shop seal.OutputKey, p *slip.Payment, memo []byte) bool {
-	if lifeOf(p.Ref)&marker == 0 || len(memo) == 0 || len(memo) > MaxReference {
+	if !IsRequest(p.Ref) || len(memo) == 0 || len(memo) > MaxReference {
 		return false
 	}
 	return bytes.Equal(p.Ref[tagAt:], (&Terms{p.Asset, p.Amount, string(memo)}).tag(shop, p.Ref))
 }
+
+// IsRequest reports whether a wallet's Ref is from a request, and was not drawn.
+func IsRequest(ref slip.Ref) bool { return lifeOf(ref)&marker != 0 }
 
 func lifeOf(ref slip.Ref) uint32 { return binary.BigEndian.Uint32(ref[lifeAt:]) >> 8 }
 
@@ -104,7 +107,7 @@ func expiryOf(ref slip.Ref) slip.Time { return ref.Time() + 1000*slip.Time(lifeO
 
 // Deadline shortens the deadline of an order that pays a request. Only the teller can hold it to the expiry, since the shop may be offline.
 func Deadline(ref slip.Ref, latest slip.Time) slip.Time {
-	if lifeOf(ref)&marker == 0 {
+	if !IsRequest(ref) {
 		return latest
 	}
 	return min(latest, expiryOf(ref))
@@ -177,7 +180,7 @@ func Parse(net *format.Network, link string) (*Request, error) {
 	switch {
 	case !marked, err != nil, codec.Decode(raw, r) != nil:
 		return nil, errNoRequest
-	case r.check() != nil, seal.CheckAddress(r.Shop) != nil, lifeOf(r.Ref)&marker == 0, r.Ref != r.Try(0):
+	case r.check() != nil, seal.CheckAddress(r.Shop) != nil, !IsRequest(r.Ref), r.Ref != r.Try(0):
 		return nil, errNoRequest
 	case !net.Verify(r.Shop, r.digest(net), r.Signature):
 		return nil, errors.New("the request was altered, or is for another network: its shop has not signed it")

@@ -129,7 +129,8 @@ var tellerRules = []breakage{
 	atALimit("a desk keeps an auditor's money", "TestADeskDoesNotKeepAnAuditorsReturnedPayment", "owes the auditor", "returns.go", " && d.isElder(r.Payer)", ""),
 	atALimit("a later sweep counts for an earlier one", "TestALaterSweepDoesNotStandInForAnEarlierOne", "has swept", "sweep.go", "last || sent.total > 0", "last"),
 	atALimit("a teller holds any number of answers", "TestAStrangerWithAFullMailboxCannotFillATeller", "want read", "returns.go", "case !d.isCourtesy(s):", "case true:"),
-	atALimit("a desk keeps settled money", "TestSettledMoneyThatComesBackIsStillItsOwners", "want suspended", "returns.go", "case settled && ", "case false && settled && "),
+	atALimit("a desk keeps settled money", "TestSettledMoneyThatComesBackIsStillItsOwners", "want suspended", "returns.go", "case settled:", "case false && settled:"),
+	inEconomy("a removed bank's return is credited", "forgery credited", "returns.go", "if d.facts.hasRemoved(note, r) {", "if false {"),
 
 	// Limits
 	atALimit("an account has any number of assets", "TestAFullAccountLosesNothing", "want sent back", "teller.go", "sum, slip.MaxAccountAssets)", "sum, ledger.MaxAssets)"),

@@ -73,6 +73,7 @@ type party struct {
 	heir      *party
 	closed    bool
 
+	generation    byte // of its key
 	heirOfEarlier bool // an earlier release's note has bounced to it, whose money no flow has counted
 }
 
@@ -154,6 +155,7 @@ func Run(config Config) (counts map[string]int, err error) {
 		e.tendClose()
 	}
 	e.settle()
+	e.checkSales()
 	e.tendClose() // which ends any close that waits
 	e.tendClose()
 	return e.counts, nil

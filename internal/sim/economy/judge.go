@@ -206,18 +206,22 @@ func (j judge) cameBack(r *slip.Return, sender *party) {
 	if j.verdict.Outcome == money.Credited && !j.isColleague(sender) && out.payer != r.Payer && j.p.treasury != nil {
 		fail("forgery credited", "%v says whose payout it returns to %v", sender, j.p)
 	}
-	switch settled := j.settlements[r.Ref] == j.p && payer == j.p && j.p.treasury != nil; {
+	removed := !j.isColleague(sender) && !j.arrival.note.Stamp.IsBounce() && j.facts.Account.IsFormerBank(r.Payee)
+	switch settled := j.settlements[r.Ref] == payer && payer != nil && r.By == r.Payer && j.p.treasury != nil; {
+	case j.verdict.Outcome == money.Credited && removed:
+		fail("forgery credited", "%v takes the word of %v, which is a bank no more", j.p, sender)
 	case j.verdict.Outcome == money.Credited && settled:
 		fail("suspense kept", "%v takes %+v as its own", j.p, r)
 	case j.verdict.Outcome == money.Credited:
 		j.refund(r.Payment)
-	case !unproved && !settled:
+	case !unproved && !settled && !removed:
 		fail("needless suspense", "%v could have credited %+v", j.p, r)
 	}
 }
 
 // refund enters money that has come back. A desk owes a wallet's again, which the sum of all money shows.
 func (j judge) refund(p slip.Payment) {
+	j.refundCameBack(p)
 	switch payer := j.e.byAddress[p.Payer]; {
 	case j.p.isTeller():
 		j.move(j.account(j.p, p.Payer), slip.Returned, p.Asset, int64(p.Amount))
@@ -238,7 +242,7 @@ func (j judge) plain(c *seal.Content) {
 		returned.Payer = c.Route.For.Partition
 	}
 	switch {
-	case j.verdict.Reason == slip.PayerUnproved && c.Route.Payout:
+	case (j.verdict.Reason == slip.PayerUnproved || j.verdict.Reason == slip.RemovedKey) && c.Route.Payout:
 		j.payouts[pot{j.p.treasury, c.Asset}] -= int64(c.Amount)
 	case !credited:
 		if a.stamp == nil && j.facts.Account.IsBank(a.from.address) && !j.p.isTeller() && j.verdict.Reason != slip.TurnedDown {

@@ -60,6 +60,9 @@ func (e *economy) handOver(desk *party) {
 		}
 	}
 	desk.roster = desk.treasury.Account
+	if copied := desk.keysOf(money.CopiedTables...); copied != nil {
+		e.write(desk, step{}, func(d *money.Draft) money.Verdict { return d.Bequeath(desk.heir.address, copied, 0) })
+	}
 	keys := desk.keysOf(money.EstateTables...)
 	keys = keys[:min(len(keys), 1+e.rand.IntN(8))] // so that an estate comes in parts
 	e.write(desk, step{}, func(d *money.Draft) money.Verdict { return d.HandOver(desk.heir.address, keys) })
@@ -95,7 +98,7 @@ func (e *economy) recoverDesk() {
 		return
 	}
 	e.counts["member recovered"]++
-	p.recovered = true
+	p.recovered, p.generation = true, p.generation+1
 	junk, self := []byte{0xff}, slip.WalletOf(p.address)
 	records := map[string][]byte{
 		money.AccountKey(slip.WalletOf(pick(e, e.wallets).address)):   junk,

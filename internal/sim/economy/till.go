@@ -2,6 +2,7 @@ package economy
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -20,6 +21,7 @@ type saleName struct {
 type sale struct {
 	slip.Payment
 	refunded uint64
+	refunds  []slip.Payment // that have not come back
 }
 
 // retail is what only a run with Config.Retail has.
@@ -40,7 +42,7 @@ func (e *economy) payRequest() {
 	if len(e.requests) == 0 || e.chance(0.4) {
 		shop, terms := e.home.members[e.rand.IntN(2)], till.Terms{Reference: fmt.Sprint("order ", e.rand.IntN(12))}
 		terms.Asset, terms.Amount = e.someAmount()
-		ref := till.NewRef(seal.DeskOutputKey(e.net, shop.key), terms, e.timeAt(shop), time.Minute)
+		ref := till.NewRef(e.signerKey(shop), terms, e.timeAt(shop), time.Minute)
 		e.requests = append(e.requests, &till.Request{Shop: shop.address, Ref: ref, Terms: terms})
 	}
 	r, wallet := pick(e, e.requests), pick(e, e.wallets[:4])
@@ -96,4 +98,34 @@ func (j judge) refunded(p money.Payment) {
 		fail("false refund", "%v pays %+v for %+v", j.p, p, s)
 	}
 	s.refunded += p.Amount
+	s.refunds = append(s.refunds, slip.Payment{Payer: j.p.address, Payee: p.To, Ref: p.Ref, Asset: p.Asset, Amount: p.Amount})
+}
+
+func (j judge) refundCameBack(p slip.Payment) {
+	for name, s := range j.e.sales {
+		if i := slices.Index(s.refunds, p); i >= 0 && name.shop == j.p {
+			s.refunded, s.refunds = s.refunded-p.Amount, slices.Delete(s.refunds, i, i+1)
+			j.e.counts["a refund comes back"]++
+		}
+	}
+}
+
+// checkSales compares what each shop says of its sales with the oracle's books.
+func (e *economy) checkSales() {
+	for name, s := range e.sales {
+		whole := maps.Clone(name.shop.register)
+		maps.Copy(whole, name.shop.archive)
+		if got, paid := money.NewDraft(&money.Facts{}, whole, nil).Sale(name.reference); !paid || got.Refunded != s.refunded || got.Refunds != len(s.refunds) {
+			fail("wrong sale", "%v says %+v of %+v", name.shop, got, s)
+		}
+	}
+}
+
+// signerKey stands for the output key of a shop's present signer.
+func (e *economy) signerKey(p *party) seal.OutputKey {
+	key := seal.DeskOutputKey(e.net, p.key)
+	if !p.isTeller() {
+		key[0] += p.generation
+	}
+	return key
 }

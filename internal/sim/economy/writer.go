@@ -59,7 +59,7 @@ func (e *economy) draft(p *party) *transition {
 		Full:      func(a format.Address) bool { return e.byAddress[a].full },
 		MayReturn: func(format.Address, bool) bool { return !paced },
 	}
-	facts.SignerKey = facts.OutputKey
+	facts.SignerKey = e.signerKey(p)
 	if p == e.home.members[0] {
 		facts.Limits = e.limited.Limits
 	}

@@ -44,6 +44,7 @@ const texts = {
   barredAsset: "the payer's limits allow no payment of this asset",
   controlsSet: "the controls are set",
   controlsChanged: "another change of the controls came first",
+  removedKey: "it returns a payout, and its sender has been removed since",
 };
 
 export const reasons = Object.fromEntries(Object.keys(texts).map((name, number) => [name, number])) as Record<keyof typeof texts, number>;
