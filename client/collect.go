@@ -164,7 +164,8 @@ func (w *wallet) survey(ctx context.Context, limit int, atLeast uint64) (State, 
 	}
 	inquiries.Wait()
 	if g.partial && slices.Contains(answered, false) { // so only the mailbox can tell the rest
-		if g, err = w.look(ctx, 0, atLeast); err != nil {
+		g, err = w.look(ctx, 0, atLeast)
+		if err != nil {
 			return State{}, g, err
 		}
 	}

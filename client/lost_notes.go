@@ -136,7 +136,8 @@ func (w *Writer) confirmPaid(ctx context.Context, id string, s Settlement, batch
 		return err
 	}
 	if head, _ := w.book.head(); account == nil && (head.Number == 0 || head.Account != Hash{}) { // it has not claimed the chain
-		if account, err = c.accountOf(ctx, w.key); err != nil {
+		account, err = c.accountOf(ctx, w.key)
+		if err != nil {
 			return err
 		}
 	}
@@ -170,7 +171,8 @@ func (w *Writer) paymentsOf(ctx context.Context, id string, s Settlement, batch 
 	if _, err := layout.Get(w.book.store, layout.Numbered(layout.EventPrefix, s.Number), event.code); err != nil {
 		return nil, err
 	}
-	if paid = slices.DeleteFunc(event.Paid, func(p Outgoing) bool { return p.ID != id }); len(paid) > 0 {
+	paid = slices.DeleteFunc(event.Paid, func(p Outgoing) bool { return p.ID != id })
+	if len(paid) > 0 {
 		return paid, nil
 	}
 	return w.client.recordedPayments(ctx, w.key, id, s.Number)

@@ -14,7 +14,8 @@ import (
 func TestAWriterOffersOthersTheTransitionForWhichTwoOperatorsHaveNoRoom(t *testing.T) {
 	s, key, declined := newStage(t), client.GenerateKey(), 0
 	s.chain(key, func(*format.Transition) codec.Value {
-		if declined++; declined <= 2 {
+		declined++
+		if declined <= 2 {
 			return decline(wire.DiskFull)
 		}
 		return nil

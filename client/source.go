@@ -143,7 +143,8 @@ func (w *Writer) newSource(ctx context.Context, p *Payment, asked time.Time) (ke
 	known, usable := w.wallet.copy(), c.treasuries()
 	var payees []Hash
 	if len(usable) > 1 && !known.desk {
-		if payees, err = c.treasuriesOf(ctx, w.key.Address(), p.To); err != nil {
+		payees, err = c.treasuriesOf(ctx, w.key.Address(), p.To)
+		if err != nil {
 			return keyed.Source{}, err
 		} else if payees != nil {
 			usable = payees
