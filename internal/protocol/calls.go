@@ -193,7 +193,7 @@ func (c *Core) route(s *host.Replica, name [32]byte, caller host.Caller, call *w
 	case *wire.Fetch:
 		c.reads.Fetch(s, caller, call.Sender, name, custody, m)
 	case *wire.Await:
-		c.awaits.Await(s, caller, m)
+		c.awaits.Await(s, caller, call.Sender, m)
 	case *wire.ReadKept:
 		c.reads.Kept(s, caller, call.Sender, name, custody, m)
 	case *wire.Claim:

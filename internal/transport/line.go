@@ -182,7 +182,8 @@ func (l *line) readAllowed() error {
 	s, allowed := l.conn.socket, visitCost
 	before := s.cost
 	if meter := l.conn.meter; meter != nil {
-		if allowed = meter.Allows(allowed); allowed <= 0 {
+		allowed = meter.Allows(allowed)
+		if allowed <= 0 {
 			return errNoRoom
 		}
 		defer func() { meter.Charge(s.cost - before) }()

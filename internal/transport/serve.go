@@ -77,7 +77,8 @@ func (s *server) handshake(sock *socket) (c *Conn, err error) {
 			return nil, errHungUp
 		}
 		// A client for whom there is no place goes on to the upgrade, which says so before it can have sent a request.
-		if direct = slices.Contains(hello.SupportedProtos, directProtocol) && !s.anonymous.full(); direct {
+		direct = slices.Contains(hello.SupportedProtos, directProtocol) && !s.anonymous.full()
+		if direct {
 			return s.direct, nil
 		}
 		return s.config, nil

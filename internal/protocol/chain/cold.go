@@ -35,15 +35,6 @@ func (k *cold) Code(c *codec.Coder) {
 	codec.Uint(c, &k.Reach)
 }
 
-const (
-	maxErrands    = 32       // under way, for clients and for the node itself each
-	errandCopy    = 64 << 10 // what a token is charged for a read, besides its bytes
-	errandTimeout = wire.DoubtAfter * 2 / 3
-)
-
-// errands counts the reads of the archive that are under way.
-type errands struct{ forClients, own int }
-
 func unreadable() *wire.Problem {
 	return wire.Problemf(wire.NotReady, "this operator cannot read that far back just now")
 }
@@ -52,50 +43,6 @@ func unreadable() *wire.Problem {
 func (cs *Chains) Forest(name format.Address) (f pack.Forest) {
 	cs.h.Disk.Load(cs.key(host.TableForest, name), &f)
 	return f.Through(cs.peek(name).Cold.Archived)
-}
-
-// search has work read a chain's forest, and calls then once, with why it could not.
-// A token pays for it, and does not wait long. The zero token is the node's own. Even a late success is given to found.
-func (cs *Chains) search(s *host.Replica, name format.Address, token format.TokenID, work func(*pack.Reading, pack.Forest) error, found func(), then func(*wire.Problem)) {
-	count, own := &cs.errands.forClients, token == format.TokenID{}
-	if own {
-		count = &cs.errands.own
-	} else if problem := cs.Afford(token, func() {}); problem != nil {
-		then(problem)
-		return
-	}
-	if *count >= maxErrands {
-		then(unreadable())
-		return
-	}
-	*count++
-	ended, forest := false, cs.Forest(name)
-	end := func(problem *wire.Problem) {
-		if !ended {
-			ended = true
-			then(problem)
-		}
-	}
-	if !own {
-		cs.h.After(errandTimeout, func() {
-			if !ended {
-				cs.h.OnArchiveError(host.ErrArchiveHung)
-				end(unreadable())
-			}
-		})
-	}
-	cs.h.Errand(func(r *pack.Reading) error { return work(r, forest) }, func(r *pack.Reading, err error) {
-		*count--
-		if !own {
-			cs.charge(token, func() { cs.Copied(r.Bytes + errandCopy*r.Reads) })
-		}
-		if err != nil || s.Erased() {
-			end(unreadable())
-			return
-		}
-		found()
-		end(nil)
-	})
 }
 
 // Recall comes before a read of committed transitions from a number on. If the store has them, it calls then at once, with no block.

@@ -42,7 +42,7 @@ type await struct {
 func NewAwaits(rs *Reads) *Awaits { return &Awaits{Reads: rs, open: map[format.Address][]*await{}} }
 
 // Await replies with the outputs that bear a ticket, once there is one.
-func (as *Awaits) Await(s *host.Replica, caller host.Caller, m *wire.Await) {
+func (as *Awaits) Await(s *host.Replica, caller host.Caller, token format.TokenID, m *wire.Await) {
 	as.turn(as.boxes.Arrived())
 	a := &await{Await: *m, shard: s, caller: caller, unseen: as.recent}
 	if !as.boxes.HasSince(a.Mailbox, a.unseen) { // as for most
@@ -50,7 +50,7 @@ func (as *Awaits) Await(s *host.Replica, caller host.Caller, m *wire.Await) {
 		return
 	}
 	as.boxes.WhenWarm(a.Mailbox, a.unseen, func() {
-		as.inTurn(s, caller, func() {
+		as.inTurn(s, caller, token, func() {
 			as.boxes.Scan(a.Mailbox, a.unseen, as.boxes.Arrived(), func(r *mailbox.Stored) bool {
 				a.read += r.Size()
 				return !as.offer(a, &r.Run) && a.read < lookBytes

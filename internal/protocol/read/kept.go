@@ -23,6 +23,6 @@ func (rs *Reads) Kept(s *host.Replica, caller host.Caller, token format.TokenID,
 		rs.h.Reply(caller, page)
 	}
 	rs.chains.Barrier(s, name, rs.orDecline(s, caller, func() {
-		rs.lanes.Barrier(s, rs.orDecline(s, caller, func() { rs.inTurn(s, caller, build) }))
+		rs.lanes.Barrier(s, rs.orDecline(s, caller, func() { rs.inTurn(s, caller, token, build) }))
 	}))
 }

@@ -222,7 +222,7 @@ func (f *fetch) emptyPage(committed uint64) *wire.Page {
 	return page
 }
 
-func (f *fetch) serve() { f.inTurn(f.shard, f.caller, f.build) }
+func (f *fetch) serve() { f.inTurn(f.shard, f.caller, f.token, f.build) }
 
 func (f *fetch) build() {
 	if f.denied() {
@@ -406,7 +406,7 @@ func (rs *Reads) peek(s *host.Replica, caller host.Caller, token format.TokenID,
 		return false
 	}
 	read := &wire.ReadChain{Partition: m.Partition, From: max(min(public.Snapshot, head), 1), Changes: m.Changes}
-	rs.inTurn(s, caller, rs.metered(caller, token, func() { rs.history(s, caller, token, read, rs.h.ReplyNow) }))
+	rs.inTurn(s, caller, token, rs.metered(caller, token, func() { rs.history(s, caller, token, read, rs.h.ReplyNow) }))
 	return true
 }
 

@@ -88,7 +88,7 @@ func (rs *Reads) Chain(s *host.Replica, caller host.Caller, reader Reader, m *wi
 		return
 	}
 	build := rs.metered(caller, reader.Token, func() { rs.history(s, caller, reader.Token, m, rs.h.Reply) })
-	serve := func() { rs.inTurn(s, caller, build) }
+	serve := func() { rs.inTurn(s, caller, reader.Token, build) }
 	rs.chains.Barrier(s, m.Partition, rs.orDecline(s, caller, rs.metered(caller, reader.Token, func() {
 		denial := wire.Problemf(wire.Denied, "this key may not read that chain")
 		if reader.Address == m.Partition {

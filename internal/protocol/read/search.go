@@ -72,7 +72,7 @@ func (q *search) advance() {
 		q.h.After(25*stableAfter, q.metered(q.caller, q.token, q.survey))
 	default:
 		read := q.metered(q.caller, q.token, func() { q.read(from, to) })
-		q.boxes.WhenWarm(q.Address, from, func() { q.inTurn(q.shard, q.caller, read) })
+		q.boxes.WhenWarm(q.Address, from, func() { q.inTurn(q.shard, q.caller, q.token, read) })
 	}
 }
 

@@ -3,6 +3,7 @@ package read
 import (
 	"time"
 
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
 )
@@ -15,7 +16,7 @@ const (
 
 type turns struct {
 	built   int // bytes, in this round
-	queue   []turn
+	queue   host.FairQueue[turn]
 	waiting map[host.Caller]int // by connection
 }
 
@@ -33,15 +34,15 @@ func overloaded() *wire.Problem {
 }
 
 // inTurn calls build, which adds to built: at once if the round has room, and otherwise in a later one.
-func (rs *Reads) inTurn(s *host.Replica, caller host.Caller, build func()) {
+func (rs *Reads) inTurn(s *host.Replica, caller host.Caller, token format.TokenID, build func()) {
 	switch t := (turn{s, caller, rs.h.Now, build}); {
-	case len(rs.queue) == 0 && rs.built < roundBytes:
+	case rs.queue.Empty() && rs.built < roundBytes:
 		rs.take(t)
 	case rs.waiting[connection(caller)] >= maxWaiting:
 		rs.h.ReplyNow(caller, overloaded())
 	default:
 		rs.waiting[connection(caller)]++
-		rs.queue = append(rs.queue, t)
+		rs.queue.Push(token, t)
 	}
 }
 
@@ -65,13 +66,22 @@ func (rs *Reads) Load() (reads int) {
 }
 
 // Pending reports whether Flush has work.
-func (rs *Reads) Pending() bool { return len(rs.queue) > 0 }
+func (rs *Reads) Pending() bool { return !rs.queue.Empty() }
 
-// Flush ends the round, after filling it with reads that have waited.
+// Flush ends the round, after filling it with reads that have waited. The tokens take turns, of a page's bytes each.
 func (rs *Reads) Flush() {
-	for len(rs.queue) > 0 && rs.built < roundBytes {
-		t := rs.queue[0]
-		rs.queue[0], rs.queue = turn{}, rs.queue[1:]
+	for !rs.queue.Empty() && rs.built < roundBytes {
+		rs.takeTurn(rs.queue.NextTurn(), min(rs.built+wire.MaxPageBytes, roundBytes))
+	}
+	rs.built = 0
+}
+
+func (rs *Reads) takeTurn(token format.TokenID, until int) {
+	for rs.built < until {
+		t, found := rs.queue.Pop(token)
+		if !found {
+			return
+		}
 		conn := connection(t.caller)
 		rs.waiting[conn]--
 		if rs.waiting[conn] == 0 {
@@ -79,5 +89,4 @@ func (rs *Reads) Flush() {
 		}
 		rs.take(t)
 	}
-	rs.built = 0
 }

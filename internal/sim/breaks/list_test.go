@@ -49,7 +49,7 @@ var kept = []breakage{
 	broken("a shared run goes with its first transition", "TestASharedRunIsKeptForTheLastTransitionThatNeedsIt", "kept note deleted",
 		edit{"protocol/mailbox/kept.go", " || k.Number > number", ""}),
 	broken("a read of kept notes asks nobody for them", "TestAnOperatorThatMissedKeptNotesStillGivesThem", "kept note skipped",
-		edit{"protocol/read/kept.go", "rs.lanes.Barrier(s, rs.orDecline(s, caller, func() { rs.inTurn(s, caller, build) }))", "build()"}),
+		edit{"protocol/read/kept.go", "rs.lanes.Barrier(s, rs.orDecline(s, caller, func() { rs.inTurn(s, caller, token, build) }))", "build()"}),
 }
 
 var chains = []breakage{

@@ -16,7 +16,7 @@ var tiers = []breakage{
 	broken("a pass that has left a note out ends", freshNotes, "note skipped",
 		edit{"protocol/read/read.go", "f.markOmission(page)", ""}),
 	broken("an archive that is down reads as empty", notDelivered, "wrong note delivered",
-		edit{"protocol/chain/cold.go", "if err != nil || s.Erased() {", "if s.Erased() {"}),
+		edit{"protocol/chain/errands.go", "if err != nil || e.shard.Erased() {", "if e.shard.Erased() {"}),
 	broken("a sweep leaves an old note's copy", notDelivered, "is not deleted",
 		edit{"protocol/chain/sweep.go", "c.sweepAfterSearch(unknown)", ""}),
 	broken("an owner does not search the archive", notConsumed, "consumed twice",
