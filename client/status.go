@@ -25,6 +25,10 @@ type Status struct {
 	Operators []OperatorStatus
 }
 
+// A Copy is "whole" if all an operator's nodes are caught up, and have checked that they hold all history.
+// Otherwise it is "unknown", "ailing", "partial" or "behind", and the operator counts as one that has lost a disk.
+type Copy = outlook.Copy
+
 // An OperatorStatus is one operator's part of a Status.
 type OperatorStatus struct {
 	Operator  int
@@ -32,6 +36,7 @@ type OperatorStatus struct {
 	NoRoom    int  // the shards in which it has a majority, and declines new notes for its own disk or for the others'
 	DiskHung  bool // a disk of its own does not answer
 	Unsteady  bool // it votes, but lacks some of what it missed, or is stopping
+	Copy      Copy // whether it holds all that was saved
 	Health    Health
 	RoundTrip time.Duration
 	Err       error // why it did not answer
@@ -68,6 +73,7 @@ func (c *Client) Status(ctx context.Context) Status {
 		standing := network.Operator(i)
 		o := &operators[i]
 		o.NoRoom, o.DiskHung, o.Unsteady, o.Health.Stance = standing.NoRoom, standing.DiskHung, standing.Unsteady, nil
+		o.Copy = standing.Copy
 	}
 	refused := network.Refusals()
 	return Status{Majority: refused.NoMajority == 0, Stalled: refused.NoMajority, NoRoom: refused.NoRoom, Operators: operators}

@@ -86,6 +86,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The archive of {{ $labels.instance }} lacks history. It counts as a lost disk until that is back."}
 
+      - alert: NoterelayCopyNotWhole
+        expr: noterelay_copy_whole == 0 unless noterelay_archive_owed_chains > 0
+        for: 30m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} cannot show that it holds all history, so it counts as a lost disk. node ready says why."}
+
       - alert: NoterelayArchiveFailing
         expr: noterelay_archive_failing == 1
         for: 15m

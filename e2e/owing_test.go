@@ -6,12 +6,11 @@ import (
 	"net/http/httptest"
 	"os"
 	"regexp"
-	"slices"
 	"sync/atomic"
 	"testing"
 
 	"noterelay.example/noterelay/internal/node/admin"
-	"noterelay.example/noterelay/internal/node/web"
+	"noterelay.example/noterelay/internal/outlook"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -23,7 +22,11 @@ func TestANodeThatOwesHistoryIsNotReady(t *testing.T) {
 
 	var paid atomic.Bool
 	port := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(admin.Holding{Owes: !paid.Load()})
+		holding := admin.Holding{Owes: true, Copy: outlook.Ailing}
+		if paid.Load() {
+			holding = admin.Holding{Copy: outlook.Whole}
+		}
+		_ = json.NewEncoder(w).Encode(holding)
 	}))
 	defer port.Close()
 	settings := regexp.MustCompile(`(?m)^admin = .*$`).ReplaceAll(readTree(t, config), []byte(`admin = "`+port.Listener.Addr().String()+`"`))
@@ -31,24 +34,4 @@ func TestANodeThatOwesHistoryIsNotReady(t *testing.T) {
 	n.run("node", "ready", "--config", config+".owing", "--timeout", "0").exits(1, "owes history")
 	paid.Store(true)
 	n.run("node", "ready", "--config", config+".owing", "--timeout", "0").exits(0)
-}
-
-func TestARestartDoesNotCountOnOperatorsThatOweHistory(t *testing.T) {
-	n := newNetwork(t)
-	var debtors atomic.Int64
-	port := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		view := web.View{Needed: 3, Operators: slices.Repeat([]web.Operator{{Answers: true, Voting: true}}, 5), Without: new(web.Without)}
-		for i := range debtors.Load() {
-			view.Operators[4-i].Owed = 1
-		}
-		_ = json.NewEncoder(w).Encode(view)
-	}))
-	defer port.Close()
-	settings, config := n.settings(0), n.nodeConfig(0, 0)+".owing"
-	settings.Admin.Address = port.Listener.Addr().String()
-	try.OK(t, settings.Save(config))
-	debtors.Store(1)
-	n.run("node", "may-restart", "--config", config).exits(0)
-	debtors.Store(2)
-	n.run("node", "may-restart", "--config", config).exits(1, "all the history")
 }

@@ -17,6 +17,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node"
+	"noterelay.example/noterelay/internal/outlook"
 	"noterelay.example/noterelay/internal/protocol/tier"
 )
 
@@ -81,7 +82,7 @@ func (m *machine) restartWith(change func(*node.Config)) {
 // callsItselfWhole is what `node ready` asks, before anyone gives up a disk.
 func (m *machine) callsItselfWhole() bool {
 	holding, err := m.admin().Holding(context.Background())
-	return err == nil && !holding.Owes && !holding.Unchecked
+	return err == nil && holding.Copy == outlook.Whole
 }
 
 func shortWindow(c *node.Config) { c.HotWindow = 200 * time.Millisecond }

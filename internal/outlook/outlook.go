@@ -1,4 +1,4 @@
-// Package outlook is the one place that decides whether writes go on. Every status, readiness check, metric and page asks it.
+// Package outlook is the one place that decides whether writes go on, and who holds a whole copy. Every status, readiness check, metric and page asks it.
 //
 // An operator can take a write for a shard if it votes there, its disk answers, and it is in touch with a majority
 // of which the same is true. To take a new note it also needs room, and so does that majority.
@@ -57,11 +57,12 @@ type Refusals struct {
 type Network struct {
 	net     *format.Network
 	stances []*wire.Stance
+	health  []*wire.Health
 }
 
 // Gather takes each operator's health, which is nil if it did not answer.
 func Gather(net *format.Network, health []*wire.Health) Network {
-	n := Network{net, make([]*wire.Stance, len(health))}
+	n := Network{net, make([]*wire.Stance, len(health)), health}
 	for operator, h := range health {
 		if h != nil {
 			n.stances[operator] = h.Stance
@@ -76,6 +77,7 @@ type Standing struct {
 	NoRoom   int  `json:"shards_without_room"` // of those, it declines new notes, for its own disk or for the others'
 	DiskHung bool `json:"disk_hung"`
 	Unsteady bool `json:"unsteady"` // it votes, but lacks some of what it missed, or is stopping
+	Copy     Copy `json:"copy"`
 }
 
 // Operator judges one operator.
@@ -83,7 +85,7 @@ func (n Network) Operator(operator int) Standing {
 	s := n.stances[operator]
 	a := Of(n.net, s)
 	return Standing{Writable: a.Majority.Len(), NoRoom: a.Majority.Len() - a.Notes.Len(), DiskHung: s != nil && s.Hung.Len() > 0,
-		Unsteady: s != nil && s.Shaky.Len() > 0}
+		Unsteady: s != nil && s.Shaky.Len() > 0, Copy: CopyOf(n.net, n.health[operator], n.net.Shards)}
 }
 
 // Refusals judges the network as it is. A client may use any operator.
@@ -110,7 +112,7 @@ func (n Network) Without(leaver int, shards wire.ShardSet) Network {
 		}
 		firm[operator] = within(s.From(operator), out.Others(n.net), out.Others(n.net))
 	}
-	rest := Network{n.net, make([]*wire.Stance, len(n.stances))}
+	rest := Network{n.net, make([]*wire.Stance, len(n.stances)), make([]*wire.Health, len(n.stances))}
 	for operator, s := range n.stances {
 		if s == nil {
 			continue

@@ -4,15 +4,19 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/cli/account/checkup"
 	"noterelay.example/noterelay/internal/cli/command"
 	"noterelay.example/noterelay/internal/cli/session"
 	"noterelay.example/noterelay/internal/node/nodeconf"
+	"noterelay.example/noterelay/internal/outlook"
+	"noterelay.example/noterelay/internal/pause"
 )
 
 func CheckupCommand() *cobra.Command {
@@ -38,7 +42,7 @@ recovery key, so every desk and every host of tellers runs this once. It writes 
 				return command.FlagError("host", err)
 			}
 		}
-		status := s.Status(cmd.Context())
+		status := settledStatus(s)
 		if err := session.DeclinedStatus(status); err != nil {
 			return err
 		}
@@ -66,6 +70,18 @@ recovery key, so every desk and every host of tellers runs this once. It writes 
 		}
 		return emitFindings(cmd, checked, r.Findings)
 	})
+}
+
+// settledStatus gives voters that have just started a moment to fetch what they missed, and to check their archives.
+func settledStatus(s *session.Session) client.Status {
+	const patience = 3 * time.Second
+	settling := func(o client.OperatorStatus) bool { return o.Voting && o.Copy != outlook.Whole }
+	for began := time.Now(); ; {
+		status := s.Status(s.Cmd.Context())
+		if !slices.ContainsFunc(status.Operators, settling) || time.Since(began) > patience || !pause.For(s.Cmd.Context(), patience/10) {
+			return status
+		}
+	}
 }
 
 func checkTreasury(s *session.Session, r *checkup.Report, accountFile, keyFile string) (isDesk bool, _ error) {

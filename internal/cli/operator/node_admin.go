@@ -13,10 +13,13 @@ import (
 	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/node/admin"
 	"noterelay.example/noterelay/internal/node/web"
+	"noterelay.example/noterelay/internal/outlook"
 	"noterelay.example/noterelay/internal/pause"
 )
 
 const adminPoll = 100 * time.Millisecond
+
+var errEarlierRelease = errors.New("the node runs an earlier release than this program: see docs/upgrading.md")
 
 // A managedNode is a running node, reached through the admin port in its configuration.
 type managedNode struct {
@@ -56,15 +59,18 @@ func (n *managedNode) view(ctx context.Context) (web.View, error) {
 	view, err := n.View(ctx)
 	err = cmp.Or(err, n.own(view.Operator))
 	if err == nil && view.Without == nil {
-		err = errors.New("the node runs an earlier release than this program: see docs/upgrading.md")
+		err = errEarlierRelease
 	}
 	return view, err
 }
 
 func nodeReadyCommand(path *string) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "ready --config FILE",
-		Short:   "Wait until the node is caught up, owes no history, reaches a majority and takes notes",
+		Use:   "ready --config FILE",
+		Short: "Wait until the node takes notes, and its operator holds a whole, checked copy",
+		Long: `Wait until the node is caught up, reaches a majority and takes notes, and until the
+operator's nodes together hold a whole, checked copy of all history. Until then the
+operator counts as one that has lost a disk. Start all your nodes before you wait for any.`,
 		Example: "  noterelay node ready --config node.toml --timeout 10m",
 	}
 	timeout := cmd.Flags().Duration("timeout", time.Minute, "how long to wait; 0 asks once")
@@ -73,17 +79,12 @@ func nodeReadyCommand(path *string) *cobra.Command {
 		defer cancel()
 		for shown := time.Now(); ; {
 			why := n.Ready(cmd.Context())
-			// Unlike the view, this leaves no cached report behind. Another operator's node may never become ready.
+			// Another operator's node may never become ready.
 			holding, err := n.Holding(cmd.Context())
 			if stranger := n.own(holding.Operator); err == nil && stranger != nil {
 				return stranger
 			}
-			why = cmp.Or(why, err)
-			if why == nil && holding.Owes {
-				why = errors.New("it votes, but still owes history, and counts as a lost disk until it has fetched that")
-			} else if why == nil && holding.Unchecked {
-				why = errors.New("it votes, but has not been able to check its archive yet, and counts as a lost disk until it has")
-			}
+			why = cmp.Or(why, err, lack(holding))
 			if why == nil {
 				return command.Emit(cmd, map[string]bool{"ready": true}, "The node is ready.")
 			} else if !pause.For(ctx, adminPoll) {
@@ -97,6 +98,26 @@ func nodeReadyCommand(path *string) *cobra.Command {
 			}
 		}
 	})
+}
+
+// lack says why the operator's copy is not whole, or is nil.
+func lack(h admin.Holding) error {
+	var why string
+	switch {
+	case h.Copy == outlook.Whole:
+		return nil
+	case h.Owes:
+		why = "still owes history"
+	case h.Unchecked:
+		why = "has not been able to check its archive"
+	case h.Copy == outlook.Ailing:
+		why = "another node of this operator owes history, or has not been able to check its archive"
+	case h.Copy == "":
+		return errEarlierRelease
+	default:
+		why = "another node of this operator is down, cut off or catching up"
+	}
+	return fmt.Errorf("it votes, but %s. Until that is over, the operator counts as one that has lost a disk", why)
 }
 
 // storageText is a table of what the operators that answer hold.

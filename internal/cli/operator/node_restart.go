@@ -22,9 +22,9 @@ func notVoting(view web.View, except int) []string {
 	return operatorsThat(view, except, func(o web.Operator) bool { return !o.Voting })
 }
 
-// owing names those that vote without some history, except one.
-func owing(view web.View, except int) []string {
-	return operatorsThat(view, except, func(o web.Operator) bool { return o.Voting && o.Owed > 0 })
+// lacking names those that vote without a whole copy, except one.
+func lacking(view web.View, except int) []string {
+	return operatorsThat(view, except, func(o web.Operator) bool { return o.Voting && o.Copy != outlook.Whole })
 }
 
 func operatorsThat(view web.View, except int, match func(web.Operator) bool) (names []string) {
@@ -47,20 +47,37 @@ func describeOthers(view web.View, except int) string {
 	list("Not voting", notVoting(view, except))
 	list("Cut off from a majority", operatorsThat(view, except, func(o web.Operator) bool { return o.Voting && o.Writable < view.Shards }))
 	list("Catching up or stopping", operatorsThat(view, except, func(o web.Operator) bool { return o.Voting && o.Unsteady }))
-	list("Owing history", owing(view, except))
+	list("Without a whole, checked copy of the history", lacking(view, except))
 	list("Disk full", operatorsThat(view, except, func(o web.Operator) bool { return o.DiskFull }))
 	return text
 }
 
-// steadyView is view, but while a stop would be refused it gives operators that have just started some time to fetch what they missed.
-func (n *managedNode) steadyView(ctx context.Context, stop func(*web.Without) outlook.Refusals) (web.View, error) {
+// An absence is what the stop of a node, or of a seat, would cost.
+type absence struct {
+	refused outlook.Refusals
+	scarce  int // shards, of which no majority would have a whole copy
+}
+
+func withoutNode(w *web.Without) absence { return absence{w.Node, w.NodeScarce} }
+
+func withoutSeat(seat int) func(*web.Without) absence {
+	return func(w *web.Without) absence { return absence{w.Operators[seat], w.OperatorsScarce[seat]} }
+}
+
+// steadyView is view, but while a stop would be refused it gives operators that have just started some time to fetch what they missed, and to check their archives.
+func (n *managedNode) steadyView(ctx context.Context, stop func(*web.Without) absence) (web.View, error) {
 	for began := time.Now(); ; {
 		view, err := n.view(ctx)
-		if err != nil || stop(view.Without) == (outlook.Refusals{}) {
+		if err == nil && view.Without.OperatorsScarce == nil {
+			err = errEarlierRelease
+		}
+		if err != nil || stop(view.Without) == (absence{}) {
 			return view, err
 		}
-		unsteady := slices.ContainsFunc(view.Operators, func(o web.Operator) bool { return o.Unsteady && o.Writable == view.Shards })
-		if !unsteady || time.Since(began) > steadyPatience || !pause.For(ctx, adminPoll) {
+		settling := slices.ContainsFunc(view.Operators, func(o web.Operator) bool {
+			return o.Writable == view.Shards && (o.Unsteady || o.Copy == outlook.Ailing && o.Owed == 0 && !o.ArchiveFailing)
+		})
+		if !settling || time.Since(began) > steadyPatience || !pause.For(ctx, adminPoll) {
 			return view, nil
 		}
 	}
@@ -71,22 +88,22 @@ func nodeMayRestartCommand(path *string) *cobra.Command {
 		Use:   "may-restart --config FILE",
 		Short: "Say whether writes would go on if this node stopped now",
 		Long: `Say whether writes would go on if this node stopped now: that is, whether in every
-shard a majority of operators would still vote, reach each other and have room for notes.
+shard a majority of operators would still vote, reach each other, have room for notes, and
+hold a whole, checked copy of the history.
 The exit status is 0 if so, and 1 if not. It waits up to 15 s for one that is catching up.
 
 It reserves nothing. Two operators that ask at the same moment may both hear yes.`,
 		Example: "  noterelay node may-restart --config node.toml && systemctl reboot",
 	}
 	return asAdmin(cmd, path, func(n *managedNode) error {
-		view, err := n.steadyView(cmd.Context(), func(without *web.Without) outlook.Refusals { return without.Node })
+		view, err := n.steadyView(cmd.Context(), withoutNode)
 		if err != nil {
 			return err
 		}
 		others, refused := len(view.Operators)-1-len(notVoting(view, view.Operator)), view.Without.Node
-		debtors := len(owing(view, view.Operator))
-		safe := refused == outlook.Refusals{} && (debtors == 0 || others-debtors >= view.Needed)
+		safe := withoutNode(view.Without) == absence{}
 		answer := map[string]any{"safe": safe, "other_voters": others, "needed": view.Needed,
-			"shards_without_majority": refused.NoMajority, "shards_without_room": refused.NoRoom}
+			"shards_without_majority": refused.NoMajority, "shards_without_room": refused.NoRoom, "shards_with_too_few_copies": view.Without.NodeScarce}
 		count := fmt.Sprintf("%d other operators vote, and writes need %d.", others, view.Needed) + describeOthers(view, view.Operator)
 		if safe {
 			return command.Emit(cmd, answer, "It is safe to restart this node. "+count)
@@ -110,14 +127,17 @@ func whyUnsafe(view web.View) string {
 	return "new notes are refused with it or without it, since too many disks are full. Recipients could go on consuming"
 }
 
-// checkWithoutSeat fails if writes would stop while a seat's new holder catches up.
+// checkWithoutSeat fails if writes would stop while a seat's new holder catches up, or if history would be left on too few disks.
 // Disks that refuse notes already are no reason to leave a seat with a stolen key.
-func checkWithoutSeat(view web.View, seat int) error {
+func checkWithoutSeat(view web.View, seat int, riskHistory bool) error {
 	switch refused := view.Without.Operators[seat]; {
 	case refused.NoMajority > 0:
 		return fmt.Errorf("too few operators would be left to vote, so nothing was signed.%s", describeOthers(view, seat))
 	case refused.NoRoom > view.NoRoom:
 		return fmt.Errorf("too few operators would be left with room for notes, so nothing was signed.%s", describeOthers(view, seat))
+	case view.Without.OperatorsScarce[seat] > 0 && !riskHistory:
+		return fmt.Errorf("too few operators would be left with all the history, so nothing was signed.%s\n"+
+			"Wait until 'noterelay node ready' passes at those. If the seat's key is stolen, or its new holder keeps its disks, add --risk-history", describeOthers(view, seat))
 	}
 	return nil
 }
@@ -148,7 +168,7 @@ docs/runbook.md first.`,
 			} else if err := n.own(view.Operator); err != nil {
 				return err
 			} else if absent := notVoting(view, -1); len(absent) == 0 {
-				return command.Emit(cmd, map[string]bool{"recovered": true}, "All operators vote. Have each account's auditor run 'noterelay audit'.")
+				return emitRecovered(cmd, view)
 			} else {
 				state = "Not voting: " + strings.Join(absent, ", ") + "." + n.agree(cmd.Context())
 			}
@@ -161,6 +181,14 @@ docs/runbook.md first.`,
 			}
 		}
 	})
+}
+
+func emitRecovered(cmd *cobra.Command, view web.View) error {
+	text, names := "All operators vote.", lacking(view, -1)
+	if len(names) > 0 {
+		text += " These still count as lost disks, until 'noterelay node ready' passes there: " + strings.Join(names, ", ") + "."
+	}
+	return command.Emit(cmd, map[string]bool{"recovered": true, "copies_whole": len(names) == 0}, text+" Have each account's auditor run 'noterelay audit'.")
 }
 
 // agree renews the node's consent, and returns any lines that say what the recovery waits for.

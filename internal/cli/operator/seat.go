@@ -18,8 +18,6 @@ import (
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/greet"
-	"noterelay.example/noterelay/internal/node/web"
-	"noterelay.example/noterelay/internal/outlook"
 )
 
 func SeatCommand() *cobra.Command {
@@ -119,11 +117,12 @@ An operator that has signed a rival draft of the same number adds only a pledge 
 file, and exits with 2, until the others' pledges show that no rival can pass. The record
 of what it has signed is kept beside its key, so always sign on the same machine. The node
 must be running, and a majority must be voting without the seat, or its new holder could
-not catch up.`,
+not catch up. A majority must also hold a whole, checked copy of the history without it.`,
 		Example: "  noterelay seat sign --config node.toml --handover handover.toml --expect 3f9a…",
 	}
 	file := cmd.Flags().String("handover", "", "the handover's `file`, which is rewritten (required)")
 	expect := cmd.Flags().String("expect", "", "the handover's `id`, as 'seat propose' printed it (required)")
+	riskHistory := cmd.Flags().Bool("risk-history", false, "sign though too few other operators have all the history: for a stolen key, or a seat that keeps its disks")
 	command.Require(cmd, "handover", "expect")
 	return asAdmin(cmd, path, func(n *managedNode) error {
 		network := n.config.Network
@@ -140,11 +139,11 @@ not catch up.`,
 		if int(draft.Seat) == operatorOf(n.config) {
 			return command.BadInput(errors.New("a seat has no say in its own handover: the other operators sign it"))
 		}
-		view, err := n.steadyView(cmd.Context(), func(without *web.Without) outlook.Refusals { return without.Operators[draft.Seat] })
+		view, err := n.steadyView(cmd.Context(), withoutSeat(int(draft.Seat)))
 		if err != nil {
 			return err
 		}
-		if err := checkWithoutSeat(view, int(draft.Seat)); err != nil {
+		if err := checkWithoutSeat(view, int(draft.Seat), *riskHistory); err != nil {
 			return err
 		}
 		if err := n.signDraft(cmd.Context(), *path, &draft, *file); err != nil {

@@ -84,6 +84,7 @@ func reportOf(network *client.Network, o client.OperatorStatus) operatorReport {
 		report.Durable = !health.VolatileCounter
 		report.Standing = outlook.Standing{Writable: network.Shards - health.Stalled.Len(), NoRoom: o.NoRoom, DiskHung: o.DiskHung, Unsteady: o.Unsteady}
 	}
+	report.Copy = o.Copy
 	return report
 }
 
@@ -241,6 +242,9 @@ func (o operatorReport) state(shards int) string {
 	}
 	if o.Voting && o.Unsteady && o.Writable == shards {
 		state += ", but catching up or stopping"
+	}
+	if o.Copy == outlook.Ailing {
+		state += ", may lack history"
 	}
 	if o.DiskFull {
 		state += ", disk full"

@@ -12,6 +12,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/node/web"
+	"noterelay.example/noterelay/internal/outlook"
 	"noterelay.example/noterelay/internal/protocol/access"
 )
 
@@ -25,6 +26,8 @@ type Holding struct {
 	SafeToStop bool `json:"safe_to_stop"`
 	Owes       bool `json:"owes_history,omitempty"`
 	Unchecked  bool `json:"archive_unchecked,omitempty"` // so it may owe history without knowing
+
+	Copy outlook.Copy `json:"copy"` // of all the operator's nodes; the fields above are about this one
 }
 
 // A Wait says why a node cannot vote yet.

@@ -31,7 +31,7 @@ func (l *Loop) WatchDisk(ctx context.Context, progress func(*protocol.Core) (cur
 			if current < wanted {
 				lag = core.Health().Lag
 			}
-			spent = len(damaged) > 0 && (!behind || space != lane.Roomy) && core.HeldElsewhere()
+			spent = len(damaged) > 0 && (!behind && core.Archive().Whole() || space != lane.Roomy) && core.HeldElsewhere()
 		})
 		if !running {
 			return nil

@@ -17,6 +17,7 @@ import (
 	"noterelay.example/noterelay/internal/node/loop"
 	"noterelay.example/noterelay/internal/node/meter"
 	"noterelay.example/noterelay/internal/node/web"
+	"noterelay.example/noterelay/internal/outlook"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/access"
 	"noterelay.example/noterelay/internal/protocol/tier"
@@ -64,13 +65,15 @@ func (p *Process) AdminRoutes(net *format.Network, secret string) http.Handler {
 
 func (n *Node) serveAdminView(r *http.Request) (any, error) {
 	view, network := n.view(wish{fresh: true})
-	view.Without = &web.Without{Node: network.Without(view.Operator, loop.Get(n.life, n.Loop, held)).Refusals()}
+	own, all := loop.Get(n.life, n.Loop, held), wire.ShardSet{}.Others(n.Network)
+	view.Without = &web.Without{Node: network.Without(view.Operator, own).Refusals(), NodeScarce: network.Scarce(view.Operator, own)}
 	if trouble := loop.Get(n.life, n.Loop, (*protocol.Core).Archive).Trouble; trouble != nil {
 		view.ArchiveError = trouble.Error()
 	}
 	view.WebCertificate = n.webCertificate()
 	for operator := range view.Operators {
-		view.Without.Operators = append(view.Without.Operators, network.Without(operator, wire.ShardSet{}.Others(n.Network)).Refusals())
+		view.Without.Operators = append(view.Without.Operators, network.Without(operator, all).Refusals())
+		view.Without.OperatorsScarce = append(view.Without.OperatorsScarce, network.Scarce(operator, all))
 	}
 	return viewFor(r, view), nil
 }
@@ -110,9 +113,10 @@ func (n *Node) serveHolding(r *http.Request) (any, error) {
 	shards, safe := n.Cluster.Holding()
 	ctx, cancel := context.WithTimeout(r.Context(), majorityPatience) // the loop may be stuck
 	defer cancel()
-	holding := admin.Holding{Operator: int(n.Self.Operator), Shards: shards, SafeToStop: safe, Unchecked: true}
+	holding := admin.Holding{Operator: int(n.Self.Operator), Shards: shards, SafeToStop: safe, Unchecked: true, Copy: outlook.Unknown}
 	if f := loop.Get(ctx, n.Loop, func(core *protocol.Core) *tier.Figures { return new(core.Archive()) }); f != nil {
 		holding.Owes, holding.Unchecked = f.Owed+f.Gone > 0, f.Unchecked
+		holding.Copy = outlook.CopyOf(n.Network, &n.operatorReport(n.life, wish{fresh: true}).Health, n.Network.Shards)
 	}
 	return holding, nil
 }

@@ -88,6 +88,7 @@ func (t *trend) hoursLeft(now spareAt) uint64 {
 func (n *Node) watchStorage() {
 	var room trend
 	var was tier.Figures
+	warned := false
 	for going := true; going; going = pause.For(n.life, weighEvery) {
 		if used, spare, err := n.Disk.Usage(); err == nil {
 			n.hotBytes.Store(uint64(used))
@@ -101,9 +102,9 @@ func (n *Node) watchStorage() {
 			n.Log.Error("cannot use the archive; history stays in the store meanwhile", "error", f.Trouble)
 		case f.Owed > 0 && was.Owed == 0:
 			n.Log.Warn("history is owed, since it was skipped or the archive has lost it; fetching it from the other operators", "chains", f.Owed)
-		case f.Trouble == nil && f.Owed == 0 && (was.Trouble != nil || was.Owed > 0):
+		case f.Whole() && warned:
 			n.Log.Info("the archive is whole again")
 		}
-		was = f
+		was, warned = f, !f.Whole() && (warned || f.Trouble != nil || f.Owed > 0)
 	}
 }

@@ -48,6 +48,10 @@ type Certificate struct {
 type Without struct {
 	Node      outlook.Refusals   `json:"this_node"`
 	Operators []outlook.Refusals `json:"each_operator"`
+
+	// The shards of which no majority would have a whole copy.
+	NodeScarce      int   `json:"scarce_without_this_node"`
+	OperatorsScarce []int `json:"scarce_without_each_operator"`
 }
 
 // Unvouched says that shards have resumed, since the node started, from more disks that may be old than may be lost.

@@ -21,8 +21,7 @@ func (u *CatchUp) confirm(r *shard) {
 	default:
 		u.takeCountersWord(r)
 		u.vote(r)
-		r.level = false // it has yet to fetch what it missed
-		u.compare()
+		u.compareAgain(r)
 	}
 }
 

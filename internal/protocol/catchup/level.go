@@ -37,11 +37,17 @@ func (u *CatchUp) compare() {
 	u.h.After(checkEvery, u.checkLevel)
 }
 
+// compareAgain is for a replica that has got its vote back with no catch-up, and has yet to fetch what it missed.
+func (u *CatchUp) compareAgain(r *shard) {
+	r.listed, r.level = host.Tally[*peerState]{}, false
+	u.compare()
+}
+
 func (u *CatchUp) checkLevel() {
 	left := 0
 	for s := range u.h.Shards {
 		r := u.of(s)
-		r.level = r.level || !s.Current() || u.isLevel(r) // one that is not current catches up by the stricter rule
+		r.level = r.level || !s.Current() || u.isLevel(r) // one that is not current catches up by the stricter rule, or is compared again
 		if !r.level {
 			left++
 		}

@@ -21,6 +21,9 @@ func (u *CatchUp) resume(r *shard) {
 		})
 		r.trusted = r.trusted && !r.Current() // the statement is about this return alone
 		r.forgetNamed()
+		if r.Current() {
+			u.compareAgain(r)
+		}
 		return
 	}
 	switch {

@@ -36,7 +36,9 @@ type Host struct {
 	Tiers          Tiers
 	OnArchiveError func(error) // is told why any Errand failed
 	// Owes reports whether a shard lacks some of its history.
-	Owes    func(format.Shard) bool
+	Owes func(format.Shard) bool
+	// MayOwe also holds while the archive could have lost some unnoticed.
+	MayOwe  func(format.Shard) bool
 	archive *pack.Archive
 
 	Trusted  bool // the administrator has vouched for the disk

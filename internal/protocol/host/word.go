@@ -106,7 +106,7 @@ func (h *Host) ownStakes(asker wire.NodeID, asked uint64) *wire.Stakes {
 		if s.Ticket() != 0 {
 			m.Promised.Add(s.ID)
 		}
-		if !s.Current() || h.Owes(s.ID) { // one that is catching up may yet skip
+		if !s.Current() || h.MayOwe(s.ID) { // one that is catching up may yet skip
 			m.Owing.Add(s.ID)
 		}
 	}

@@ -102,7 +102,9 @@ func New(h *host.Host, chains *chain.Chains, lanes *lane.Lanes) *Keeper {
 	h.OnErase = append(h.OnErase, func(s *host.Replica) { delete(k.owed, s.ID) })
 	h.OnArchiveError, chains.OnSkip = k.onError, k.onSkip
 	h.Owes = func(shard format.Shard) bool { return k.owed[shard] > 0 }
+	h.MayOwe = func(shard format.Shard) bool { return h.Owes(shard) || len(k.gone) > 0 || k.unchecked() }
 	if h.Tiers.Window > 0 {
+		h.After(0, func() { k.tick() }) // since nobody counts on the node until its first check
 		h.Repeat(min(h.Tiers.Window/4, time.Second), k.tick)
 	}
 	return k
@@ -265,16 +267,24 @@ type Figures struct {
 	Gone         int   // packs that are missing or damaged, and not yet counted in Owed
 	Owed         int   // chains, of which some history is owed
 	Trouble      error // why the last check or write failed, or nil
-	Unchecked    bool  // there are packs, and Gone may not count them all
+	Unchecked    bool  // the archive fails or awaits a check, so Gone may not count them all
 }
+
+// Whole reports whether the archive is known to hold all that has left the store.
+func (f Figures) Whole() bool { return f.Gone+f.Owed == 0 && !f.Unchecked }
+
+func (k *Keeper) failure() error {
+	if k.hungAt != 0 && k.h.Now >= k.hungAt {
+		return host.ErrArchiveHung
+	}
+	return k.trouble
+}
+
+func (k *Keeper) unchecked() bool { return k.h.Tiers.Window > 0 && !k.checked || k.failure() != nil }
 
 // Figures returns them.
 func (k *Keeper) Figures() Figures {
-	f := Figures{Packs: k.record.Packs, Bytes: k.record.Bytes, Gone: len(k.gone), Trouble: k.trouble}
-	if k.hungAt != 0 && k.h.Now >= k.hungAt {
-		f.Trouble = host.ErrArchiveHung
-	}
-	f.Unchecked = f.Packs > 0 && (!k.checked || f.Trouble != nil)
+	f := Figures{Packs: k.record.Packs, Bytes: k.record.Bytes, Gone: len(k.gone), Trouble: k.failure(), Unchecked: k.unchecked()}
 	for _, chains := range k.owed {
 		f.Owed += chains
 	}

@@ -8,6 +8,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/outlook"
 )
 
 // Operators checks that all vote, and how each keeps its data.
@@ -28,6 +29,10 @@ func (r *Report) Operators(network *client.Network, status client.Status) {
 	}
 	each("operators", "Have each run 'noterelay node status', which says why.", "These operators do not answer, or do not vote",
 		func(o client.OperatorStatus) bool { return !o.Voting })
+	if !status.Majority {
+		r.add("operators", "Run 'noterelay status', which says why. Then check again, since no treasury can be read meanwhile.",
+			"There is no majority in %d of %d shards, so writes are refused.", status.Stalled, network.Shards)
+	}
 	each("disks", `See "Full disk" in docs/runbook.md.`, "These operators' disks are full",
 		func(o client.OperatorStatus) bool { return o.Health.DiskFull })
 	each("counters", `Have each follow "A durable counter" in docs/runbook.md.`, "These operators have no durable counter, so after a joint power cut they wait for a majority that has them, or for all the others",
@@ -35,7 +40,11 @@ func (r *Report) Operators(network *client.Network, status client.Status) {
 	each("archives", `Have each move it to a bucket or another volume, by "The archive" in docs/operators.md.`, "These operators' archives grow inside their data folders",
 		func(o client.OperatorStatus) bool { return o.Health.ArchiveInData })
 	each("archives", "Have each run 'noterelay node status', which says why.", "These operators' archives fail, or lack history",
-		func(o client.OperatorStatus) bool { return o.Health.ArchiveAiling })
+		func(o client.OperatorStatus) bool { return o.Copy == outlook.Ailing })
+	each("operators", "Have each run 'noterelay node status', which says why.", "These operators are cut off from a majority, catching up or stopping",
+		func(o client.OperatorStatus) bool {
+			return o.Voting && o.Copy != outlook.Whole && o.Copy != outlook.Ailing
+		})
 }
 
 // Pages visits each address for browsers as they would. Their network files must trust what this one does.

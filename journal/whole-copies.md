@@ -1,0 +1,12 @@
+# Who holds a whole copy
+
+Since [skipping](skipping.md), a voter may lack its past. `node ready` looked at one node's debts, `may-restart` at operators' debts but not their failures, and `seat sign` at neither. [History was lost](bugs/ready-passes-while-a-sibling-owes-history.md) between those.
+
+| Option | Why not, or why |
+| --- | --- |
+| `node ready` waits until the node's own shards have moved back. | It mends one tool. A shard that never fits would never be waited for. |
+| `/readyz` fails while the operator owes history. | Probes and `dev start` wait on it one node at a time, so each would wait for a sibling that is not started yet. |
+| Each node reports the shards that it holds whole. | It is exact during a planned move, where the source is whole and the heir owes. But it changes both protocols. |
+| One rule over the health report that nodes already send. | Chosen. No message changes, so a token's holder can apply it too, in `checkup` and `status`. |
+
+The rule errs towards no: one node that owes or has not checked its archive makes its whole operator count as a lost disk. A sibling whose report is late counts as down.
