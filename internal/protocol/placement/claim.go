@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
@@ -36,6 +37,7 @@ func (p *Planner) claim(now time.Duration, id format.Shard, replicas Replicas) c
 	if len(p.siblings) == 0 {
 		free = p.alone(id, now-v.since, prospect, replicas)
 	}
+	taken = taken || free && p.forgottenHolds(id, replicas)
 	// A whole disk was outranked by another machine, even if nobody has heard of that yet.
 	wary := p.voted[id] && (now-v.since < unmet || p.twinHolds(id, replicas.Shard(id)))
 	switch {
@@ -49,6 +51,13 @@ func (p *Planner) claim(now time.Duration, id format.Shard, replicas Replicas) c
 		return catchup.Order{Hold: true, Once: true, Replaces: true}
 	}
 	return catchup.Order{Stuck: prospect != catchup.Served && now-v.since >= unmet}
+}
+
+// forgottenHolds reports whether a sibling that only the other operators remember says that it has a shard.
+func (p *Planner) forgottenHolds(id format.Shard, replicas Replicas) bool {
+	return slices.ContainsFunc(replicas.Company(id).Siblings, func(node uint32) bool {
+		return !slices.Contains(p.siblings, node) && replicas.Word(node, id).Claimed
+	})
 }
 
 // alone reports whether a node that knows of no sibling may take it that there is none, once it has waited so long.

@@ -89,6 +89,17 @@ func TestShardsThatNobodyRemembersWaitForEveryKnownSibling(t *testing.T) {
 	b.expect("once all have answered", held, share(2, 0, 2))
 }
 
+func TestANodeClaimsNoShardOfASiblingThatOnlyItsPeersRemember(t *testing.T) {
+	b := newBench(t, 2, 1)
+	b.Table, b.company.Siblings = NewTable(testShards), []uint32{0, 1}
+	b.words[0], b.words[1] = hasNothing, host.Word{Heard: true, Told: true, Claimed: true}
+	b.watch(2 * DefaultGrace)
+	b.expect("while that one has them", held, nil)
+	b.words[1] = hasNothing
+	b.after(0)
+	b.expect("once it has none", held, share(2, 0, 2))
+}
+
 func TestANodeThatKnowsOfNoSiblingGivesThemTime(t *testing.T) {
 	for wait, joins := range map[time.Duration]bool{unmet: false, DefaultGrace: true} {
 		b := newBench(t, 1, 1)

@@ -2,7 +2,6 @@ package swarm_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"noterelay.example/noterelay/internal/sim/swarm"
@@ -58,16 +57,5 @@ func TestSeedsThatAreKnownToRecoverSlowly(t *testing.T) {
 				t.Error("it recovers in time, so take it off the list")
 			}
 		})
-	}
-}
-
-// Expected to fail: a node that has forgotten a sibling claims its shard until that gives up, and another of the three operators has lost its disk.
-func TestKnownAForgottenSiblingCountsAsALostDisk(t *testing.T) {
-	t.Parallel()
-	switch err := swarm.Run(90350, nil).Err; {
-	case err == nil:
-		t.Error("writes resume: either the known issue is fixed, or the seeds were drawn anew")
-	case !strings.Contains(err.Error(), "no progress after repair"):
-		t.Error(err)
 	}
 }
