@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
@@ -62,6 +64,26 @@ func TestABucket(t *testing.T) {
 	}
 	try.OK(t, b.client.MakeBucket(t.Context(), name, minio.MakeBucketOptions{}))
 	keepsTheContract(t, b)
+}
+
+func TestOnlyTheBucketItselfSaysThatAFileIsMissing(t *testing.T) {
+	for _, name := range []string{"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_REGION", "AWS_SESSION_TOKEN"} {
+		t.Setenv(name, "test")
+	}
+	for body, missing := range map[string]bool{
+		"<Error><Code>NoSuchKey</Code></Error>": true, "404 page not found": false, "<html><body>Not Found</body></html>": false, "": false,
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Header.Get("X-Amz-Security-Token") != "test" {
+				t.Error("the session's token was not sent")
+			}
+			http.Error(w, body, http.StatusNotFound)
+		}))
+		if _, err := try.Value(Open(server.URL+"/bucket")).Read("OWNER", 0, 1); err == nil || errors.Is(err, fs.ErrNotExist) != missing {
+			t.Errorf("%q gives %v", body, err)
+		}
+		server.Close()
+	}
 }
 
 func TestABadAddressIsRefusedWithoutItsSecret(t *testing.T) {

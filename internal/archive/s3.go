@@ -43,7 +43,8 @@ func openS3(place string) (*s3, error) {
 		return nil, errors.New("a bucket needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the node's environment")
 	}
 	client, err := minio.NewCore(u.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(id, secret, ""), Secure: u.Scheme == "https", Region: os.Getenv("AWS_REGION"),
+		Creds:  credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")),
+		Secure: u.Scheme == "https", Region: os.Getenv("AWS_REGION"),
 		MaxRetries: 2, // the node has its own
 	})
 	if err != nil {
@@ -56,7 +57,11 @@ func (s *s3) key(name string) string { return path.Join(s.prefix, name) }
 
 // inOurTerms gives the errors that pack.Bucket names. A missing bucket is not a missing file: it is far more likely a wrong setting.
 func inOurTerms(err error) error {
-	switch minio.ToErrorResponse(err).Code {
+	response := minio.ToErrorResponse(err)
+	if response.XMLName.Local == "" { // the library made the code up from the status, which may be a proxy's
+		return err
+	}
+	switch response.Code {
 	case minio.NoSuchKey:
 		return fs.ErrNotExist
 	case minio.PreconditionFailed:

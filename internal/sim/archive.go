@@ -64,10 +64,11 @@ func (f Files) Damage(name string, part float64) {
 // An Archive outlasts its node's disk. A script may change it at any time, or give it to another node too.
 type Archive struct {
 	Files   Files
-	Down    bool          // every call fails
-	Garbles bool          // it damages the packs that it is given
-	Cramped bool          // its volume is the store's, and has little more than the reserve left
-	Delay   time.Duration // of an errand, at most, besides the usual
+	Down    bool            // every call fails
+	Garbles bool            // it damages the packs that it is given
+	Rotten  map[string]bool // the files of which every read fails
+	Cramped bool            // its volume is the store's, and has little more than the reserve left
+	Delay   time.Duration   // of an errand, at most, besides the usual
 }
 
 var errArchiveDown = errors.New("the archive is down")
@@ -91,7 +92,7 @@ func (b bucket) Create(name string, data []byte) error {
 }
 
 func (b bucket) Read(name string, offset, size uint64) ([]byte, error) {
-	if b.Archive.Down {
+	if b.Archive.Down || b.Archive.Rotten[name] {
 		return nil, errArchiveDown
 	}
 	if offset > 0 {

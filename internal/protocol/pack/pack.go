@@ -15,6 +15,7 @@
 //	index.go  index pages
 //	write.go  making a pack
 //	read.go   finding a number, ids, or what is lost
+//	examine.go telling a lost pack from an outage
 //	share.go  taking over what a sibling has archived
 package pack
 
@@ -135,9 +136,6 @@ func (a *Archive) Missing(packs []Pack) (missing []ID, err error) {
 
 // Verify reads a whole pack, and compares its hash.
 func (a *Archive) Verify(p Pack) error {
-	data, err := a.bucket.Read(a.Name(p.ID), 0, p.Size)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && idOf(data) != p.ID {
-		return &Fault{p.ID}
-	}
+	_, err := a.whole(p)
 	return err
 }

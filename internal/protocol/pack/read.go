@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io/fs"
 	"slices"
 	"sort"
 
@@ -20,9 +19,9 @@ type Reading struct {
 }
 
 func (r *Reading) piece(at Place) ([]byte, error) {
-	data, err := r.bucket.Read(r.Name(at.Pack), at.Offset, at.Size)
+	data, err := r.read(at.Pack, at.Offset, at.Size)
 	r.Reads, r.Bytes = r.Reads+1, r.Bytes+len(data)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && (uint64(len(data)) != at.Size || crc32.Checksum(data, castagnoli) != at.Checksum) {
+	if err == nil && (uint64(len(data)) != at.Size || crc32.Checksum(data, castagnoli) != at.Checksum) {
 		return nil, &Fault{at.Pack}
 	}
 	return data, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/protocol/host"
@@ -32,7 +33,7 @@ func (k *Keeper) listed(from host.Key, wanted func(before []pack.Pack, id pack.I
 	return packs
 }
 
-// check makes sure that the archive is this seat's, and compares it with the list of packs. It reads some of them whole.
+// check makes sure that the archive is this seat's, and compares it with the list of packs. It reads some of them whole, and all suspects.
 func (k *Keeper) check(verified int, then func()) {
 	sample := k.listed(k.verifyFrom, func(before []pack.Pack, _ pack.ID) bool { return len(before) < verified })
 	if len(sample) < verified {
@@ -40,20 +41,66 @@ func (k *Keeper) check(verified int, then func()) {
 	} else if verified > 0 {
 		k.verifyFrom = packKey(sample[verified-1].ID).End()
 	}
-	k.findGone(func(r *pack.Reading) (damaged []pack.ID, err error) {
-		if err := r.Claim(); err != nil {
-			return nil, err
+	for _, id := range sorted(k.suspects) {
+		var size host.Count
+		if !k.h.Disk.Load(packKey(id), &size) {
+			delete(k.suspects, id)
+		} else if p := (pack.Pack{ID: id, Size: uint64(size)}); !slices.Contains(sample, p) {
+			sample = append(sample, p)
 		}
-		for _, p := range sample {
-			err := r.Verify(p)
-			if _, fault := errors.AsType[*pack.Fault](err); fault {
-				damaged = append(damaged, p.ID)
-			} else if err != nil {
-				return nil, err
-			}
+	}
+	k.findGone(func(r *pack.Reading) ([]pack.ID, error) { return nil, r.Claim() }, func() {
+		k.examine(sample, func() { k.checkFolders(0, then) })
+	})
+}
+
+func sorted[T any](packs map[pack.ID]T) []pack.ID {
+	return slices.SortedFunc(maps.Keys(packs), func(a, b pack.ID) int { return bytes.Compare(a[:], b[:]) })
+}
+
+// A suspect is a listed pack of which a read has failed. Each check reads it, until it is cleared or gone.
+type suspect struct {
+	flaw  error         // at the last check, or nil before the first
+	since time.Duration // the first
+}
+
+// examine reads packs whole, one at a time.
+func (k *Keeper) examine(packs []pack.Pack, then func()) {
+	if len(packs) == 0 {
+		then()
+		return
+	}
+	var flaw error
+	nonce := k.h.Session
+	k.errand(func(r *pack.Reading) (err error) {
+		_, flaw, err = r.Examine(packs[0], nonce)
+		return err
+	}, func(_ *pack.Reading, err error) {
+		if err != nil {
+			k.suspects[packs[0].ID] = suspect{} // or the next sample would pass it by
+			k.fail(err)
+			return
 		}
-		return damaged, nil
-	}, func() { k.checkFolders(0, then) })
+		k.judge(packs[0].ID, flaw)
+		k.examine(packs[1:], then)
+	})
+}
+
+// judge takes wrong bytes for damage at once, and any other flaw once it has lasted.
+func (k *Keeper) judge(id pack.ID, flaw error) {
+	_, fault := errors.AsType[*pack.Fault](flaw)
+	switch was := k.suspects[id]; {
+	case flaw == nil:
+		delete(k.suspects, id)
+	case fault || was.flaw != nil && k.h.Now-was.since >= 2*k.pause():
+		delete(k.suspects, id)
+		k.gone[id] = true
+	case was.flaw == nil:
+		k.suspects[id] = suspect{flaw, k.h.Now}
+	}
+	if flaw != nil {
+		k.examineAt = k.h.Now + k.pause()
+	}
 }
 
 // checkFolders looks for the packs whose ids begin with a byte, or a later one.
@@ -80,7 +127,7 @@ func (k *Keeper) findGone(find func(*pack.Reading) ([]pack.ID, error), then func
 			return
 		}
 		for _, id := range gone {
-			k.gone[id] = true
+			k.judge(id, &pack.Fault{Pack: id})
 		}
 		then()
 	})
@@ -124,7 +171,7 @@ func (k *Keeper) markFrom(from host.Key, gone map[pack.ID]bool) {
 		if next != nil {
 			k.markFrom(*next, gone)
 		} else {
-			k.unlist(slices.SortedFunc(maps.Keys(gone), func(a, b pack.ID) int { return bytes.Compare(a[:], b[:]) }))
+			k.unlist(sorted(gone))
 		}
 	})
 }

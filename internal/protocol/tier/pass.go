@@ -144,7 +144,7 @@ func (p *pass) tidyUp(then func()) {
 		if v == unfinished { // to prune its ids would read all the rest
 			below = 0
 		}
-		if len(p.gone) > 0 {
+		if len(p.gone)+len(p.suspects) > 0 {
 			upTo, below = 0, 0
 		}
 		p.chains.Tidy(v.shard, v.name, upTo, reach, below, next)

@@ -52,6 +52,8 @@ type Keeper struct {
 	gone    map[pack.ID]bool // listed packs that are missing or damaged, until all that is owed for them is marked
 
 	verifyFrom host.Key
+	suspects   map[pack.ID]suspect
+	examineAt  time.Duration // them again
 
 	owed     map[format.Shard]int         // chains
 	lenders  map[format.Shard]wire.NodeID // the sibling that a shard is moving from
@@ -85,7 +87,7 @@ func packKey(id pack.ID) host.Key {
 // New starts the keeper, unless the node has no hot window.
 func New(h *host.Host, chains *chain.Chains, lanes *lane.Lanes) *Keeper {
 	k := &Keeper{
-		h: h, chains: chains, lanes: lanes, gone: map[pack.ID]bool{}, owed: map[format.Shard]int{},
+		h: h, chains: chains, lanes: lanes, gone: map[pack.ID]bool{}, suspects: map[pack.ID]suspect{}, owed: map[format.Shard]int{},
 		verifyFrom: packKey(pack.ID{byte(h.Session >> 8), byte(h.Session >> 16)}), // so that frequent starts do not read the same ones
 		mendFrom:   host.TableOwed.Key(0), asked: map[wire.AskPast]*question{}, lenders: map[format.Shard]wire.NodeID{},
 		refills: refills{listed: map[format.Address]bool{}},
@@ -124,6 +126,8 @@ func (k *Keeper) tick() (again bool) {
 		k.begin(func() { k.check(0, k.end) })
 	case len(k.gone) > 0:
 		k.begin(func() { k.check(0, k.markOwed) }) // another operator's archive lacks every pack, and nothing is owed for that
+	case len(k.suspects) > 0 && k.h.Now >= k.examineAt:
+		k.begin(func() { k.check(0, k.end) })
 	case k.passDue() && k.hurried():
 		k.begin(func() { k.check(0, k.pass) })
 	case k.passDue():
@@ -144,12 +148,20 @@ func (k *Keeper) end() { k.busy, k.checked, k.trouble = false, true, nil }
 // fail ends the work for now.
 func (k *Keeper) fail(err error) { k.busy, k.trouble, k.retryAt = false, err, k.h.Now+k.pause() }
 
-// onError hears of every errand that fails, whoever sent it. A check then tells whether the archive is at fault.
+// onError hears of every errand that fails, whoever sent it. A check then tells whether a pack or the archive is at fault.
 func (k *Keeper) onError(err error) {
-	fault, ok := errors.AsType[*pack.Fault](err)
-	if ok && k.lists(fault.Pack) {
-		k.gone[fault.Pack] = true
-	} else if !ok && k.h.Now >= k.doubtAt {
+	var id pack.ID
+	fault, faulty := errors.AsType[*pack.Fault](err)
+	if faulty {
+		id = fault.Pack
+	} else if unread, ok := errors.AsType[*pack.Unread](err); ok {
+		id = unread.Pack
+	}
+	switch _, known := k.suspects[id]; {
+	case known || k.gone[id] || len(k.suspects) >= verifiedInPass: // in an outage every pack is suspect
+	case k.lists(id):
+		k.suspects[id] = suspect{}
+	case id == pack.ID{} && k.h.Now >= k.doubtAt:
 		k.checked, k.doubtAt = false, k.h.Now+k.pause()
 	}
 }
@@ -277,10 +289,15 @@ func (k *Keeper) failure() error {
 	if k.hungAt != 0 && k.h.Now >= k.hungAt {
 		return host.ErrArchiveHung
 	}
+	if k.trouble == nil && len(k.suspects) > 0 {
+		return k.suspects[sorted(k.suspects)[0]].flaw
+	}
 	return k.trouble
 }
 
-func (k *Keeper) unchecked() bool { return k.h.Tiers.Window > 0 && !k.checked || k.failure() != nil }
+func (k *Keeper) unchecked() bool {
+	return k.h.Tiers.Window > 0 && !k.checked || len(k.suspects) > 0 || k.failure() != nil
+}
 
 // Figures returns them.
 func (k *Keeper) Figures() Figures {

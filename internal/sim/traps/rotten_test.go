@@ -1,0 +1,37 @@
+package traps
+
+import (
+	"testing"
+
+	"noterelay.example/noterelay/internal/sim"
+)
+
+func whole(n *sim.Node) bool { return n.Core.Archive().Whole() }
+
+func TestAPackThatKeepsFailingIsFetchedAgain(t *testing.T) {
+	p, n := withPast(t, sim.Config{})
+	archivesDown(true, n[1:]...)
+	n[0].Archive.Rotten = map[string]bool{}
+	for _, name := range n[0].Archive.Files.Packs()[:3] {
+		n[0].Archive.Rotten[name] = true
+	}
+	p.Until("it notices", func() bool { return !whole(n[0]) })
+	p.Until("it owes that history", func() bool {
+		p.want(!whole(n[0]), "it does not call its archive whole meanwhile")
+		return owes(n[0])
+	})
+	archivesDown(false, n[1:]...)
+	p.Until("it is whole", func() bool { return whole(n[0]) })
+	p.remembers(n[0])
+}
+
+func TestAReadThatFailsOnceLosesNoPack(t *testing.T) {
+	p, n := withPast(t, sim.Config{})
+	files := n[0].Archive.Files
+	before := len(files)
+	n[0].Archive.Files = sim.Files{"OWNER": []byte("a proxy's page")}
+	p.cannotRead(n[0])
+	n[0].Archive.Files = files
+	p.Run(ages)
+	p.want(whole(n[0]) && len(files) == before, "it stores nothing again")
+}
