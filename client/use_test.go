@@ -32,3 +32,14 @@ func TestAnyUseOfAWalletClaimsWhatItIsPaidLater(t *testing.T) {
 		expect(t, result(desk.Recall(ctx, id)), client.Refused, client.ErrClaimed)
 	}
 }
+
+func TestAnyUseOfTheTypeScriptClientClaimsWhatItIsPaidLater(t *testing.T) {
+	tr := newTreasury(newWorld(t, withWeb), 1)
+	browser, desk := tr.newDevice(), tr.device(tr.desks[0])
+	for _, use := range []string{"balance", "collect", "clear", "pay", "send"} {
+		key := client.GenerateKey()
+		browser.call(use, key, "hello", usd(tr.desks[0], 0))
+		expect(t, result(desk.Pay(t.Context(), use, usd(key, 5))), client.Saved)
+		tr.awaitFate(tr.desks[0], use, client.Arrived)
+	}
+}

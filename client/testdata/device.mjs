@@ -10,6 +10,7 @@ const calls = {
     const { outcome, reason, notes } = await wallet.collect();
     return { outcome, reason, credited: notes.filter((note) => !note.discarded && !note.returns).map((note) => note.amount) };
   },
+  clear: (wallet) => wallet.clear(),
   pay: (wallet, { id, to, amount }) => wallet.pay(id, { to, asset: "USD", amount: BigInt(amount) }),
   payUnlessPaid: (wallet, { id, to, amount }) => wallet.pay(id, { to, asset: "USD", amount: BigInt(amount) }, 0n),
   payRequest: (wallet, { id }) => wallet.payRequest(parseRequest(network, id)),

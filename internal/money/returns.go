@@ -114,7 +114,8 @@ func (d *Draft) ownerOf(r *slip.Return) (owner slip.Wallet, settled bool) {
 	if r.Payer == r.By && !d.facts.isTeller() {
 		d.awaitEstate(r.By)
 	}
-	if owner, settled = load[slip.Wallet](d, settledKey(r.Ref)); settled && r.Payer == r.By {
+	owner, settled = load[slip.Wallet](d, settledKey(r.Ref))
+	if settled && r.Payer == r.By {
 		return owner, true
 	}
 	return slip.WalletOf(r.Payer), false

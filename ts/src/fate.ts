@@ -1,5 +1,4 @@
 // Finds where a payment is. docs/wallets.md explains the states.
-import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
 import { toText } from "./codec.js";
@@ -16,8 +15,6 @@ import type { Pool } from "./pool.js";
 import { undone } from "./recall.js";
 import { CameBack, Edits, records } from "./register.js";
 import { reasons, reasonText, wordsOf } from "./slips/reasons.js";
-import type { Slip } from "./slips/slip.js";
-import { newRef } from "./slips/source.js";
 import type { Store } from "./store.js";
 import type { Tellers } from "./teller.js";
 import type { Writer } from "./writer.js";
@@ -109,7 +106,7 @@ export class Tracer {
 
   /** The statement has the verdict and any return. Only the payee's teller knows whether the payee has claimed the money. */
   async #ofOrder({ to, asset, amount, ref = "" }: Sent, treasury: string): Promise<Omit<Leg, keyof Part>> {
-    const { network, key } = this.pool.login;
+    const { network } = this.pool.login;
     const entries = (await this.history.statement()).entries.filter((entry) => entry.treasury === treasury && entry.ref === ref);
     const refunds = entries.filter((entry) => entry.kind === "refunded" && entry.asset === asset);
     const [back] = refunds;
@@ -122,11 +119,7 @@ export class Tracer {
     if (bytesToHex((await standingsAt(this.pool)(payee)).account) === treasury) return { state: "arrived" }; // a desk has no account
     const arrival = `arrived/${treasury}/${ref}`; // only a return undoes that, and the statement has those
     if (await this.store.get(arrival)) return { state: "arrived" };
-    const asked = newRef();
-    const question = { type: "question", payer: key.address, payee, ref: hexToBytes(ref), asked } as const;
-    const isAnswer = (slip: Slip) => slip.type === "denial" && equalBytes(slip.ref, asked);
-    const { slip } = await this.tellers.ask({ teller, slip: question, ref: asked, isAnswer });
-    const reason = slip?.type === "denial" ? slip.reason : reasons.none;
+    const reason = await this.tellers.question(teller, payee, hexToBytes(ref));
     if (undone.includes(reason)) return { state: "returned", reason: reasonText(reason) };
     if (reason === reasons.tooSoon || reason === reasons.unclaimed) return { state: "unclaimed", recallable: reason === reasons.unclaimed };
     if (reason !== reasons.claimed) return { state: "waiting" };

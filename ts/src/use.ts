@@ -28,6 +28,13 @@ export class Use {
     await Promise.all(this.#signs.values());
   }
 
+  /** Shows the use once a write is saved. An order has opened its own account. */
+  async after<T extends { outcome: string; treasury?: string | undefined }>(write: T | Promise<T>): Promise<T> {
+    const ended = await write;
+    if (ended.outcome === "saved") await this.show([ended.treasury]);
+    return ended;
+  }
+
   async #leave(treasury: string): Promise<void> {
     const { network, key } = this.pool.login;
     const home = network.homeOf(key.address, hexToBytes(treasury));

@@ -27,6 +27,7 @@ import { within, type Store } from "./store.js";
 import { Tellers } from "./teller.js";
 import { idForRequest, type PaymentRequest } from "./till.js";
 import { holderOf } from "./token.js";
+import { Use } from "./use.js";
 import { Writer } from "./writer.js";
 
 export interface WalletOptions {
@@ -66,6 +67,7 @@ export class Wallet {
   readonly #tracer: Tracer;
   readonly #recaller: Recaller;
   readonly #outbox: Outbox;
+  readonly #use: Use;
 
   constructor(options: WalletOptions) {
     const { network, token, key, store, timeoutMs = 5000, creditFrom, keyFile = "" } = options;
@@ -81,6 +83,7 @@ export class Wallet {
     check(holder === this.address, "wrong_holder", `the access token works only with the key of ${holder}`);
     this.#pool = new Pool({ network, token: access, key, dial }, timeoutMs, own);
     this.#chain = new Chain(this.#pool, key);
+    this.#use = new Use(this.#pool);
     const wishes = { policy: creditFrom === undefined ? undefined : policyOf(creditFrom), keyFile: policyIn(keyFile) };
     const writer = new Writer(this.#pool, this.#chain, own, wishes);
     this.#writer = writer;
@@ -107,7 +110,7 @@ export class Wallet {
    * is refused in an outage. An id that you give may be in use elsewhere, so it is in doubt until the operators answer.
    */
   send(id: string | undefined, payment: Payment): Promise<Sent> {
-    return this.#outbox.post(id, payment, true);
+    return this.#use.after(this.#outbox.post(id, payment, true));
   }
 
   /**
@@ -118,7 +121,7 @@ export class Wallet {
    * another store has paid from an account since: the first try throws a Rejected of class "paid_since", and a repeat is refused with that obstacle.
    */
   pay(id: string | undefined, payment: Payment, seen?: bigint): Promise<Sent> {
-    return this.#outbox.post(id, payment, false, seen);
+    return this.#use.after(this.#outbox.post(id, payment, false, seen));
   }
 
   /**
@@ -142,7 +145,7 @@ export class Wallet {
 
   /** Repeats the `send` or `pay` with this id. */
   retry(id: string): Promise<Sent> {
-    return this.#outbox.retry(id);
+    return this.#use.after(this.#outbox.retry(id));
   }
 
   /**
@@ -187,20 +190,25 @@ export class Wallet {
   }
 
   /** Yields the waiting notes, oldest first, as `collect` would book them. It consumes nothing. */
-  inbox(): AsyncGenerator<Incoming> {
-    return this.#collector.preview();
+  async *inbox(): AsyncGenerator<Incoming> {
+    let shown: Promise<void> | undefined;
+    for await (const note of this.#collector.preview()) {
+      await (shown ??= this.#use.show());
+      yield note;
+    }
+    await (shown ?? this.#use.show());
   }
 
   /** Consumes the waiting notes. It credits those that it trusts, and sends the other payments back. It also returns what `clear` has consumed, and opens the wallet's accounts. */
   async collect(): Promise<Collected> {
-    const collected = await this.#collector.collect();
+    const collected = await this.#use.after(this.#collector.collect());
     if (collected.notes.length > 0) await this.#accounts.askAfterOmitted();
     return collected;
   }
 
   /** Moves the tellers' advices into the chain, if 16 or more wait, so that the mailbox stays short. `pay` does that by itself. */
   async clear(): Promise<Verdict> {
-    return (await this.#collector.hasToClear(clearAt)) ? this.#collector.clear(clearAt) : saved;
+    return this.#use.after((await this.#collector.hasToClear(clearAt)) ? this.#collector.clear(clearAt) : saved);
   }
 
   /** Lists the ids of the collected notes whose money has yet to go back. A later `collect` sends it, even if no note waits. */
@@ -215,14 +223,18 @@ export class Wallet {
     return this.#collector.received();
   }
 
-  /** Reads what the wallet has, whichever client last used it. It opens an account that has been paid into, so that nobody can recall that. */
-  balance(): Promise<Holdings> {
-    return this.#accounts.holdings();
+  /** Reads what the wallet has, whichever client last used it. Like any use of the wallet, it claims its money, so that nobody can recall that. */
+  async balance(): Promise<Holdings> {
+    const holdings = await this.#accounts.holdings();
+    await this.#use.show(holdings.accounts.filter(({ open }) => open).map(({ treasury }) => treasury));
+    return holdings;
   }
 
   /** Lists the key's whole history, oldest first, on any device. What moved in an account has its party and its memo. */
-  statement(): Promise<Statement> {
-    return this.#history.statement();
+  async statement(): Promise<Statement> {
+    const statement = await this.#history.statement();
+    await this.#use.show(statement.entries.filter(({ kind }) => kind === "paid").map(({ treasury }) => treasury));
+    return statement;
   }
 
   /** Reads what the transitions after one number did to the balances, up to another that `balance` has returned. */
