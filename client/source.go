@@ -187,7 +187,7 @@ func (c *Client) treasuriesOf(ctx context.Context, payer, payee Address) (found 
 		return []Hash{standing.Account}, nil
 	}
 	for _, treasury := range c.treasuries() {
-		question := &wire.AskStanding{Mailbox: c.homeOf(treasury, payer), Start: true, Towards: &payee}
+		question := &wire.AskStanding{Mailbox: c.homeOf(treasury, payer), Fresh: true, Start: true, Towards: &payee}
 		answer, _, err := link.Do[*wire.Standing](ctx, c.pool, link.Call{Body: question}, nil)
 		if err != nil {
 			return nil, err

@@ -12,6 +12,12 @@ func (c *Core) standing(s *host.Replica, caller host.Caller, call *wire.Call, m 
 		c.reads.Standing(s, caller, token, m)
 		return
 	}
+	if m.Start && !m.Fresh {
+		standing := c.chains.Standing(m.Mailbox)
+		standing.Blocked = c.outputs.Blocked(m.Mailbox, *m.Towards)
+		c.h.ReplyNow(caller, standing)
+		return
+	}
 	if m.Start {
 		c.reads.StandingWithBank(s, caller, token, m.Mailbox, *m.Towards)
 		return

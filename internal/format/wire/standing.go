@@ -15,13 +15,14 @@ type Standing struct {
 	Bouncing bool            // a bounce may
 	Young    bool            // as its first transition states, if AskStanding.Start asks
 	Bank     bool            // AskStanding.Towards is a bank of its account, if AskStanding.Start asks
+	Blocked  bool            // an output of it waits for room in that mailbox, likewise
 	Leaving  *format.Leaving // as its last transition states
 }
 
 // Code implements codec.Value.
 func (m *Standing) Code(c *codec.Coder) {
 	m.Account.Code(c)
-	codeFlags(c, &m.Closed, &m.Sending, &m.Bouncing, &m.Young, &m.Bank)
+	codeFlags(c, &m.Closed, &m.Sending, &m.Bouncing, &m.Young, &m.Bank, &m.Blocked)
 	codec.Option(c, &m.Leaving)
 }
 
@@ -29,7 +30,7 @@ func (m *Standing) Code(c *codec.Coder) {
 type AskStanding struct {
 	Mailbox format.Address
 	Fresh   bool // as a majority has it. Otherwise the answer for an open chain comes at once, and may be stale.
-	Start   bool // asks for Standing.Young, or with Towards for Standing.Bank alone. That answer is always fresh.
+	Start   bool // asks for Standing.Young, which is always fresh. With Towards it asks only for Standing.Bank if Fresh is set, or else for Standing.Blocked.
 	// Towards asks for Standing.Sending, which is told only of a chain that is leaving or closed, or to its own key. That answer is always fresh.
 	Towards *format.Address
 }

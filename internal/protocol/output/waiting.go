@@ -86,10 +86,13 @@ func (o *Outputs) Admits(t *format.Transition, token format.TokenID) *wire.Probl
 	return wire.Problemf(wire.RecipientFull, "too many payments already wait for the recipient's full mailbox").About(refused)
 }
 
+// Blocked reports whether an output of a writer is known to wait for room in a mailbox.
+func (o *Outputs) Blocked(from, to format.Address) bool { return o.blocked[route{from, to}] > 0 }
+
 // MayWait reports whether a writer may have outputs for a mailbox that are not delivered yet.
 // Those that wait for room in another mailbox do not count.
 func (o *Outputs) MayWait(from, to format.Address) bool {
-	return o.waiting.ofWriter[from] > o.stuck.ofWriter[from] || o.blocked[route{from, to}] > 0
+	return o.waiting.ofWriter[from] > o.stuck.ofWriter[from] || o.Blocked(from, to)
 }
 
 // MayHold is MayWait for a writer that may never be idle. It reads so many bytes of the latest transitions' outputs.
@@ -105,5 +108,5 @@ func (o *Outputs) MayHold(from, to format.Address) (may bool, bytes int) {
 			return true, bytes
 		}
 	}
-	return left > 0 || o.blocked[route{from, to}] > 0, bytes
+	return left > 0 || o.Blocked(from, to), bytes
 }
