@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -181,19 +182,27 @@ func (r *payoutRun) plan(ctx context.Context, rows []Row, account *Account) erro
 		if err != nil {
 			return err
 		}
-		for i := range part {
-			r.sort(&part[i], past[i], account)
+		if !w.inLoop(func() {
+			for i := range part {
+				r.sort(&part[i], past[i], account)
+			}
+		}) {
+			return ErrClosed
 		}
 	}
 	return w.checkNotAstray(ctx, 0)
 }
 
+// sort runs in the loop.
 func (r *payoutRun) sort(row *Row, past *writer.Result, account *Account) {
 	switch {
 	case past == nil:
 		sofar := r.needs[row.Asset]
 		r.left, r.needs[row.Asset] = append(r.left, row), need{sofar.total.Add64(row.Amount), max(sofar.largest, row.Amount)}
-		row.Flaw = money.CheckPayee(account, row.To)
+		row.Flaw = money.CheckPayee(account, cmp.Or(r.writer.duties.policy, &Policy{}), row.To)
+		if r.writer.paysForgotten([]Outgoing{{Payment: row.Payment}}) {
+			row.Flaw = errPayeeForgotten
+		}
 	case errors.Is(past.Cause, ErrKeyReused):
 		row.Flaw = fmt.Errorf("the id %q was used with another payee, amount or memo: restore the row, or delete it", row.ID)
 	case past.Outcome == writer.Saved:

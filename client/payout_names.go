@@ -30,19 +30,25 @@ func (n *runNames) Code(c *codec.Coder) {
 // It returns ErrInvalid if a named run would pay again what one without a name has paid, or the other way round.
 // Two names are two runs.
 func (w *Writer) CheckRunName(ctx context.Context, name string, rows []Row) error {
-	var err error
-	if name == "" {
-		var named runNames
-		if _, err = w.client.readSide(ctx, w.runNamesKey(), &named); err == nil {
-			err = w.checkTwins(ctx, rows, name, named...)
-		}
-	} else if err = w.checkTwins(ctx, rows, name, ""); err == nil {
-		err = w.recordRunName(ctx, name)
-	}
+	err := w.compareRuns(ctx, name, rows)
 	if err != nil && !errors.Is(err, ErrInvalid) {
 		return fmt.Errorf("%w: %w", ErrInDoubt, idUnchecked(err))
 	}
 	return err
+}
+
+func (w *Writer) compareRuns(ctx context.Context, name string, rows []Row) error {
+	if name != "" {
+		if err := w.checkTwins(ctx, rows, name, ""); err != nil {
+			return err
+		}
+		return w.recordRunName(ctx, name)
+	}
+	var named runNames
+	if _, err := w.client.readSide(ctx, w.runNamesKey(), &named); err != nil {
+		return err
+	}
+	return w.checkTwins(ctx, rows, name, named...)
 }
 
 func (w *Writer) runNamesKey() Key { return keyed.SideKey(w.client.net, firstKey(w.key), "payouts") }

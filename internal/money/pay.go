@@ -88,9 +88,12 @@ func (d *Draft) forward(t *slip.Transfer, anothers bool) slip.Reason {
 // tooLong reports a memo for which operators that are short of space would refuse the transition, and so stop this writer.
 func (d *Draft) tooLong(memo []byte) bool { return d.facts.LowDisks && len(memo) > lowDiskBytes/4 }
 
-// CheckPayee returns why no desk of an account can pay an address, or nil.
-func CheckPayee(account *format.Account, payee format.Address) error {
-	facts := Facts{Account: account, Self: payee} // as if to itself, which needs no other fact
+// CheckPayee returns why a desk with this policy cannot pay an address, or nil.
+func CheckPayee(account *format.Account, policy *ledger.Policy, payee format.Address) error {
+	facts := Facts{Account: account, Policy: *policy}
+	if facts.inRoster(payee) {
+		facts.Self = payee // as if to itself, so that nobody is asked whether it has joined
+	}
 	if _, _, reason := (&Draft{facts: &facts}).route(payee); reason != slip.None {
 		return reason
 	}
