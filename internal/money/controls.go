@@ -11,10 +11,14 @@ import (
 	"noterelay.example/noterelay/internal/format/slip"
 )
 
-// spendingKey holds the spending of a desk that has limits.
+// spendingKey holds the spending of a desk that has limits. With a payer's name after it, it holds that of the day which that payer last left.
 const spendingKey = "D"
 
-const msPerDay = 24 * 3600 * 1000
+const (
+	msPerDay = 24 * 3600 * 1000
+	// A standby's clock may be this much slower, and must not begin a day again.
+	maxSkewMs = 3600 * 1000
+)
 
 // A spending is what a payer has paid on one day while it had limits. What comes back is not taken off.
 type spending struct {
@@ -27,14 +31,32 @@ func (s *spending) Code(c *codec.Coder) {
 	s.sums.Code(c)
 }
 
+// turnDay moves a payer's spending to the clock's day. The clock may be wrong, or have been, so the day that it leaves
+// is kept, and goes on if the clock comes back to it. A clock that goes back that far also takes the later day's sums along.
+func (d *Draft) turnDay(s *spending, payer slip.Wallet) {
+	now := uint64(d.facts.Now)
+	today := now / msPerDay
+	if turns := today > s.day || (now+maxSkewMs)/msPerDay < s.day; !turns {
+		return
+	}
+	turned, key := spending{day: today}, spendingKey+string(payer[:])
+	left, _ := load[spending](d, key)
+	if today < s.day && today <= left.day {
+		turned.sums = slices.Clone(s.sums)
+	}
+	if today == left.day {
+		for _, sum := range left.sums {
+			turned.sums = withBalance(turned.sums, sum.Asset, sum.Amount.AddWrap(turned.sums.Of(sum.Asset)), true)
+		}
+	}
+	if len(s.sums) > 0 {
+		d.put(key, s)
+	}
+	*s = turned
+}
+
 // add counts some payments, or returns why the limits forbid them.
-func (s *spending) add(limits []slip.Limit, now slip.Time, asset string, largest uint64, total amount) slip.Reason {
-	if len(limits) == 0 {
-		return slip.None
-	}
-	if today := uint64(now) / msPerDay; today > s.day { // a standby's slower clock must not begin a day again
-		*s = spending{day: today}
-	}
+func (s *spending) add(limits []slip.Limit, asset string, largest uint64, total amount) slip.Reason {
 	i := slices.IndexFunc(limits, func(l slip.Limit) bool { return l.Asset == asset })
 	total = total.AddWrap(s.sums.Of(asset)) // only a thief's record could wrap
 	switch {
@@ -55,7 +77,8 @@ func (d *Draft) Spend(asset string, largest uint64, total ledger.Sum) slip.Reaso
 		return slip.None
 	}
 	spent, _ := load[spending](d, spendingKey)
-	reason := spent.add(d.facts.Limits, d.facts.Now, asset, largest, amount(total))
+	d.turnDay(&spent, slip.WalletOf(d.facts.Self))
+	reason := spent.add(d.facts.Limits, asset, largest, amount(total))
 	if reason == slip.None {
 		d.put(spendingKey, &spent)
 	}
@@ -63,11 +86,15 @@ func (d *Draft) Spend(asset string, largest uint64, total ledger.Sum) slip.Reaso
 }
 
 // allow counts an order against the account's controls, or returns why those forbid it.
-func (a *Account) allow(o *slip.Order, now slip.Time) slip.Reason {
+func (d *Draft) allow(a *account, o *slip.Order) slip.Reason {
 	if a.Controls.Frozen {
 		return slip.Frozen
 	}
-	return a.spent.add(a.Controls.Limits, now, o.Asset, o.Amount, amount{Lo: o.Amount})
+	if len(a.Controls.Limits) == 0 {
+		return slip.None
+	}
+	d.turnDay(&a.spent, a.wallet)
+	return a.spent.add(a.Controls.Limits, o.Asset, o.Amount, amount{Lo: o.Amount})
 }
 
 // ControlTag proves that a sender has the teller's Facts.SignerKey.

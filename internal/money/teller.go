@@ -161,7 +161,7 @@ func (d *Draft) decide(a *account, from format.Address, o *slip.Order) Verdict {
 		case !d.debitAccount(payer, o.Asset, amountOf(&t.Payment)):
 			return slip.LowBalance
 		}
-		if barred := payer.allow(o, d.facts.Now); barred != slip.None {
+		if barred := d.allow(payer, o); barred != slip.None {
 			return barred
 		}
 		conclude(payer, advice)
