@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -55,35 +56,10 @@ func Explain(err error) error {
 		}
 		return fmt.Errorf("%w\nCheck that --key is the current key of someone who may do this, and that --token belongs with this --network", err)
 	}
-	lateAdvice := seeStatus
-	if errors.Is(err, client.ErrBusy) {
-		lateAdvice = "Nothing is down. Wait a little, or allow more time with --timeout."
-	}
-	for _, kind := range []struct {
-		is     error
-		status int
-		advice string
-	}{
-		{client.ErrKeyReused, StatusBadInput, "Repeat the first command exactly, or choose a new --id."},
-		{client.ErrInvalid, StatusBadInput, "The command's --help says what it takes."},
-		{client.ErrDamaged, StatusFailed, damagedAdvice},
-		{client.ErrLocked, StatusFailed, "Another command is using this key's state. Stop it, or wait longer with --timeout."},
-		{client.ErrFenced, StatusFailed, "Run one writer for each key. To take the partition back, run this again."},
-		{client.ErrUnhandled, StatusFailed, UnhandledAdvice},
-		{client.ErrOverdraft, StatusRefused, "'noterelay balance' shows what is there, and 'noterelay receive' credits waiting notes."},
-		{client.ErrAudit, StatusFailed, "Keep the --state folder, which holds the last good root, and tell the operators."},
-		{client.ErrTellerSilent, StatusRefused, "The operators are up. Tell the treasury, which runs that teller."},
-		{client.ErrInDoubt, StatusInDoubt, lateAdvice},
-		{client.ErrRefused, StatusRefused, lateAdvice},
-		{client.ErrBusy, StatusRefused, lateAdvice},
-		{client.ErrUnreachable, StatusRefused, seeStatus},
-	} {
-		if errors.Is(err, kind.is) {
-			return ExitWith(kind.status, fmt.Errorf("%w\n%s", err, kind.advice))
+	for _, kind := range Failures {
+		if kind.Status != 0 && kind.Matches(err) {
+			return ExitWith(kind.Status, fmt.Errorf("%w\n%s", err, cmp.Or(kind.Advice, lateAdvice(err))))
 		}
-	}
-	if declined { // a read, which has no outcome of its own
-		return ExitWith(StatusRefused, fmt.Errorf("%w\n%s", err, seeStatus))
 	}
 	return err
 }
@@ -92,8 +68,6 @@ const damagedAdvice = `Move that folder aside, put a backup in its place if you 
 Balances and ids are kept by the operators, so nothing is paid twice. Only the folder had its statement and its list of notes in doubt.`
 
 const UnhandledAdvice = "Have the desk's software move its bookmark. If 'receive' is all the software that you have, give it --handled."
-
-const seeStatus = "'noterelay status' shows which operators answer."
 
 // SaysRefused reports whether a command that ends with err would exit as for a refusal.
 func SaysRefused(err error) bool {

@@ -116,15 +116,15 @@ func reply(w http.ResponseWriter, value any) error {
 
 func fail(w http.ResponseWriter, body answer, err error) {
 	for _, kind := range failures {
-		if errors.Is(err, kind.is) || kind.is == ErrOverLimit && client.IsOverLimit(err) || kind.is == errInternal {
-			body.Code, body.Error = kind.code, err.Error()
-			if kind.is == errUnauthorized {
+		if kind.Matches(err) {
+			body.Code, body.Error = kind.Code, err.Error()
+			if kind.Is == errUnauthorized {
 				w.Header().Set("WWW-Authenticate", "Bearer")
 			}
-			if kind.is == errFull || errors.Is(err, client.ErrBusy) {
+			if errors.Is(err, client.ErrBusy) {
 				w.Header().Set("Retry-After", "1")
 			}
-			w.WriteHeader(kind.status)
+			w.WriteHeader(kind.HTTP)
 			_ = reply(w, body)
 			return
 		}

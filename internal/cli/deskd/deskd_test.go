@@ -30,7 +30,7 @@ func TestTheDescriptionListsExactlyTheRoutesAndCodes(t *testing.T) {
 	}
 	var codes []any
 	for _, kind := range failures {
-		codes = append(codes, kind.code)
+		codes = append(codes, kind.Code)
 	}
 	if listed := spec().Components.Schemas["Failure"].Value.Properties["code"].Value.Enum; !slices.Equal(codes, listed) {
 		t.Errorf("the codes are %v, and described as %v", codes, listed)

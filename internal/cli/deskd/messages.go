@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 	"unicode/utf8"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/cli/command"
 )
 
 // A Memo is text where JSON can carry it exactly, and else base64.
@@ -79,40 +81,22 @@ var (
 	errForbidden    = errors.New("the API serves programs on this machine, not web pages: use a loopback address, and send no Origin")
 	errReadOnly     = errors.New("this secret can only read")
 	errNotFound     = errors.New("there is no such operation: GET /openapi.json lists them")
-	errCutOff       = errors.New("the desk has not heard from a majority of the operators lately: see 'noterelay status'")
-	errFull         = errors.New("the desk has too many requests open, and has not taken this one: repeat it in a moment")
+	errCutOff       = fmt.Errorf("the desk has not heard from a majority of the operators lately: see 'noterelay status'%.0w", client.ErrUnreachable)
+	errFull         = fmt.Errorf("the desk has too many requests open, and has not taken this one: repeat it in a moment%.0w", client.ErrBusy)
 	errInternal     = errors.New("the desk failed")
 )
 
-// ErrOverLimit is what a Remote says where client.IsOverLimit holds at the desk.
-var ErrOverLimit = errors.New("the payment is over a limit")
-
 // failures gives errors their codes. The first that matches wins.
-var failures = []struct {
-	is     error
-	code   string
-	status int
-}{
-	{errUnauthorized, "unauthorized", http.StatusUnauthorized},
-	{errForbidden, "forbidden", http.StatusForbidden},
-	{errReadOnly, "read_only", http.StatusForbidden},
-	{errNotFound, "not_found", http.StatusNotFound},
-	{client.ErrUnknownKey, "unknown_id", http.StatusNotFound},
-	{client.ErrNotPaid, "not_paid", http.StatusNotFound},
-	{client.ErrKeyReused, "id_reused", http.StatusConflict},
-	{client.ErrInDoubt, "in_doubt", http.StatusServiceUnavailable},
-	{client.ErrInvalid, "invalid", http.StatusBadRequest},
-	{client.ErrOverdraft, "overdraft", http.StatusUnprocessableEntity},
-	{client.ErrOverRefund, "over_refund", http.StatusUnprocessableEntity},
-	{ErrOverLimit, "over_limit", http.StatusUnprocessableEntity},
-	{client.ErrClaimed, "claimed", http.StatusUnprocessableEntity},
-	{client.ErrTooSoon, "too_soon", http.StatusUnprocessableEntity},
-	{client.ErrRefused, "refused", http.StatusUnprocessableEntity},
-	{client.ErrTrimmed, "trimmed", http.StatusGone},
-	{errCutOff, "cut_off", http.StatusServiceUnavailable},
-	{errFull, "busy", http.StatusServiceUnavailable},
-	{errInternal, "internal", http.StatusInternalServerError},
-}
+var failures = slices.Concat(
+	[]command.Failure{
+		{Is: errUnauthorized, Code: "unauthorized", HTTP: http.StatusUnauthorized},
+		{Is: errForbidden, Code: "forbidden", HTTP: http.StatusForbidden},
+		{Is: errReadOnly, Code: "read_only", HTTP: http.StatusForbidden},
+		{Is: errNotFound, Code: "not_found", HTTP: http.StatusNotFound},
+	},
+	slices.DeleteFunc(slices.Clone(command.Failures), func(f command.Failure) bool { return f.Code == "" }),
+	[]command.Failure{{Is: errInternal, Test: func(error) bool { return true }, Code: "internal", HTTP: http.StatusInternalServerError}},
+)
 
 // Info describes a running desk.
 type Info struct {

@@ -39,8 +39,8 @@ func (f *failure) Error() string { return f.answer.Error }
 
 func (f *failure) Is(target error) bool {
 	for _, kind := range failures {
-		if kind.is == target {
-			return kind.code == f.Code || kind.code == f.Outcome
+		if kind.Is == target {
+			return kind.Code == f.Code || kind.Code == f.Outcome
 		}
 	}
 	return false
@@ -65,6 +65,9 @@ func (r *Remote) send(ctx context.Context, method, path, kind string, body io.Re
 	request.Header.Set("Content-Type", kind)
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
+		if method == http.MethodGet { // anything else may have taken effect
+			err = fmt.Errorf("%w%.0w", err, client.ErrUnreachable)
+		}
 		return nil, fmt.Errorf("the desk (process %d) did not answer: %w", r.PID, err)
 	}
 	if response.StatusCode < http.StatusMultipleChoices {

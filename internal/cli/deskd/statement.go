@@ -3,14 +3,12 @@ package deskd
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/clientcore/pool"
 )
 
 // A Statement writes the rows that some parameters ask for, as CSV or as lines of JSON.
@@ -42,10 +40,6 @@ func (a *api) statement(w http.ResponseWriter, r *http.Request) error {
 		return nil
 	case body.begun:
 		panic(http.ErrAbortHandler) // so that a statement cut short cannot pass for a whole one
-	case errors.Is(err, client.ErrBusy):
-		return fmt.Errorf("%w: %w", errFull, err)
-	case errors.Is(err, pool.ErrTimeout):
-		return fmt.Errorf("%w: %w", errCutOff, err)
 	default:
 		return err
 	}

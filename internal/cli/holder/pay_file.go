@@ -39,7 +39,7 @@ func payFile(s *session.Session, path string) error {
 		return command.FlagError("file", payfile.ErrTooLarge)
 	}
 	told, err := payRows(s, file, run.Value.String())
-	if client.IsOverLimit(err) || errors.Is(err, deskd.ErrOverLimit) {
+	if client.IsOverLimit(err) || errors.Is(err, command.ErrOverLimit) {
 		return command.ExitWith(command.StatusRefused, err)
 	} else if err != nil {
 		return err

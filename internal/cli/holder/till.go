@@ -86,7 +86,7 @@ func SaleCommand() *cobra.Command {
 		Use:   "sale --key FILE --reference NAME",
 		Short: "Ask whether a request is paid",
 		Long: `Say whether the desk has credited the payment of a request, who paid, and how much
-has been refunded. It exits with 0 if it is paid, and otherwise with 1.
+has been refunded. It exits with 0 if it is paid, 1 if it is not, and 3 in an outage.
 ` + receiveFirst + ".",
 		Example: "  noterelay sale --key net/desks/1.key --reference order-17",
 	}

@@ -9,7 +9,6 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/cli/command"
-	"noterelay.example/noterelay/internal/clientcore/pool"
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format/wire"
 )
@@ -26,7 +25,7 @@ func (s *Session) doubtOutage(err error) error {
 	if inDoubt && s.Cmd.Flag("id") == nil && markErr == nil { // an id has guards of its own
 		return errors.Join(err, putMark(mark))
 	}
-	if decided || errors.Is(err, client.ErrRefused) || !command.SaysRefused(err) && !errors.Is(err, pool.ErrTimeout) {
+	if decided || errors.Is(err, client.ErrRefused) || !command.SaysRefused(err) {
 		return err
 	}
 	if !s.MayHaveWritten() {
