@@ -101,7 +101,7 @@ func (c Config) gossipConfig() (*memberlist.Config, error) {
 	} else if reach, err := net.ResolveTCPAddr("tcp", c.Advertise); err != nil || reach.IP == nil || reach.IP.IsUnspecified() {
 		return nil, fmt.Errorf("others cannot dial %q: set advertise to this node's host and port", c.Advertise)
 	} else {
-		config.AdvertiseAddr = reach.IP.String()
+		config.AdvertiseAddr = c.offLoopback(reach.IP).String()
 	}
 	config.TCPTimeout, config.PushPullInterval, config.DeadNodeReclaimTime = 2*time.Second, 10*time.Second, time.Second
 	// Half the usual pace, for an idle node's sake. Calls do not wait on gossip: a failed dial declines them at once.
