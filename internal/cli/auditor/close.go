@@ -68,6 +68,7 @@ func checkReportPath(path string) error {
 }
 
 func closeBooks(s *session.Session, account *client.Account, options client.CloseOptions, path string) error {
+	began := time.Now().Truncate(time.Millisecond)
 	verdict, report, err := s.CloseBooks(s.Cmd.Context(), s.Key, account, options)
 	if err != nil {
 		return err
@@ -79,7 +80,11 @@ func closeBooks(s *session.Session, account *client.Account, options client.Clos
 	if err := client.SaveProof(path, report); err != nil {
 		return fmt.Errorf("save the report: %w\nMake room, and close the books again", err)
 	}
-	return emitVerdict(s.Cmd, path, "The books are closed, and the report is in "+command.Printable(path)+".", verdict)
+	err = emitVerdict(s.Cmd, path, "The books are closed, and the report is in "+command.Printable(path)+".", verdict)
+	if len(verdict.Faults) > 0 && verdict.Time.Before(began) {
+		return fmt.Errorf("%w\nThis finished a close that was begun earlier, so its totals are of then. If --expect has later figures, close again", err)
+	}
+	return err
 }
 
 // emitVerdict prints a close, and returns an error unless it has ended with no fault.
