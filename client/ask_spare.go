@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 
+	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // A teller sends a full mailbox no advice, and a stranger can keep one full. So a wallet whose verdict is missing
@@ -28,4 +30,11 @@ func (p *petition) askAtSpare(ctx context.Context) {
 	if answer := p.client.ask(ctx, &again).answer; answer != nil {
 		p.conclude(answer)
 	}
+}
+
+// holdsBack reports whether a teller's notes wait for room in a wallet's mailbox, or may for all that is known.
+// Only the operators know their quotas. It takes one's word, which may lag, so a crowded mailbox counts as full too.
+func (c *Client) holdsBack(ctx context.Context, teller, wallet Address) bool {
+	standing, _, err := link.Do[*wire.Standing](ctx, c.pool, link.Call{Body: &wire.AskStanding{Mailbox: teller, Start: true, Towards: &wallet}}, nil)
+	return err != nil || standing.Blocked
 }

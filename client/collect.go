@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"noterelay.example/noterelay/client/internal/layout"
@@ -32,6 +33,8 @@ type wallet struct {
 	seals  *noteOpener
 
 	reading sync.Mutex // held while it reads or clears its mailbox
+
+	hearsStrangers atomic.Bool // the last look found a slip from a treasury whose tellers are not listed
 
 	storing sync.Mutex // held while it writes the purse, so that no older one follows a newer
 
@@ -73,24 +76,27 @@ func (w *wallet) written(ctx context.Context, atLeast uint64) (_ purse, reached 
 
 // A glance is what a look at the mailbox found.
 type glance struct {
-	fresh   []Incoming // from tellers, and not yet seen
-	earlier []Hash     // treasuries whose payments from before there were tellers wait
-	partial bool       // it did not read all
-	bytes   int        // that it read
-	whole   *wire.Page // the mailbox, if one page held it
-	silent  []Hash     // treasuries whose tellers a survey has asked in vain
+	fresh    []Incoming // from tellers, and not yet seen
+	earlier  []Hash     // treasuries whose payments from before there were tellers wait
+	partial  bool       // it did not read all
+	bytes    int        // that it read
+	whole    *wire.Page // the mailbox, if one page held it
+	heldBack bool       // a survey has found that advices wait for room
+	silent   []Hash     // treasuries whose tellers a survey has asked in vain
 }
 
-// mayLackAdvices reports whether some were left unread, or so much waits that a teller may have omitted some.
-func (g *glance) mayLackAdvices() bool { return g.partial || g.bytes >= crowdedBytes }
+// mayLackAdvices reports whether some were left unread or cannot arrive, or so much waits that a teller may have omitted some.
+func (g *glance) mayLackAdvices() bool { return g.partial || g.heldBack || g.bytes >= crowdedBytes }
 
 // look reads about so many bytes of the mailbox, or for 0 all, and the chain if that has moved. The caller holds w.reading.
 func (w *wallet) look(ctx context.Context, limit int, atLeast uint64) (g glance, err error) {
 	c, before, waiting := w.client, w.copy(), map[mark]bool{}
 	var notes, fromDesks []*Note
+	strangers := false
 	last, err := c.skim(ctx, w.key, limit, func(page *wire.Page) {
 		g.whole, g.bytes = cmp.Or(g.whole, page), g.bytes+mailbox.SizeOf(page)
 		for _, n := range notesOf(page, func(n *Note) bool { return n.Stamp != nil }) {
+			strangers = strangers || seal.IsSlip(n) && c.isUnlisted(n.Stamp.Account)
 			if isFromTeller(c.net, n) && !waiting[markOf(n.ID)] {
 				notes, waiting[markOf(n.ID)] = append(notes, n), true
 			} else if slices.Contains(c.net.Trusted, n.Stamp.Account) && !waiting[markOf(n.ID)] {
@@ -104,6 +110,7 @@ func (w *wallet) look(ctx context.Context, limit int, atLeast uint64) (g glance,
 	if err != nil {
 		return g, err
 	}
+	w.hearsStrangers.Store(strangers)
 	if g.whole != last || last.More {
 		g.whole = nil
 	}
@@ -145,12 +152,30 @@ func (w *wallet) look(ctx context.Context, limit int, atLeast uint64) (g glance,
 	return g, nil
 }
 
-// survey is look, and then an inquiry at each teller that can tell more.
+// survey is look, and then an inquiry at each teller that can tell more. It calls no wallet empty whose money the network file cannot see.
 func (w *wallet) survey(ctx context.Context, limit int, atLeast uint64) (State, glance, error) {
+	state, g, err := w.lookAndInquire(ctx, limit, atLeast)
+	if err != nil || len(g.silent) > 0 || !isNothing(state.Balances) || w.copy().desk {
+		return state, g, err
+	}
+	if c := w.client; c.mayMissAccounts(true) || w.hearsStrangers.Load() && len(state.Dues) == 0 {
+		err = c.checkNoAccount(ctx, w.key, c.isUnlisted, false)
+	}
+	return state, g, err
+}
+
+func (w *wallet) lookAndInquire(ctx context.Context, limit int, atLeast uint64) (State, glance, error) {
+	c, self, heldBack := w.client, w.key.Address(), make(chan bool, 1)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		heldBack <- slices.ContainsFunc(c.treasuries(), func(treasury Hash) bool { return c.holdsBack(ctx, c.homeOf(treasury, self), self) })
+	}()
 	g, err := w.look(ctx, limit, atLeast)
 	if err != nil {
 		return State{}, g, err
 	}
+	g.heldBack = <-heldBack
 	p := w.copy()
 	state, err := p.state(ctx, w.client, w.key)
 	unsure := w.unsure(&p, &state, &g)
@@ -187,7 +212,7 @@ func (w *wallet) unsure(p *purse, state *State, g *glance) []Hash {
 		switch {
 		case p.desk:
 			return true
-		case g.partial, len(state.Dues) > 0:
+		case g.partial, g.heldBack, len(state.Dues) > 0:
 			return false
 		case i < 0: // a sweep advises only an account that is open
 			return p.number == 0 && !slices.Contains(g.earlier, treasury)

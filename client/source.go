@@ -85,8 +85,13 @@ func (w *Writer) sourceOf(ctx context.Context, id string, p *Payment, terms Hash
 		}
 	}
 	source, err := w.newSource(ctx, p, asked)
-	if errors.Is(err, ErrTellerSilent) && id != "" { // a repeat needs no choice
-		if record, _ := c.findRecord(ctx, w.key, id); record != nil {
+	if (errors.Is(err, ErrTellerSilent) || errors.Is(err, ErrInvalid)) && id != "" { // a repeat needs no choice
+		if paid, err := w.chainKnows(ctx, id); paid || err != nil {
+			return keyed.Source{}, err
+		}
+		if record, err := c.findRecord(ctx, w.key, id); err != nil {
+			return keyed.Source{}, err
+		} else if record != nil {
 			return c.recordedSource(id, record, terms)
 		}
 	}
@@ -158,7 +163,7 @@ func (w *Writer) newSource(ctx context.Context, p *Payment, asked time.Time) (ke
 		return known.choose(c, w.key, p, payees[max(covering, 0)])
 	}
 	treasury := choose()
-	hasNoChoice := known.desk || len(usable) == 1 && known.own.Of(p.Asset).IsZero()
+	hasNoChoice := known.desk || len(usable) == 1 && known.own.Of(p.Asset).IsZero() && !w.wallet.hearsStrangers.Load()
 	if hasNoChoice || !partial && known.covers(c, w.key, p, treasury) {
 		return keyed.NewSource(treasury, c.now()), nil
 	}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/money"
 )
@@ -25,7 +24,12 @@ func (c *Client) lacksTellers(treasury Hash) bool {
 	return len(c.net.Tellers[treasury]) == 0 && slices.Contains(c.net.Trusted, treasury)
 }
 
-// predates reports whether the network file seems older than a treasury's tellers. One that trusts only others has made its choice.
+func (c *Client) isUnlisted(treasury Hash) bool {
+	return treasury != Hash{} && !slices.Contains(c.treasuries(), treasury)
+}
+
+// predates reports whether the network file seems older than a treasury's tellers. One that trusts only others may have
+// made its choice, so that stops only a wallet which has nothing else.
 func (c *Client) predates(treasury Hash) bool {
 	return len(c.net.Trusted) == 0 && treasury != Hash{} || c.lacksTellers(treasury)
 }
@@ -47,11 +51,22 @@ func checkNoAdvice(notes []Incoming, isUnlisted func(treasury Hash) bool) error 
 }
 
 // checkAccountsListed returns an ErrInvalid if a wallet's mailbox or chain shows an account that the network file predates.
-func (c *Client) checkAccountsListed(ctx context.Context, key Key) (unlisted error) {
+func (c *Client) checkAccountsListed(ctx context.Context, key Key) error {
+	return c.checkNoAccount(ctx, key, c.predates, false)
+}
+
+// checkNoAccount does so for any treasuries. A sweep advises no wallet that has yet to open its account, so what desks owed under
+// an earlier release shows one too. That counts at once toSpend, and otherwise once the key's own balance has stopped showing it.
+func (c *Client) checkNoAccount(ctx context.Context, key Key, isUnlisted func(Hash) bool, toSpend bool) (unlisted error) {
 	opener := lazyOpener(c.net, key)
 	last, err := c.skim(ctx, key, 0, func(page *wire.Page) {
-		notes := notesOf(page, func(n *Note) bool { return n.Stamp != nil && seal.IsSlip(n) && c.predates(n.Stamp.Account) })
-		unlisted = cmp.Or(unlisted, checkNoAdvice(openAll(opener, notes), c.predates))
+		notes := openAll(opener, notesOf(page, func(n *Note) bool { return n.Stamp != nil && isUnlisted(n.Stamp.Account) }))
+		unlisted = cmp.Or(unlisted, checkNoAdvice(notes, isUnlisted))
+		for i := range notes {
+			if n := &notes[i]; toSpend && n.Kind == KindPlain && n.Amount > 0 && c.lacksTellers(n.Stamp.Account) {
+				unlisted = errUnlisted(n.Stamp.Account)
+			}
+		}
 	})
 	if err := cmp.Or(err, unlisted); err != nil {
 		return err
@@ -67,12 +82,34 @@ func (c *Client) checkAccountsListed(ctx context.Context, key Key) (unlisted err
 	d, _ := c.trial(key, register, nil)
 	for name := range register {
 		if id, is := strings.CutPrefix(name, money.ViewTable); is && len(id) == len(Hash{}) {
-			if treasury := Hash([]byte(id)); c.predates(treasury) && !isNothing(d.View(treasury).Balances) {
+			if treasury := Hash([]byte(id)); isUnlisted(treasury) && !isNothing(d.View(treasury).Balances) {
 				return errUnlisted(treasury)
 			}
 		}
 	}
-	return nil
+	if len(register[money.UncreditedKey]) > 0 && len(c.net.Trusted) > 0 && len(c.treasuries()) == 0 {
+		return errUnlisted(c.net.Trusted[0])
+	}
+	if !toSpend && len(register[money.DuesKey]) == 0 {
+		return nil
+	}
+	return c.checkNoDues(ctx, key, head, register, isUnlisted)
+}
+
+func (c *Client) checkNoDues(ctx context.Context, key Key, head *Event, register records, isUnlisted func(Hash) bool) error {
+	p, err := c.purseAt(ctx, key, head, register)
+	if err != nil || len(c.treasuries()) > 0 { // then the balance lists them, and the other money must stay usable
+		return err
+	}
+	state, err := p.state(ctx, c, key)
+	for _, due := range state.Dues {
+		if desk, err := c.standing(ctx, due.Desk, true); err != nil {
+			return err
+		} else if isUnlisted(desk.Account) {
+			return errUnlisted(desk.Account)
+		}
+	}
+	return err
 }
 
 func isNothing(balances Balances) bool {
@@ -87,10 +124,17 @@ func isNothing(balances Balances) bool {
 // checkNoHiddenFunds is checkAccountsListed for a new id that the key's own balance would refuse as an overdraft.
 func (w *Writer) checkNoHiddenFunds(batch []Outgoing) error {
 	c, p := w.client, &batch[0]
-	if len(batch) > 1 || w.options.Opaque || w.account.Load() != nil || !c.mayMissAccounts(true) || w.State().Balances.Of(p.Asset).Cmp64(p.Amount) >= 0 {
+	if len(batch) > 1 || w.options.Opaque || w.account.Load() != nil || !c.mayMissAccounts(true) {
 		return nil
 	}
-	unlisted := c.checkAccountsListed(w.life, w.key)
+	own := w.State().Balances
+	if written, known := w.wallet.written(w.life, 0); known {
+		own = written.own // which leaves out what desks owe
+	}
+	if own.Of(p.Asset).Cmp64(p.Amount) >= 0 {
+		return nil
+	}
+	unlisted := c.checkNoAccount(w.life, w.key, c.predates, true)
 	if !errors.Is(unlisted, ErrInvalid) {
 		return unlisted
 	}

@@ -4,6 +4,7 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
 import { post } from "./direct.js";
 import { convert, duesIn, followDues } from "./earlier/shares.js";
+import { unlessRejected } from "./errors.js";
 import { isOfAccount, zeroHash } from "./format.js";
 import { isBankAt, lineOf, standingsAt } from "./heirs.js";
 import type { Order } from "./keyed.js";
@@ -11,14 +12,14 @@ import { formatAddress } from "./keys.js";
 import type { Balances, Head } from "./ledger.js";
 import type { Waiting } from "./opening.js";
 import type { Pool } from "./pool.js";
-import { Edits, emptyRegister } from "./register.js";
+import { Edits, emptyRegister, recordName } from "./register.js";
 import { TellerSilent, Unanswered } from "./request.js";
 import { Books, factsOf } from "./slips/book.js";
 import { sealSlip } from "./slips/sealing.js";
 import { events, type Slip } from "./slips/slip.js";
 import { newRef } from "./slips/source.js";
 import { earlyMs, type Tellers } from "./teller.js";
-import { checkListed, mayMissAccounts, predates } from "./unlisted.js";
+import { checkListed, hasTellers, isUnlisted, lacksTellers, mayMissAccounts, predates } from "./unlisted.js";
 import type { Writer } from "./writer.js";
 
 /** How long a balance waits for the answer to an inquiry. */
@@ -75,12 +76,12 @@ export class Accounts {
 
   /** Also opens an account that has had money, and asks after one whose view lacks something. */
   async holdings(): Promise<Holdings> {
-    const look = await this.look(true);
+    const [look, heldBack] = await Promise.all([this.look(true), this.#areHeldBack()]);
     const { number, bound } = look.head;
     if (bound || this.pool.login.key.forDesk) return { number, balances: look.head.balances, accounts: [], onItsWay: [] };
     const hasNothing = [...look.head.balances.values()].every((amount) => amount === 0n);
-    if (mayMissAccounts(this.pool.login.network, hasNothing)) checkListed(!(await this.hasUnlisted()));
-    const { books, edits, mayBeOld } = await this.#statedAt(look);
+    if (mayMissAccounts(this.pool.login.network, hasNothing)) checkListed(!(await this.hasUnlisted(false)));
+    const { books, edits, silent, mayBeOld } = await this.#statedAt(look, heldBack);
     const views = this.pool.login.network.trustedAccounts.map((treasury) => ({ treasury, ...books.view(hexToBytes(treasury)) }));
     const accounts = views
       .filter((view) => view.number > 0n)
@@ -89,18 +90,39 @@ export class Accounts {
     for (const [asset, amount] of accounts.flatMap((account) => [...account.balances]))
       balances.set(asset, (balances.get(asset) ?? 0n) + amount);
     const onItsWay = duesIn(edits).map((due) => ({ ...due, desk: formatAddress(due.desk) }));
+    const isEmpty = silent.length + onItsWay.length === 0 && [...balances.values()].every((amount) => amount === 0n);
+    if (isEmpty && this.tellers.hearsStrangers) checkListed(!(await this.hasUnlisted(false, isUnlisted)));
     return { number, balances, accounts, onItsWay, ...(mayBeOld && { mayBeOld }) };
   }
 
-  /** Reports whether the mailbox or the chain shows an account that the network file predates. */
-  async hasUnlisted(): Promise<boolean> {
-    const { network, key } = this.pool.login;
-    const isUnlisted = (treasury: Uint8Array) => predates(network, bytesToHex(treasury));
-    if (await this.tellers.hasAdviceFrom(isUnlisted)) return true;
-    const edits = new Edits({ ...emptyRegister(), records: await this.writer.recordsAt(await this.chain.head()) });
-    const books = new Books(factsOf(network, key), edits, new Map());
-    const viewed = edits.keys("W").map((name) => hexToBytes(name).subarray(1));
-    return viewed.some((treasury) => isUnlisted(treasury) && books.view(treasury).balances.size > 0);
+  /**
+   * Reports whether the mailbox or the chain shows an account in a treasury whose tellers the network file lacks. A sweep advises no wallet that has yet to open its
+   * account, so what desks owed under an earlier release shows one too. That counts at once `toSpend`, and otherwise once the key's own balance has stopped showing it.
+   */
+  async hasUnlisted(toSpend: boolean, lacks = predates): Promise<boolean> {
+    const { network } = this.pool.login;
+    const isUnlisted = (treasury: Uint8Array) => lacks(network, bytesToHex(treasury));
+    const isOwed = ({ plain, stamp }: Waiting) =>
+      Boolean(toSpend && plain?.amount && stamp && lacksTellers(network, bytesToHex(stamp.account)));
+    if (await this.tellers.hasFrom(isUnlisted, (note) => note.slip?.type === "advice" || isOwed(note))) return true;
+    const head = await this.chain.head();
+    const recorded = new Edits({ ...emptyRegister(), records: await this.writer.recordsAt(head) });
+    const { books, edits } = await this.#booksAt({ head, waiting: [], whole: false });
+    const viewed = recorded.keys("W").map((name) => hexToBytes(name).subarray(1));
+    if (viewed.some((treasury) => isUnlisted(treasury) && books.view(treasury).balances.size > 0)) return true;
+    if (hasTellers(network)) return false; // then the balance lists the dues, and the other money must stay usable
+    if (network.trustedAccounts.length > 0 && recorded.get(recordName("Ou")).length > 0) return true;
+    const desks = await Promise.all(duesIn(toSpend ? edits : recorded).map(({ desk }) => standingsAt(this.pool)(desk)));
+    return desks.some(({ account }) => isUnlisted(account));
+  }
+
+  /** Reports whether a payment may need money that is in such an account. */
+  async hidesFundsFor({ asset, amount }: Order, head: Head): Promise<boolean> {
+    const { books } = await this.#booksAt({ head, waiting: [], whole: false });
+    if ((books.balances.get(asset) ?? 0n) >= amount) return false;
+    if (!hasTellers(this.pool.login.network)) return this.hasUnlisted(true);
+    await this.tellers.waiting(true);
+    return this.tellers.hearsStrangers && !(await unlessRejected(this.holdings()));
   }
 
   /**
@@ -130,7 +152,7 @@ export class Accounts {
     };
     const known = look.whole && pick(await this.#booksAt(look));
     if (known && known.covers) return known.treasury;
-    const stated = await this.#statedAt(look);
+    const stated = await this.#statedAt(look, await this.#areHeldBack());
     const { treasury, covers } = pick(stated);
     const mayHaveIt = (other: string) => other !== bytesToHex(treasury) && usable.includes(other);
     if (treasury !== zeroHash && !covers && stated.silent.some(mayHaveIt)) throw new TellerSilent();
@@ -150,10 +172,18 @@ export class Accounts {
   /** A teller omits its advices while the mailbox is full. Once there is room, this has it state the account, and does not wait for that. */
   async askAfterOmitted(): Promise<void> {
     const { network, key } = this.pool.login;
-    const homes = network.trustedAccounts.flatMap((treasury) => network.homeOf(key.address, hexToBytes(treasury)) ?? []);
     const inquire = async (home: Uint8Array) =>
       post(this.pool, await sealSlip(network, key, home, { type: "inquiry", ref: newRef(), desks: [] }));
-    await Promise.allSettled(homes.map(inquire));
+    await Promise.allSettled(this.#homes().map(inquire));
+  }
+
+  #homes(): Uint8Array[] {
+    const { network, key } = this.pool.login;
+    return network.trustedAccounts.flatMap((treasury) => network.homeOf(key.address, hexToBytes(treasury)) ?? []);
+  }
+
+  async #areHeldBack(): Promise<boolean> {
+    return (await Promise.all(this.#homes().map((home) => this.tellers.holdsBack(home)))).includes(true);
   }
 
   /** Returns the number of the last advice that the chain has taken in. */
@@ -178,24 +208,24 @@ export class Accounts {
   }
 
   /** Adds what the tellers say when they are asked. If one cannot make up for an unread mailbox, it reads that after all. */
-  async #statedAt(look: Look): Promise<Trial & { silent: string[]; mayBeOld: boolean }> {
+  async #statedAt(look: Look, heldBack: boolean): Promise<Trial & { silent: string[]; mayBeOld: boolean }> {
     const { books, edits } = await this.#booksAt(look);
-    const inquire = (treasury: string) => this.#inquire(hexToBytes(treasury), books, edits, look);
+    const inquire = (treasury: string) => this.#inquire(hexToBytes(treasury), books, edits, look, heldBack);
     const known = await Promise.all(this.pool.login.network.trustedAccounts.map(inquire));
     const silent = this.pool.login.network.trustedAccounts.filter((_, i) => !known[i]);
     if (silent.length === 0) return { books, edits, silent, mayBeOld: false };
     const read = look.whole ? { books, edits } : await this.#booksAt(await this.look(false));
     const isStale = (treasury: string) => read.books.view(hexToBytes(treasury)).stale;
-    return { ...read, silent, mayBeOld: this.tellers.mayOmit || this.pool.login.network.trustedAccounts.some(isStale) };
+    return { ...read, silent, mayBeOld: heldBack || this.tellers.mayOmit || this.pool.login.network.trustedAccounts.some(isStale) };
   }
 
   /** Reports whether all is known that the teller could add. A key with no sign of money asks nothing, since tellers pace strangers. */
-  async #inquire(treasury: Uint8Array, books: Books, edits: Edits, { head, waiting, whole }: Look): Promise<boolean> {
+  async #inquire(treasury: Uint8Array, books: Books, edits: Edits, { head, waiting, whole }: Look, heldBack: boolean): Promise<boolean> {
     const [name, teller] = [bytesToHex(treasury), this.pool.login.network.homeOf(this.pool.login.key.address, treasury)];
     const [view, desks] = [books.view(treasury), duesIn(edits).map(({ desk }) => desk)];
     const isEarlierPayment = ({ stamp, plain }: Waiting) => plain && stamp && isOfAccount(stamp) && bytesToHex(stamp.account) === name;
     const mayHaveMoney = view.number > 0n || head.number > 0n || waiting.some(isEarlierPayment);
-    const mayOmit = this.tellers.mayOmit && view.number > 0n;
+    const mayOmit = heldBack || (this.tellers.mayOmit && view.number > 0n);
     if (!teller || !(!whole || mayOmit || view.stale || desks.length > 0 || (!view.open && mayHaveMoney))) return true;
 
     const question = `${whole} ${mayOmit} ${view.open && !view.stale ? "dues" : `${view.number} ${head.number}`}`;

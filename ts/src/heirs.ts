@@ -4,7 +4,7 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { usable } from "./keys.js";
 import type { Pool } from "./pool.js";
 import { ask } from "./request.js";
-import type { ReplyOf } from "./wire.js";
+import { standingFlags, type ReplyOf } from "./wire.js";
 
 export type AskStanding = (address: Uint8Array) => Promise<ReplyOf<"standing">>;
 
@@ -12,11 +12,16 @@ export type AskStanding = (address: Uint8Array) => Promise<ReplyOf<"standing">>;
 export const standingsAt =
   (pool: Pool): AskStanding =>
   (mailbox) =>
-    ask(pool, { type: "askStanding", mailbox, ofBank: undefined }, "standing", (reply) => reply);
+    ask(pool, { type: "askStanding", mailbox, question: { flags: standingFlags.fresh } }, "standing", (reply) => reply);
 
 /** Asks whether a payee is a bank of the treasury that a teller or a desk is in. */
 export const isBankAt = (pool: Pool, member: Uint8Array, payee: Uint8Array): Promise<boolean> =>
-  ask(pool, { type: "askStanding", mailbox: member, ofBank: payee }, "standing", ({ bank = false }) => bank);
+  ask(
+    pool,
+    { type: "askStanding", mailbox: member, question: { flags: standingFlags.isBank, about: payee } },
+    "standing",
+    ({ bank = false }) => bank,
+  );
 
 /** The heirs that follow from a desk, and whether they end in one that is open, which may be that desk itself. */
 export interface Line {

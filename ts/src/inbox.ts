@@ -118,6 +118,11 @@ export class Inbox {
     return this.#scan?.isCrowded ?? false;
   }
 
+  /** The front of the mailbox, as the last look found it. */
+  get seen(): readonly Sealed[] {
+    return this.#scan?.front ?? [];
+  }
+
   async #current(): Promise<Scan> {
     const kept = this.#scan;
     if (kept && !kept.isEmpty && !kept.spoilt) {

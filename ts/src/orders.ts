@@ -22,7 +22,7 @@ import { answers, events, type Slip } from "./slips/slip.js";
 import { idOf, namesSource, newRef, noteIDOf, otherTreasury, sourceOf, type Source } from "./slips/source.js";
 import type { Tellers } from "./teller.js";
 import { expiryIn } from "./till.js";
-import { checkListed } from "./unlisted.js";
+import { checkListed, hasTellers } from "./unlisted.js";
 
 /** A teller refuses an order that is older, so that nobody is charged long after leaving the till. */
 const lifeMs = 5 * 60_000;
@@ -89,12 +89,13 @@ export class Orders {
     );
   }
 
-  /** Rejects a new id that the key's own balance would refuse as an overdraft, if the network file cannot read the wallet's account. */
+  /** Rejects a new id that would be refused as an overdraft, if the network file cannot read the wallet's account. */
   async #checkNoHiddenFunds({ id, order, own }: Paying, head: Head): Promise<void> {
-    const hasTellers = [...this.pool.login.network.tellers.values()].some((tellers) => tellers.length > 0);
-    if (hasTellers || (!own && namesSource(id)) || (head.balances.get(order.asset) ?? 0n) >= order.amount) return;
+    if (!own && namesSource(id)) return;
+    if (own && hasTellers(this.pool.login.network)) return; // a drawn id is nobody's, so its refusal costs less than a look
+    const isHidden = await this.accounts.hidesFundsFor(order, head);
     // Whoever hears that a paid id is bad input may pay again under another.
-    checkListed(!(await this.accounts.hasUnlisted()) || (!own && (await this.payer.wasUsed(id, order))));
+    checkListed(!isHidden || (!own && (await this.payer.wasUsed(id, order))));
   }
 
   /** Returns the id's source. Of an id that names none, the first record on its side chain decides. */

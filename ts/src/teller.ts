@@ -1,5 +1,6 @@
 // Sends a slip to a teller, and waits for its answer.
 import { equalBytes } from "@noble/curves/utils.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
 import { isConsumed, post } from "./direct.js";
 import { isOfAccount, type Note } from "./format.js";
 import type { Inbox } from "./inbox.js";
@@ -9,9 +10,11 @@ import { Opener, type Waiting } from "./opening.js";
 import type { Pool } from "./pool.js";
 import { ask, TellerSilent, Unanswered } from "./request.js";
 import { reasons } from "./slips/reasons.js";
-import { isSlip, sealSlip } from "./slips/sealing.js";
+import { sealSlip } from "./slips/sealing.js";
 import type { Slip, SlipOf } from "./slips/slip.js";
 import { newRef } from "./slips/source.js";
+import { isUnlisted } from "./unlisted.js";
+import { standingFlags } from "./wire.js";
 
 export interface Errand {
   teller: Uint8Array;
@@ -25,9 +28,6 @@ export interface Errand {
 
 /** An answer can come this long before a fetch shows it. */
 export const earlyMs = 5000;
-
-/** How much of a mailbox is searched for a sign of an account. */
-const skimBytes = 2 ** 20;
 
 export class Tellers {
   #early: { answer: Waiting; at: number }[] = [];
@@ -66,7 +66,10 @@ export class Tellers {
         const missed = await among((await this.inbox.ofBalance(true)).notes);
         if (missed) return missed;
         if (waits % 2 === 0 && (await isConsumed(this.pool, teller, note.id))) {
-          const verdict = this.inbox.isCrowded && slip.type === "order" && (await this.#askAtSpare(teller, slip, withheld));
+          const verdict =
+            slip.type === "order" &&
+            (this.inbox.isCrowded || (await this.holdsBack(teller))) &&
+            (await this.#askAtSpare(teller, slip, withheld));
           if (verdict) return verdict;
           note = await sealSlip(network, key, teller, slip);
           await post(this.pool, note, withheld);
@@ -87,6 +90,17 @@ export class Tellers {
     const isAnswer = (slip: Slip) => slip.type === "denial" && equalBytes(slip.ref, asked);
     const { slip } = await this.ask({ teller, slip: question, ref: asked, isAnswer });
     return slip?.type === "denial" ? slip.reason : reasons.none;
+  }
+
+  /**
+   * Reports whether a teller's notes wait for room in the mailbox, or may for all that is known.
+   * Only the operators know their quotas. It takes one's word, which may lag, so a crowded mailbox counts as full too.
+   */
+  holdsBack(teller: Uint8Array): Promise<boolean> {
+    const question = { flags: standingFlags.isBlocked, about: this.pool.login.key.address };
+    return ask(this.pool, { type: "askStanding", mailbox: teller, question }, "standing", ({ blocked = false }) => blocked).catch(
+      () => true,
+    );
   }
 
   /** A full mailbox gets no advice. So this repeats an order, and has the verdict sent to a key that it draws for that. */
@@ -112,14 +126,18 @@ export class Tellers {
     return this.inbox.isCrowded;
   }
 
-  /** Reports whether what claims to be an advice from some treasuries waits near the front of the mailbox. */
-  async hasAdviceFrom(isWanted: (treasury: Uint8Array) => boolean): Promise<boolean> {
-    let bytes = 0;
+  /** The last look found a note from a treasury whose tellers are not listed. */
+  get hearsStrangers(): boolean {
+    return this.inbox.seen.some(
+      ({ note: { stamp } }) => stamp && isOfAccount(stamp) && isUnlisted(this.pool.login.network, bytesToHex(stamp.account)),
+    );
+  }
+
+  /** Reports whether such a note waits, among those from some treasuries. */
+  async hasFrom(isWanted: (treasury: Uint8Array) => boolean, isIt: (note: Waiting) => boolean): Promise<boolean> {
     for await (const page of this.inbox.pages()) {
-      const slips = page.filter(({ note }) => note.stamp && isOfAccount(note.stamp) && isSlip(note) && isWanted(note.stamp.account));
-      if ((await this.opener.open(slips)).some(({ slip }) => slip?.type === "advice")) return true;
-      bytes += page.reduce((sum, { note }) => sum + note.sealed.length, 0);
-      if (bytes >= skimBytes) break;
+      const notes = page.filter(({ note }) => note.stamp && isOfAccount(note.stamp) && isWanted(note.stamp.account));
+      if ((await this.opener.open(notes)).some(isIt)) return true;
     }
     return false;
   }

@@ -5,7 +5,11 @@ import type { Network } from "./network.js";
 
 export const lacksTellers = (network: Network, treasury: string): boolean => network.tellers.get(treasury)?.length === 0;
 
-/** Reports whether the network file seems older than a treasury's tellers. One that trusts only others has made its choice. */
+export const isUnlisted = (network: Network, treasury: string): boolean => !network.tellers.get(treasury)?.length;
+
+export const hasTellers = (network: Network): boolean => [...network.tellers.values()].some((tellers) => tellers.length > 0);
+
+/** Reports whether the network file seems older than a treasury's tellers. One that trusts only others may have made its choice, so that stops only a wallet which has nothing else. */
 export const predates = (network: Network, treasury: string): boolean => network.tellers.size === 0 || lacksTellers(network, treasury);
 
 /** Anyone can found a treasury and send advices, so a file that trusts none stops only a key whose own balance falls short. */

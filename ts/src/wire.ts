@@ -15,19 +15,28 @@ export const awaitMs = 1000;
 
 const Cursor = struct({ session: u64, next: u64, end: u64 });
 
-/** The flags of an `askStanding`. It always wants a fresh answer, and may ask whether an address is a bank of the chain's account. */
-const BankQuestion: Codec<Uint8Array | undefined> = {
-  write(out, payee) {
-    u8.write(out, payee ? 7 : 1);
-    if (payee) f.Address.write(out, payee);
+/** The flags of an `askStanding`. Those with bit 2 ask about a second address. */
+export const standingFlags = { fresh: 1, isBlocked: 6, isBank: 7 };
+const StandingQuestion: Codec<{ flags: number; about?: Uint8Array }> = {
+  write(out, { flags, about }) {
+    u8.write(out, flags);
+    if (about) f.Address.write(out, about);
   },
-  read: (input) => (u8.read(input) & 2 ? f.Address.read(input) : undefined),
+  read(input) {
+    const flags = u8.read(input);
+    return flags & 2 ? { flags, about: f.Address.read(input) } : { flags };
+  },
 };
 
 const Standing = mapped(
   struct({ account: f.Hash, flags: u8, leaving: option(struct({ heir: option(f.Address) })) }),
-  ({ flags, ...standing }) => ({ ...standing, closed: (flags & 1) > 0, ...((flags & 16) > 0 && { bank: true }) }),
-  ({ closed, bank, ...standing }) => ({ ...standing, flags: Number(closed) + (bank ? 16 : 0) }),
+  ({ flags, ...standing }) => ({
+    ...standing,
+    closed: (flags & 1) > 0,
+    ...((flags & 16) > 0 && { bank: true }),
+    ...((flags & 32) > 0 && { blocked: true }),
+  }),
+  ({ closed, bank, blocked, ...standing }) => ({ ...standing, flags: Number(closed) + (bank ? 16 : 0) + (blocked ? 32 : 0) }),
 );
 
 const Request = union({
@@ -42,7 +51,7 @@ const Request = union({
   status: struct({}),
   readKept: struct({}), // A wallet never asks for this. It keeps the tags in step.
   follow: struct({ redirects: bool }),
-  askStanding: struct({ mailbox: f.Address, ofBank: BankQuestion }),
+  askStanding: struct({ mailbox: f.Address, question: StandingQuestion }),
   search: struct({ address: f.Address, note: f.NoteID, number: u64 }),
   await: struct({ mailbox: f.Address, ticket: fixed(4) }),
 });

@@ -1,0 +1,62 @@
+package client_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
+)
+
+// expectWrongFile has both clients try a payment, and perhaps the balance. Each must ask for the new network file.
+func (w *world) expectWrongFile(wallet client.Key, id string, p client.Payment, balanceToo bool) {
+	w.t.Helper()
+	ctx, device, calls := w.t.Context(), w.open(w.client, wallet, client.WriterOptions{}), []string{"pay"}
+	errs := []error{result(device.Pay(ctx, id, p)).Err}
+	if balanceToo {
+		_, balance := w.client.Balance(ctx, wallet)
+		_, collected := device.Collect(ctx)
+		errs, calls = append(errs, balance, collected), append(calls, "balance")
+	}
+	for i, err := range errs {
+		if !errors.Is(err, client.ErrInvalid) {
+			w.t.Errorf("Go's call %d says %v", i, err)
+		}
+	}
+	phone := w.newDevice()
+	for _, call := range calls {
+		if answer := phone.ask(call, wallet, id, p); !strings.Contains(answer.Rejected, "network file") {
+			w.t.Errorf("TypeScript's %s says %+v", call, answer)
+		}
+	}
+}
+
+func TestAnOldNetworkFileHidesNoSweptMoney(t *testing.T) {
+	tr := newBareTreasury(newWorld(t, withWeb), 1)
+	wallet, rent, old := tr.earlierWallet(tr.desks[0]), usd(tr.desks[0], 50), tr.distrustful(tr.Network.Trusted...)
+	tr.addTellers()
+	tr.expectAccount(wallet, 100, tr.desks[0])
+	old.expectWrongFile(wallet, "rent", rent, false)
+	old.pay(wallet, usd(tr.bank, 5)) // which takes the shares out of the key's own balance
+	old.expectWrongFile(wallet, "rent", rent, true)
+	expect(t, result(tr.device(wallet).Pay(t.Context(), "rent", rent)), client.Saved)
+}
+
+func TestAnotherTreasurysNetworkFileCallsNoWalletEmpty(t *testing.T) {
+	w := newWorld(t, withWeb)
+	elsewhere, tr := found(w, 1, 1), found(w, 1, 1)
+	id := elsewhere.account.ID(w.Network)
+	wallet, rent, other := tr.paidWallet(100), usd(client.GenerateKey(), 50), tr.distrustful(id)
+	other.Network.Tellers = map[client.Hash][]client.Address{id: w.Network.Tellers[id]}
+	other.expectWrongFile(wallet, "rent", rent, true)
+	expect(t, result(tr.device(wallet).Pay(t.Context(), "rent", rent)), client.Saved)
+	expect(t, result(other.open(other.client, wallet, client.WriterOptions{}).Pay(t.Context(), "rent", rent)), client.InDoubt)
+
+	w.pay(elsewhere.desks[0], usd(wallet, 7)) // a stranger's advice stops no wallet that has money
+	w.Network.Trusted = append(w.Network.Trusted, id)
+	w.awaitUSD(wallet, 57)
+	other.expectBalance(wallet, 7)
+	try.Value(other.open(other.client, wallet, client.WriterOptions{}).Pay(t.Context(), "tea", usd(elsewhere.desks[0], 3)))
+	other.newDevice().call("pay", wallet, "cake", usd(elsewhere.desks[0], 3))
+}
