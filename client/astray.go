@@ -25,10 +25,16 @@ func (c *Client) Lacks(ctx context.Context, key Key, committed Leaf) (bool, erro
 
 // lacks is Lacks for a chain that is known to reach a number.
 func (c *Client) lacks(ctx context.Context, key Key, committed Leaf, known uint64) (bool, error) {
+	committed.Partition = key.Address()
+	return c.chainLacks(ctx, key, committed, known)
+}
+
+// chainLacks is lacks for any chain whose headers key may read.
+func (c *Client) chainLacks(ctx context.Context, key Key, committed Leaf, known uint64) (bool, error) {
 	if committed.Number == 0 {
 		return false, nil
 	}
-	page, err := c.readChain(ctx, key, wire.ReadChain{Partition: key.Address(), From: committed.Number}, known)
+	page, err := c.readChain(ctx, key, wire.ReadChain{Partition: committed.Partition, From: committed.Number}, known)
 	if err != nil {
 		return false, err
 	}

@@ -43,6 +43,9 @@ func (c *Client) Audit(ctx context.Context, key Key, account *Account, since *Ro
 	if err := c.auditAmendments(ctx, key, account, root); err != nil {
 		return nil, err
 	}
+	if err := c.auditLeaves(ctx, key, root); err != nil {
+		return nil, err
+	}
 	a := &audit{founders: len(account.Founded().Partitions), client: c, key: key, root: root, progress: progress, total: root.Height() - since.Height()}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(auditReaders)
@@ -64,6 +67,17 @@ func (c *Client) Audit(ctx context.Context, key Key, account *Account, since *Ro
 		return nil, err
 	}
 	return root, nil
+}
+
+// auditLeaves checks that each chain has the root's transition. A recovery can keep a root, and lose what that folds.
+func (c *Client) auditLeaves(ctx context.Context, key Key, root *Root) error {
+	return forEach(ctx, root.Leaves, func(ctx context.Context, _ int, leaf Leaf) error {
+		lacks, err := c.chainLacks(ctx, key, leaf, 0)
+		if lacks {
+			return fmt.Errorf("%w: the root folds transition %d of %s, which its chain does not have", ErrAudit, leaf.Number, leaf.Partition)
+		}
+		return err
+	})
 }
 
 // rootToAudit returns the latest root. Unless since is past the start, it waits for one that is not empty, since roots lag a moment.

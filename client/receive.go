@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -74,6 +75,9 @@ func (w *Writer) receiveSome(ctx context.Context, follow bool, some selection) e
 		finished, err := w.receivePass(ctx, follow, some)
 		if finished {
 			return nil
+		}
+		if errors.Is(err, mailbox.ErrBehind) { // for a whole timeout, so a claim must show whether the operators have lost transitions
+			w.post(w.core.ClaimAgain)
 		}
 		if ended := cmp.Or(w.Err(), context.Cause(ctx)); ended != nil || err != nil && (!follow || !passing(err)) {
 			return cmp.Or(ended, err)

@@ -112,7 +112,7 @@ func (r *Reader) Found() { r.restarted, r.setback = time.Time{}, nil }
 
 func (r *Reader) check(page *wire.Page, floor uint64) error {
 	if page.Number < floor && len(page.Runs) > 0 {
-		return errors.New("its mailbox is behind the chain")
+		return ErrBehind
 	}
 	for i := range page.Runs {
 		run := &page.Runs[i]
@@ -143,5 +143,8 @@ func (r *Reader) Close() {
 		r.drain.Close()
 	}
 }
+
+// ErrBehind is the fault of a page that knows less of the chain than its reader does.
+var ErrBehind = errors.New("its mailbox is behind the chain")
 
 var errStartsOver = fmt.Errorf("%w: %w: no operator gets further in the mailbox", link.ErrTimeout, link.ErrBusy)
