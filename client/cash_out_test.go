@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestACashOutComesFromTheTreasuryThatItsBankServes(t *testing.T) {
@@ -14,7 +15,9 @@ func TestACashOutComesFromTheTreasuryThatItsBankServes(t *testing.T) {
 	w.pay(richer.desks[0], usd(wallet, 500))
 	w.pay(served.desks[0], usd(wallet, 300))
 	w.awaitUSD(wallet, 800)
-	w.pay(wallet, usd(bank, 200))
+	phone, cash := served.device(wallet), usd(bank, 200)
+	try.Value(phone.Collect(t.Context()))
+	expect(t, result(phone.Pay(t.Context(), phone.NewID(cash), cash)), client.Saved)
 	w.expectBalance(served.tellers[0], 100)
 	w.newDevice().call("pay", wallet, "rest", usd(bank, 100))
 	w.expectBalance(served.tellers[0], 0)

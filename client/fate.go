@@ -120,12 +120,18 @@ func (c *Client) findAfter(ctx context.Context, key Key, id string, after uint64
 	if source, ordered := keyed.ClaimedSource(id, c.treasuries()); ordered {
 		return c.findOrder(ctx, key, Sent{ID: id}, source)
 	}
+	if _, own := keyed.ClaimedSource(id, []Hash{{}}); keyed.NamesSource(id) && !own {
+		return Sent{}, invalid(keyed.ErrOtherTreasury)
+	}
 	record, err := c.findRecord(ctx, key, id)
 	if err != nil {
 		return Sent{}, err
 	}
 	if record != nil && record.Treasury != (Hash{}) {
 		source, _ := record.Source(record.Terms) // its own
+		if c.isUnlisted(source.Treasury) {
+			return Sent{}, errUnlisted(source.Treasury)
+		}
 		return c.findOrder(ctx, key, Sent{ID: id, To: record.To}, source)
 	}
 	sent := Sent{ID: id}

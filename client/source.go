@@ -19,10 +19,11 @@ import (
 // of those sources before anything is sent. An id from NewID names its source. Any other gets one from its record.
 
 // NewID draws an idempotency key under which this key can pay p, and nothing else. A wallet's Pay then reads no chain, and writes none.
-// It asks nobody, and picks the account or the key's own balance by what this state last saw. With nothing saved, that is
-// the first trusted treasury. So use ChooseID for a key that may be a desk's, or may have money elsewhere.
+// It asks nobody, and picks the account or the key's own balance by what this state last saw. With nothing saved, that is the account.
+// So use ChooseID for a key that may be a desk's, or may have money of its own. Among several treasuries the choice depends
+// on the payee, so it is then NewPayID, and Pay chooses, at the cost of a write that ChooseID saves.
 func (w *Writer) NewID(p Payment) string {
-	if !w.mayOrder() {
+	if !w.mayOrder() || len(w.client.treasuries()) > 1 {
 		return NewPayID()
 	}
 	known := w.wallet.copy()

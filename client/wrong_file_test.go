@@ -60,3 +60,14 @@ func TestAnotherTreasurysNetworkFileCallsNoWalletEmpty(t *testing.T) {
 	try.Value(other.open(other.client, wallet, client.WriterOptions{}).Pay(t.Context(), "tea", usd(elsewhere.desks[0], 3)))
 	other.newDevice().call("pay", wallet, "cake", usd(elsewhere.desks[0], 3))
 }
+
+func TestANetworkFileThatLacksAnIDsTreasuryDoesNotDenyItsPayment(t *testing.T) {
+	tr := found(newWorld(t), 1, 1)
+	wallet, tea := tr.paidWallet(100), usd(tr.desks[0], 1)
+	for _, id := range []string{tr.device(wallet).NewID(tea), "tea"} {
+		expect(t, result(tr.device(wallet).Pay(t.Context(), id, tea)), client.Saved)
+		if _, err := tr.distrustful().client.Find(t.Context(), wallet, id); !errors.Is(err, client.ErrInvalid) {
+			t.Errorf("%s: got %v", id, err)
+		}
+	}
+}

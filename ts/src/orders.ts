@@ -180,6 +180,10 @@ export class Orders {
     const isOverdue = this.#clearing === "never" && waiting >= 4 * clearAt;
     this.#clearing = "now";
     const clearing = Promise.allSettled([this.collector.clear(clearAt)]).then(() => (this.#clearing = "before"));
-    if (isOverdue) await clearing;
+    if (!isOverdue) return;
+    await new Promise((resume) => {
+      const timer = setTimeout(resume, this.pool.timeoutMs); // a backlog is cleared a page at a time, so the next payment gets further
+      void clearing.then(resume).finally(() => clearTimeout(timer));
+    });
   }
 }

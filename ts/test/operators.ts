@@ -72,6 +72,8 @@ export class Operators {
         reply(0n, this.grant(operator) ?? "silence");
         const note = body.type === "send" ? body.notes[0] : undefined;
         if (body.type === "fetch") reply(id, this.page(body.cursor));
+        else if (body.type === "askStanding")
+          reply(id, { type: "standing", account: new Uint8Array(32), closed: false, leaving: undefined });
         else if (body.type === "lookup" || body.type === "search") reply(id, this.fate());
         else reply(id, note ? this.answer(note, this.attempts.length) : { type: "pong", voting: true });
         if (note) this.attempts.push({ operator, noteID: bytesToHex(note.id), signed: key !== undefined, at: performance.now() });
