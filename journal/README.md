@@ -31,6 +31,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [writer-on-rules](writer-on-rules.md): How one writer drives those rules as a desk, a teller or a lone key
 - [teller-hosts](teller-hosts.md): Setting tellers up, bounding their folders, and timing their takeovers
 - [orders](orders.md): A wallet's order, and the wait for its verdict
+- [whole-looks](whole-looks.md): What a wallet may decide by part of its mailbox
 - [browser-with-tellers](browser-with-tellers.md): What the TypeScript client's promises rest on, and the page's offline copy
 - [lines](lines.md): One exchange for each pair of keys, and why that is safe
 - [losses](losses.md): The last known losses of money, and what cannot be mended
@@ -53,6 +54,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [movements](movements.md): What a chain records of each movement, and what that costs
 - [spelling-of-ids](spelling-of-ids.md): Why invisible characters in an id are rejected
 - [only-operators-say-saved](only-operators-say-saved.md): Asking the operators for a note by its id
+- [half-recovered-payments](half-recovered-payments.md): A recovery that keeps half of a payment
 - [stolen-keys](stolen-keys.md): What a stolen desk key can still sign
 - [one-customer](one-customer.md): What one customer, or one outage, could do to a desk
 - [directory](directory.md): Who signs the desks' names

@@ -1,0 +1,13 @@
+# Go's `Collect` gave one payment again and again
+
+**Found by** a model testing the clients.
+
+**How it showed.** After another device's `receive`, a payment of 500 was new in 9 of 10 calls.
+
+**Cause.** A fenced writer emptied its set of given advices after each payment, to bound it. It also never cleared again. By reading: the set was stored only at `Close`, and a repeated verdict counted as new.
+
+**Fix.** The set loses only what a look shows to be gone. A fenced wallet clears through a writer that it opens for that. With a state folder the set is stored before `Pay` or `Collect` returns. Repeated verdicts are left out.
+
+**Tests.** `TestAFencedWalletGivesEachPaymentOnceAndGoesOnClearing` and `TestNeitherACrashNorARepeatMakesAPaymentNewAgain`.
+
+**Cost.** One sync of the state folder for each order, and for each `Collect` with news. A crash between that and the return leaves the news to the statement.

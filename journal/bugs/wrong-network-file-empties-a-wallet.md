@@ -1,0 +1,15 @@
+# An old or another treasury's network file called a wallet empty
+
+**Found by** models testing the upgrade and the clients.
+
+**How it showed.** `balance` said 0, a payment's id was refused for good, and `fate` said that nothing was sent under a paid id.
+
+**Cause.** Only an advice counted as a sign of an account, and a sweep advises no unopened one. A file that listed any treasury was not checked.
+
+**Fix.** Shares, dues and earlier payments are signs too. An unlisted treasury's advice stops a wallet that has nothing else, so a stranger's stops none that has money. `Collect` and `Find` check as well.
+
+**Tests.** `client/wrong_file_test.go`, for both languages.
+
+**Cost.** A stranger can give an empty wallet that error, until it is paid or receives. TypeScript looks at the mailbox before it pays under a given id.
+
+**What is left.** Once a device with another treasury's file has consumed those advices, it sees no sign. The right file still shows the money.
