@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -48,13 +49,19 @@ func (s shelf) Put(ctx context.Context, name string, page codec.Value) error {
 	return err
 }
 
-// Get implements archive.Shelf.
+// Get implements archive.Shelf. It takes the first value, which a replaced key can no longer change.
 func (s shelf) Get(ctx context.Context, name string, page codec.Value) error {
-	header, err := s.client.readSide(ctx, s.side(name), page)
-	if err == nil && header.Number == 0 {
-		return errNoPage
+	return s.valueAt(ctx, name, 1, page)
+}
+
+// valueAt reads one transition of a side chain.
+func (s shelf) valueAt(ctx context.Context, name string, number uint64, value codec.Value) error {
+	side := s.side(name)
+	page, err := s.client.readChain(ctx, side, wire.ReadChain{Partition: side.Address(), From: number, Changes: true}, 0)
+	if err != nil || len(page.Changes) == 0 {
+		return cmp.Or(err, errNoPage)
 	}
-	return err
+	return keyed.Open(s.client.net, side, &page.Stretch.Headers[0], page.Changes[0], value)
 }
 
 // manifests is the name of the side chain that lists the archives.
@@ -73,14 +80,10 @@ func (s shelf) upTo(ctx context.Context, number uint64) (*archive.Manifest, erro
 	if err != nil || m.Number <= number {
 		return m, err
 	}
-	side, found := s.side(manifests), new(archive.Manifest)
+	found := new(archive.Manifest)
 	for fits, past := uint64(0), listed.Number; fits+1 < past; {
 		at, m := fits+(past-fits)/2, new(archive.Manifest)
-		page, err := s.client.readChain(ctx, side, wire.ReadChain{Partition: side.Address(), From: at, Changes: true}, at)
-		if err == nil {
-			err = keyed.Open(s.client.net, side, &page.Stretch.Headers[0], page.Changes[0], m)
-		}
-		switch {
+		switch err := s.valueAt(ctx, manifests, at, m); {
 		case err != nil:
 			return m, err
 		case m.Number <= number:
@@ -162,13 +165,13 @@ func (s shelf) publish(ctx context.Context, last *archive.Manifest, listed *Head
 	return err
 }
 
-// archiveDue writes all the archives that are due, given a guess at the weight after the last one.
+// archiveDue writes all the archives that are due, given a guess at the weight after the last one, and how far earlier keys' archives reached.
 // It returns a better guess, and the weight at which the next is due.
-func (s shelf) archiveDue(ctx context.Context, guess uint64) (weight, due uint64, err error) {
+func (s shelf) archiveDue(ctx context.Context, guess, reached uint64) (weight, due uint64, err error) {
 	for first := true; ; first = false {
 		last, listed, err := s.latest(ctx)
 		due = tailAfter(last)
-		if err != nil || first && guess < due {
+		if err != nil || first && guess < due && last.Number >= reached {
 			return guess, due, err
 		}
 		tail, weight, err := s.readTail(ctx, last, due)
@@ -190,12 +193,17 @@ type archiving struct {
 // archiveIfDue follows each commit.
 func (w *Writer) archiveIfDue() {
 	a, before := &w.archiving, w.book.unarchived.Load()
-	if a.running || before < max(a.due, leastTail) || w.account.Load() == nil {
+	_, reached := w.book.gap.bounds()
+	mayLag := a.due == 0 && reached > 0 && wasRecovered(w.key) // a new key begins with none
+	if a.running || !mayLag && before < max(a.due, leastTail) || w.account.Load() == nil {
 		return
 	}
 	a.running = true
 	go func() {
-		weight, due, err := w.shelf().archiveDue(w.life, before)
+		weight, due, err := w.shelf().archiveDue(w.life, before, reached)
+		if wasRecovered(w.key) {
+			w.book.gap.setFinder(nil) // which may be a borrowed one
+		}
 		if err == nil {
 			err = w.forgetArchived(w.life)
 		}

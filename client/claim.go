@@ -120,7 +120,7 @@ func (w *Writer) catchUp(c *writer.CatchUp) error {
 	if err := w.planConversion(c.Account, c.Head); err != nil {
 		return err
 	}
-	return w.recallForgotten()
+	return w.recallForgotten(c.Account)
 }
 
 // readForeign reads what other writers have written.

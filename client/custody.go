@@ -88,6 +88,9 @@ func (c *Client) Recover(ctx context.Context, recovery RecoveryKey) (Key, error)
 	if err := c.inheritIDs(ctx, replaced, key); err != nil {
 		return Key{}, err
 	}
+	if err := (shelf{c, key}).borrowFrom(ctx, replaced); err != nil {
+		return Key{}, err
+	}
 	t, err := c.firstTransitionOf(ctx, key)
 	if err != nil {
 		return Key{}, err

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
 )
@@ -14,18 +15,34 @@ import (
 
 var errPayeeForgotten = errors.New("the desk listed this address before its key was replaced, so this may be a payout: first state again whom the desk credits")
 
-// recallForgotten reads the last list, if a recovered desk has no other. It runs outside the loop.
-func (w *Writer) recallForgotten() error {
-	if o := &w.options; !wasRecovered(w.key) || o.Credit != nil || o.ChoosePolicy != nil || o.Opaque {
+// recallForgotten reads the last list, if a recovered desk has no other. A teller never has one.
+// The first takeover leaves it on a side chain for the later ones. It runs outside the loop.
+func (w *Writer) recallForgotten(account *Account) error {
+	if o := &w.options; !wasRecovered(w.key) || account.IsTeller(w.key.Address()) || o.Credit != nil || o.ChoosePolicy != nil || o.Opaque {
 		return nil
 	}
 	if recorded, err := w.Policy(); err != nil || recorded != nil {
 		return err
 	}
-	var senders []Address
+	side, listed := keyed.SideKey(w.client.net, w.key, "forgotten senders"), new(Policy)
+	known, err := w.client.readSide(w.life, side, listed)
+	if err == nil && known.Number == 0 {
+		listed.Senders, err = w.lastSenders()
+		if err == nil {
+			_, _ = w.client.appendSide(w.life, side, known, listed) // or the next takeover reads the chain again
+		}
+	}
+	if err == nil {
+		w.inLoop(func() { w.duties.forgotten = listed.Senders })
+	}
+	return err
+}
+
+// lastSenders reads the whole chain for the last list that it stated.
+func (w *Writer) lastSenders() (senders []Address, _ error) {
 	for page, err := range w.client.walk(w.life, w.key, wire.ReadChain{Partition: w.key.Address(), From: 1, Changes: true}, 0) {
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for i, sealed := range page.Changes {
 			var policy Policy
@@ -36,8 +53,7 @@ func (w *Writer) recallForgotten() error {
 		}
 		w.post(w.core.Advanced)
 	}
-	w.inLoop(func() { w.duties.forgotten = senders })
-	return nil
+	return senders, nil
 }
 
 // paysForgotten reports a batch with an amount for a sender on that list.

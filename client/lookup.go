@@ -33,9 +33,12 @@ func (w *Writer) lookUp(ctx context.Context, storeKeys ...string) error {
 		return err
 	}
 	if finder == nil {
-		return w.fillGap(ctx, auditReaders, func(uint64) { w.post(w.core.Advanced) })
+		return w.awaitFilledGap(ctx)
 	}
 	numbers, err := finder.Find(ctx, w.shelf().hashesOf(storeKeys))
+	if err != nil && wasRecovered(w.key) && onlyIfPassing(ctx, err) == nil { // a thief has spoiled the borrowed index
+		return w.awaitFilledGap(ctx)
+	}
 	for _, number := range numbers {
 		if err == nil && filled < number && number <= end {
 			filled, err = w.fetchLasting(ctx, number, end, storeKeys)
@@ -44,7 +47,14 @@ func (w *Writer) lookUp(ctx context.Context, storeKeys ...string) error {
 	return err
 }
 
-// finder returns one that covers the gap, or nil. A key that has replaced another cannot read the other's archives.
+// awaitFilledGap is for searches that have no index. They take turns, so that the gap is read only once.
+func (w *Writer) awaitFilledGap(ctx context.Context) error {
+	w.book.gap.searching.Lock()
+	defer w.book.gap.searching.Unlock()
+	return w.fillGap(ctx, auditReaders, func(uint64) { w.post(w.core.Advanced) })
+}
+
+// finder returns one that covers the gap, or nil. A key that has replaced another may have none yet.
 func (w *Writer) finder(ctx context.Context, end uint64) (*archive.Finder, error) {
 	g := &w.book.gap
 	g.mu.Lock()
@@ -54,13 +64,15 @@ func (w *Writer) finder(ctx context.Context, end uint64) (*archive.Finder, error
 		return finder, nil
 	}
 	m, _, err := w.shelf().latest(ctx)
-	if err != nil || m.Number < end {
-		return nil, err
+	switch {
+	case err != nil:
+	case m.Number >= end:
+		finder = archive.NewFinder(w.shelf(), m)
+	case g.since() > 0: // a desk fills its gap in any case
+		finder, err = w.shelf().borrowedFinder(ctx, end)
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.finder = archive.NewFinder(w.shelf(), m)
-	return g.finder, nil
+	g.setFinder(finder)
+	return finder, err
 }
 
 // fetchLasting stores the lasting records of one page of the chain, and returns the last transition that it has.

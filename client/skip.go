@@ -35,6 +35,8 @@ const (
 type gap struct {
 	opened atomic.Bool // there is one, or was since the store was opened, or the store has crumbs
 
+	searching sync.Mutex // held by the search that fills it
+
 	mu          sync.Mutex
 	filled, end uint64    // it is after the first, and up to the second
 	horizon     slip.Time // 0 unless the chain is a teller's
@@ -70,6 +72,12 @@ func (g *gap) since() slip.Time {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.horizon
+}
+
+func (g *gap) setFinder(finder *archive.Finder) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.finder = finder
 }
 
 // widen has a teller's gap cover all up to a transition, and returns the edit that stores that.
