@@ -23,6 +23,8 @@ func (w *Writer) answerAboutDesk(ctx context.Context, need money.Need) (answer m
 		answer.Yes, err = w.client.isElder(ctx, account, need.Desk)
 	case money.Heirs:
 		answer, err = w.standings().heirsOf(ctx, w.client, need.Desk)
+	case money.Remnants:
+		answer, err = w.client.findRemnants(ctx, w.key, need)
 	case money.Removed:
 		answer.Yes, err = w.wasRemoved(ctx, need.Desk, need.Key)
 	default:

@@ -63,14 +63,18 @@ func (c *Client) trial(key Key, register money.Register, own Balances) (*money.D
 }
 
 // purseAt returns a wallet's purse after a transition, given the balances and the register that this left.
-func (c *Client) purseAt(ctx context.Context, key Key, e *Event, register money.Register) (purse, error) {
+func (c *Client) purseAt(ctx context.Context, key Key, e *Event, register listedRegister) (purse, error) {
 	p := newPurse()
 	p.number, p.desk, p.own = e.Number, e.Account != Hash{}, e.Balances
 	if p.desk {
 		return p, nil
 	}
 	d, facts := c.trial(key, register, e.Balances)
-	if _, err := c.withoutShares(ctx, d, facts); err != nil {
+	_, err := c.withoutShares(ctx, key, d, facts)
+	if err == nil && mustRecount(d, register) {
+		err = c.stepInTrial(ctx, key, d, facts, func() money.Verdict { return d.Recount(e.Number) })
+	}
+	if err != nil {
 		return p, err
 	}
 	keys := []string{money.DuesKey, money.UncreditedKey}
@@ -183,7 +187,7 @@ func (p *purse) state(ctx context.Context, c *Client, key Key) (state State, err
 	for _, asset := range slices.Sorted(maps.Keys(sums)) {
 		state.Balances = append(state.Balances, ledger.Balance{Asset: asset, Amount: sums[asset]})
 	}
-	state.Dues, err = c.withoutShares(ctx, d, facts)
+	state.Dues, err = c.withoutShares(ctx, key, d, facts)
 	return state, err
 }
 

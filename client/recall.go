@@ -29,6 +29,12 @@ var (
 // Refused means that this call moved nothing, and closes no id. Of a batch it takes back what it can, and is Saved if that is anything.
 func (w *Writer) Recall(ctx context.Context, id string) (Result, error) {
 	legs, err := w.client.legsOf(ctx, w.key, id)
+	if err == nil && legs[0].Ref == (Ref{}) && !legs[0].Direct() {
+		legs, err = w.passedOnLegs(ctx, id)
+		if err == nil && len(legs) == 0 {
+			return refused(NoteID{}, errEarlierPayment).pair()
+		}
+	}
 	if errors.Is(err, ErrUnknownKey) || errors.Is(err, ErrInvalid) {
 		return refused(NoteID{}, err).pair()
 	} else if err != nil {

@@ -247,8 +247,10 @@ func (c *conversion) draftStep(d *draft) {
 	}
 }
 
-// holdsBackNotes reports whether the next draft's step is not the last.
-func (c *conversion) holdsBackNotes() bool { return c.due && c.step < c.plan.Steps()-1 }
+// holdsBackNotes reports whether the next draft's step is not the last, or a recount waits.
+func (c *conversion) holdsBackNotes() bool {
+	return c.recounting || c.due && c.step < c.plan.Steps()-1
+}
 
 // removals returns the senders whose removal earlier releases did not record, until the conversion has.
 func (c *conversion) removals() *Removed {

@@ -12,18 +12,10 @@ type Due = money.Due
 
 // withoutShares converts a wallet's draft that is never committed, and returns what is on its way to its accounts.
 // Book the waiting advices first, or call it again after them. It asks nothing unless an earlier release left shares.
-func (c *Client) withoutShares(ctx context.Context, draft *money.Draft, facts *money.Facts) (dues []Due, err error) {
+func (c *Client) withoutShares(ctx context.Context, key Key, draft *money.Draft, facts *money.Facts) (dues []Due, err error) {
 	take := func(step func() money.Verdict) {
-		for err == nil {
-			draft.Used = money.Used{} // so that it has room
-			verdict := step()
-			if verdict.Done() {
-				return
-			}
-			if facts.Answers == nil {
-				facts.Answers = map[money.Need]money.Answer{}
-			}
-			facts.Answers[verdict.Need], err = newStandings().heirsOf(ctx, c, verdict.Need.Desk)
+		if err == nil {
+			err = c.stepInTrial(ctx, key, draft, facts, step)
 		}
 	}
 	for _, balance := range slices.Clone(draft.Balances) { // a wallet lists every asset that it ever had
@@ -34,6 +26,25 @@ func (c *Client) withoutShares(ctx context.Context, draft *money.Draft, facts *m
 		return verdict
 	})
 	return dues, err
+}
+
+// stepInTrial takes one step in such a draft, and finds the facts that it needs.
+func (c *Client) stepInTrial(ctx context.Context, key Key, draft *money.Draft, facts *money.Facts, step func() money.Verdict) (err error) {
+	if facts.Answers == nil {
+		facts.Answers = map[money.Need]money.Answer{}
+	}
+	for err == nil {
+		draft.Used = money.Used{} // so that it has room
+		switch verdict := step(); {
+		case verdict.Done():
+			return nil
+		case verdict.Need.Question == money.Remnants:
+			facts.Answers[verdict.Need], err = c.findRemnants(ctx, key, verdict.Need)
+		default:
+			facts.Answers[verdict.Need], err = newStandings().heirsOf(ctx, c, verdict.Need.Desk)
+		}
+	}
+	return err
 }
 
 // carryOversIn returns the notes that may tell of a balance of the first release which is now at a teller.

@@ -29,6 +29,8 @@ type moves struct {
 	shares, held, debts moving
 	unswept             bool // the register has upgrade.UnsweptKey
 	vacating            vacating
+
+	recounting, recounted bool // a wallet's recount has begun; or there is none to make
 }
 
 func tableEnd(table string) string { return string([]byte{table[0] + 1}) }
@@ -86,6 +88,9 @@ func (w *Writer) movesOn(now time.Time) bool {
 func (w *Writer) draftShares(d *draft) {
 	if m := &w.duties.conversion.shares; m.due {
 		m.due = !w.draftMove(d, upgrade.Shares, m)
+	}
+	if !w.duties.conversion.shares.due {
+		w.draftRecount(d)
 	}
 }
 

@@ -77,7 +77,7 @@ func (l *uncrediteds) Code(c *codec.Coder) {
 	})
 }
 
-// shortfallKey holds the sum that such messages found missing from the wallet's own balance, since it was on its way to a payee.
+// shortfallKey holds the sum that such messages and the conversion found missing from the wallet's own balance, since it was on its way to a payee.
 func shortfallKey(asset string) string { return DuesKey + "s" + asset }
 
 func (f *Facts) isWalletOf(treasury format.Hash) bool {
@@ -106,19 +106,34 @@ func (d *Draft) message(stamp *format.Stamp, asset string, memo []byte) Verdict 
 			credited.Lo -= min(u.amount, credited.Lo)
 		}
 	}
-	if held := d.Balances.Of(asset); held.Cmp(credited) < 0 {
-		d.add(shortfallKey(asset), credited.Sub(held))
-	}
-	d.debitAtMost(asset, credited)
+	d.lowerOwn(asset, credited, amount{})
 	return Verdict{}
 }
 
+// lowerOwn takes money that moves to a teller out of the wallet's own balance. What that lacks is a shortfall, but for a part that may never have been there.
+func (d *Draft) lowerOwn(asset string, less, unsure amount) {
+	held := d.Balances.Of(asset)
+	if short := beyond(beyond(less, held), unsure); !short.IsZero() {
+		d.add(shortfallKey(asset), short)
+	}
+	if d.Balances.Lists(asset) {
+		d.setBalance(asset, beyond(held, less))
+	}
+}
+
+func least(a, b amount) amount {
+	if a.Cmp(b) < 0 {
+		return a
+	}
+	return b
+}
+
+// beyond returns by how much a is more than b.
+func beyond(a, b amount) amount { return a.Sub(least(a, b)) }
+
 // lessShortfall makes that up from a payment which has come back, and returns the rest.
 func (d *Draft) lessShortfall(asset string, back amount) amount {
-	short := d.sum(shortfallKey(asset))
-	if short.Cmp(back) > 0 {
-		short = back
-	}
+	short := least(d.sum(shortfallKey(asset)), back)
 	if !short.IsZero() {
 		d.take(shortfallKey(asset), short)
 	}

@@ -11,11 +11,13 @@ import (
 
 // Before there were tellers, a wallet counted what desks owed it in its own balance, and recorded each desk's share.
 
-// A Due is a share that its desk is not known to have swept. It is only shown, as money on its way.
+// A Due is a share that its desk is not known to have swept. It is only shown, apart from the balance.
 type Due struct {
 	Desk   format.Address
 	Asset  string
 	Amount ledger.Sum
+	// Abandoned says that the desk has left with no heir. Unless it had swept this, the money will not come.
+	Abandoned bool
 }
 
 type dues []Due
@@ -34,22 +36,20 @@ func (l *dues) Code(c *codec.Coder) {
 }
 
 // Convert takes a wallet's shares of an asset out of its own balance, since that money moves to its home.
-// The share of a desk that was abandoned stays.
+// No desk takes it from there, whether or not the one that owes it will ever sweep.
 func (d *Draft) Convert(asset string) Verdict {
 	return d.step(paymentRoom, func() Verdict {
-		backing, _ := load[ledger.Backing](d, ledger.BackingKey(asset))
-		shares, _ := load[ledger.Excess](d, ledger.ExcessKey(asset))
-		for _, share := range backing {
-			shares = append(shares, ledger.ExcessShare{Desk: share.Desk, Amount: ledger.Sum{Lo: share.Amount}})
+		shares, sum, unsure := d.sharesOf(asset)
+		if len(shares) > 0 {
+			d.lowerOwn(asset, sum, unsure)
+			d.set(RecountedKey, []byte{1})
 		}
 		d.changeDues(func(all dues) dues {
 			for _, share := range shares {
-				if debtor, stays := d.debtorFor(share.Desk); stays {
-					d.debitAtMost(asset, amount(share.Amount))
-					all = append(all, Due{debtor, asset, share.Amount})
-				}
+				debtor, _ := d.debtorFor(share.Desk)
+				all = append(all, Due{Desk: debtor, Asset: asset, Amount: share.Amount})
 			}
-			return all[:min(len(all), maxDues)]
+			return all
 		})
 		for _, key := range []string{ledger.BackingKey(asset), ledger.ExcessKey(asset), ledger.OverlapKey(asset)} {
 			if d.get(key) != nil {
@@ -60,14 +60,30 @@ func (d *Draft) Convert(asset string) Verdict {
 	})
 }
 
+// sharesOf also returns their sum, and the part of that which a carry-over may have counted twice.
+func (d *Draft) sharesOf(asset string) (shares ledger.Excess, sum, unsure amount) {
+	backing, _ := load[ledger.Backing](d, ledger.BackingKey(asset))
+	overlaps, _ := load[ledger.Backing](d, ledger.OverlapKey(asset))
+	shares, _ = load[ledger.Excess](d, ledger.ExcessKey(asset))
+	for _, share := range backing {
+		shares = append(shares, ledger.ExcessShare{Desk: share.Desk, Amount: ledger.Sum{Lo: share.Amount}})
+	}
+	for _, share := range shares {
+		sum = sum.AddWrap(amount(share.Amount))
+	}
+	for _, overlap := range overlaps {
+		unsure = unsure.Add64(overlap.Amount)
+	}
+	return shares, sum, unsure
+}
+
 // Dues returns a wallet's dues, each under the desk that has that debt now. Name those desks in an Inquiry.
 func (d *Draft) Dues() (standing []Due, _ Verdict) {
 	verdict := d.step(paymentRoom, func() Verdict {
 		d.changeDues(func(all dues) dues {
 			for _, due := range all {
-				if debtor, stays := d.debtorFor(due.Desk); stays {
-					standing = append(standing, Due{debtor, due.Asset, due.Amount})
-				}
+				debtor, stays := d.debtorFor(due.Desk)
+				standing = append(standing, Due{debtor, due.Asset, due.Amount, !stays})
 			}
 			return standing
 		})
@@ -95,7 +111,7 @@ func (d *Draft) changeDues(change func(dues) dues) {
 	case len(after) == 0:
 		d.set(DuesKey, nil)
 	default:
-		d.put(DuesKey, &after)
+		d.put(DuesKey, new(after[:min(len(after), maxDues)]))
 	}
 }
 
@@ -103,10 +119,4 @@ func (d *Draft) changeDues(change func(dues) dues) {
 func (d *Draft) debtorFor(desk format.Address) (format.Address, bool) {
 	line := d.ask(Need{Question: Heirs, Desk: desk})
 	return line.last(desk), line.Yes
-}
-
-func (d *Draft) debitAtMost(asset string, less amount) {
-	if !d.debit(asset, less) && d.Balances.Lists(asset) {
-		d.setBalance(asset, amount{})
-	}
 }

@@ -74,6 +74,8 @@ const (
 	Removed
 	// UsedAsWallet asks whether the key of Desk has left this teller a sign of use, and is no desk's. It holds as Heirs does.
 	UsedAsWallet
+	// Remnants asks what a RemnantFinder finds in this chain, up to the transition that Key gives in decimal.
+	Remnants
 )
 
 // An Answer is what the operators said to a Need.
@@ -82,6 +84,7 @@ type Answer struct {
 	Heirs    []format.Address
 	Treasury format.Hash // that of a Desk whose Heirs were asked for; zero for a lone key
 	Value    []byte
+	Remnants map[string]*Remnant
 }
 
 func (f *Facts) withinHorizon(key string) bool { return f.Horizon > 0 && IsVerdictFrom(key, f.Horizon) }

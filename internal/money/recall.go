@@ -103,6 +103,9 @@ func (d *Draft) undoCredit(note *Note, r *slip.Recall, asker *format.Address) Ve
 	}
 	a := d.account(slip.WalletOf(r.Payee))
 	_, undoneKey := creditKeys(r)
+	if home := d.facts.homeOf(r.Payer); asker != nil && *asker == home && credit.by != r.Payer {
+		credit.by = home // a desk may have passed it on for the wallet, whose money is now there
+	}
 	back := &slip.Return{
 		Treasury: d.facts.Treasury, By: credit.by, Why: slip.Why{Reason: slip.PayeeIsDesk},
 		Payment: slip.Payment{Payer: r.Payer, Payee: r.Payee, Ref: r.Ref, Asset: credit.asset, Amount: credit.amount},

@@ -98,7 +98,7 @@ func TestAWalletChoosesASourceThatThePayeeTakes(t *testing.T) {
 
 func TestAConversionTakesOutWhatDesksOwe(t *testing.T) {
 	abandoned, left := addressOf(7), addressOf(8)
-	for balance, want := range map[uint64]uint64{100: 100 - 30 - 20, 40: 0} {
+	for balance, want := range map[uint64]uint64{100: 100 - 30 - 5 - 20, 40: 0} {
 		c := newChain(alice)
 		c.balances = dollars(balance)
 		c.records[ledger.BackingKey("USD")] = codec.Encode(&ledger.Backing{{Desk: desk, Amount: 30}, {Desk: abandoned, Amount: 5}, {Desk: left, Amount: 20}})
@@ -110,11 +110,16 @@ func TestAConversionTakesOutWhatDesksOwe(t *testing.T) {
 		c.do(t, Read, convert)
 		c.do(t, Read, convert)
 		c.Answers[Need{Question: Heirs, Desk: shop}] = Answer{Yes: true}
-		if dues, _ := c.draft().Dues(); !slices.Equal(dues, []Due{{desk, "USD", ledger.Sum{Lo: 30}}, {shop, "USD", ledger.Sum{Lo: 20}}}) {
+		if dues, _ := c.draft().Dues(); !slices.Equal(dues, []Due{{desk, "USD", ledger.Sum{Lo: 30}, false}, {abandoned, "USD", ledger.Sum{Lo: 5}, true}, {shop, "USD", ledger.Sum{Lo: 20}, false}}) {
 			t.Errorf("it waits for %v", dues)
 		}
-		c.book(t, Read, from(teller, &slip.Advice{Event: slip.Stated, Desks: []format.Address{desk}}))
+		c.book(t, Read, from(teller, &slip.Advice{Event: slip.Stated, Desks: []format.Address{desk, abandoned}}))
 		c.book(t, Read, from(teller, &slip.Advice{Event: slip.Swept, Party: shop, Asset: "USD"}))
+		if short := c.sum(shortfallKey("USD")).Lo; balance+short != want+55 || c.records[RecountedKey] == nil {
+			t.Errorf("of %d, the shortfall is %d, in %q", balance, short, c.records)
+		}
+		delete(c.records, shortfallKey("USD"))
+		delete(c.records, RecountedKey)
 		if got := c.balances.Of("USD").Lo; got != want || len(c.records) > 0 {
 			t.Errorf("of %d, %d is left, and %d records", balance, got, len(c.records))
 		}

@@ -3,7 +3,8 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { encode, maxU64 } from "./codec.js";
 import { HeldReturn, heldTable, slipFor } from "./earlier/notes.js";
-import { convert, duesIn } from "./earlier/shares.js";
+import { takeOutShares, type ReadPast } from "./earlier/recount.js";
+import { duesIn } from "./earlier/shares.js";
 import { Tags } from "./earlier/tags.js";
 import { check } from "./errors.js";
 import { zeroHash, type Note, type Transition } from "./format.js";
@@ -43,6 +44,7 @@ export interface Terms extends Wishes {
   network: Network;
   key: Key;
   standing: AskStanding;
+  past?: ReadPast;
   /** The addresses, in hexadecimal, whose mailboxes have no room for a return. */
   blocked?: ReadonlySet<string>;
   /** How many returns may leave. Each takes a unit of the token's rate, and a forger can cause any number. */
@@ -73,7 +75,7 @@ export class Draft {
   /** Begins with the conversion of what an earlier release has left in the chain. */
   static async begin(terms: Terms, head: Head, register: Register): Promise<Draft> {
     const draft = new Draft(terms, head, register);
-    await convert(draft.#edits, draft.#books.balances, (desk) => lineOf(terms.standing, desk));
+    await takeOutShares(draft.#edits, draft.#books.balances, (desk) => lineOf(terms.standing, desk), terms.past);
     return draft;
   }
 

@@ -79,7 +79,14 @@ export class Writer {
     const register = await this.registerAt(head);
     // A key file's lines add to the early policy, which counts for nothing once they are recorded.
     const early = this.wishes.keyFile && !register.records.has(records.policy) ? await this.earlyPolicy() : undefined;
-    return Draft.begin({ network, key, standing: standingsAt(this.pool), ...this.wishes, early, ...limits }, head, register);
+    const past = () => this.pastOf(head);
+    return Draft.begin({ network, key, standing: standingsAt(this.pool), past, ...this.wishes, early, ...limits }, head, register);
+  }
+
+  /** Yields the chain's transitions from its start to a head. */
+  async *pastOf(head: Head): AsyncGenerator<{ header: Header; change: StateChange }> {
+    const { network, key } = this.pool.login;
+    for await (const step of this.chain.steps(1n, head.number)) yield { header: step.header, change: openChange(network, key, step) };
   }
 
   /** Reads the senders that the commands were given before the chain began. */

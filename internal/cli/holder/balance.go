@@ -46,10 +46,14 @@ is new, this opens it, and from then on no payer can recall what it paid.`,
 		if slices.ContainsFunc(state.Accounts, func(h client.Holding) bool { return !h.Open }) {
 			command.Progress(cmd, "The wallet's teller has not answered, so its account is not open yet, and a payer may still recall this money. Run this again later.")
 		}
-		var dues []printedDue
+		var dues, abandoned []printedDue
 		for _, due := range state.Dues {
-			dues = append(dues, printedDue{due.Desk, due.Asset, client.Amount(due.Amount).String()})
-			lines = append(lines, fmt.Sprintf("On its way, once desk %v has upgraded: %v %s", due.Desk, client.Amount(due.Amount), command.Printable(due.Asset)))
+			list, words := &dues, "On its way, once desk %v has upgraded: %v %s"
+			if due.Abandoned {
+				list, words = &abandoned, "Not in the balance, and owed by desk %v, which was removed with no heir: %v %s. Ask its treasury for that."
+			}
+			*list = append(*list, printedDue{due.Desk, due.Asset, client.Amount(due.Amount).String()})
+			lines = append(lines, fmt.Sprintf(words, due.Desk, client.Amount(due.Amount), command.Printable(due.Asset)))
 		}
 		suspense, err := suspense(s, state.Number)
 		if err != nil {
@@ -58,9 +62,10 @@ is new, this opens it, and from then on no payer can recall what it paid.`,
 		warnOfLookalikes(cmd, state.Balances)
 		return command.Emit(cmd, struct {
 			client.State
-			Suspense *deskd.Suspense `json:"suspense,omitempty"`
-			Dues     []printedDue    `json:"on_its_way,omitempty"`
-		}{state, suspense, dues}, strings.Join(append(lines, describeSuspense(suspense)...), "\n"))
+			Suspense  *deskd.Suspense `json:"suspense,omitempty"`
+			Dues      []printedDue    `json:"on_its_way,omitempty"`
+			Abandoned []printedDue    `json:"abandoned,omitempty"`
+		}{state, suspense, dues, abandoned}, strings.Join(append(lines, describeSuspense(suspense)...), "\n"))
 	})
 }
 

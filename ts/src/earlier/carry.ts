@@ -17,7 +17,7 @@ export function noteUncredited(edits: Edits, id: Uint8Array, amount: bigint): vo
   edits.set(recordName("Ou"), encode(Uncredited, all.slice(-maxMarks)));
 }
 
-/** Holds the sum that such messages found missing from the wallet's own balance, since it was on its way to a payee. */
+/** Holds the sum that such messages and the conversion found missing from the wallet's own balance, since it was on its way to a payee. */
 export const shortfallKey = (asset: string): string => recordName("Os", fromText(asset));
 
 /** Returns how much of the wallet's own balance a desk's message says it has taken on. The records tell what was never credited there. */

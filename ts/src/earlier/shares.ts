@@ -7,6 +7,7 @@ import type { Line } from "../heirs.js";
 import type { Balances } from "../ledger.js";
 import { recordName, type Edits } from "../register.js";
 import { events, Sum, type Advice } from "../slips/slip.js";
+import { shortfallKey } from "./carry.js";
 
 const maxDesks = 1024;
 const maxDues = 256;
@@ -19,7 +20,7 @@ const Excess = list(struct({ desk: Address, amount: Sum }), maxDesks);
 const Dues = list(struct({ desk: Address, asset: text(32), amount: Sum }), maxDues);
 export type Dues = Of<typeof Dues>;
 
-type FindLine = (desk: Uint8Array) => Promise<Line>;
+export type FindLine = (desk: Uint8Array) => Promise<Line>;
 
 export const duesIn = (edits: Edits): Dues => edits.read(recordName("O"), Dues) ?? [];
 
@@ -28,37 +29,64 @@ function setDues(edits: Edits, dues: Dues): void {
   if (!equalBytes(record, edits.get(recordName("O")))) edits.set(recordName("O"), record);
 }
 
-/** Puts each due under the desk that has that debt now. Nobody has that of an abandoned desk. */
-async function followed(dues: Dues, lineOf: FindLine): Promise<Dues> {
-  const lines = await Promise.all(dues.map(async (due) => ({ due, ...(await lineOf(due.desk)) })));
-  return lines.filter(({ open }) => open).map(({ due, heirs }) => ({ ...due, desk: heirs.at(-1) ?? due.desk }));
+/** Puts each due under the desk that has that debt now, or that was abandoned with it. */
+function followed(dues: Dues, lineOf: FindLine): Promise<(Dues[number] & { open: boolean })[]> {
+  const follow = async (due: Dues[number]) => {
+    const { open, heirs } = await lineOf(due.desk);
+    return { ...due, desk: heirs.at(-1) ?? due.desk, open };
+  };
+  return Promise.all(dues.map(follow));
 }
 
-export function debitAtMost(balances: Balances, asset: string, amount: bigint): void {
+/** Is present once the key's own balance is known to hold no share. */
+export const recountedKey = recordName("Or");
+
+export const beyond = (a: bigint, b: bigint): bigint => (a > b ? a - b : 0n);
+
+export function addShortfall(edits: Edits, asset: string, amount: bigint): void {
+  if (amount > 0n) edits.set(shortfallKey(asset), encode(Sum, (edits.read(shortfallKey(asset), Sum) ?? 0n) + amount));
+}
+
+/** Takes money that moves to a teller out of the own balance. What that lacks is a shortfall, but for a part that may never have been there. */
+export function lowerOwn(edits: Edits, balances: Balances, asset: string, less: bigint, unsure = 0n): void {
   const held = balances.get(asset);
-  if (held !== undefined) balances.set(asset, held > amount ? held - amount : 0n);
+  addShortfall(edits, asset, less - (held ?? 0n) - unsure);
+  if (held !== undefined) balances.set(asset, beyond(held, less));
 }
 
-/** Takes the shares out of the key's own balances, in place. That of a desk which was abandoned stays. */
+/** Also returns their sum, and the part of that which a carry-over may have counted twice. */
+export function sharesOf(edits: Edits, asset: string): { shares: Dues; sum: bigint; unsure: bigint } {
+  const read = (table: string, codec: typeof Backing) => edits.read(recordName(table, fromText(asset)), codec) ?? [];
+  const sumOf = (all: { amount: bigint }[]) => all.reduce((sum, { amount }) => sum + amount, 0n);
+  const shares = [...read("e", Excess), ...read("b", Backing)].map((share) => ({ ...share, asset }));
+  return { shares, sum: sumOf(shares), unsure: sumOf(read("d", Backing)) };
+}
+
+/** Takes the shares out of the key's own balances, in place. No desk takes that money from there. */
 export async function convert(edits: Edits, balances: Balances, lineOf: FindLine): Promise<void> {
-  const shares = [...balances.keys()].flatMap((asset) => {
-    const [excess, backing, overlap] = [
-      recordName("e", fromText(asset)),
-      recordName("b", fromText(asset)),
-      recordName("d", fromText(asset)),
-    ];
-    const owed = [...(edits.read(excess, Excess) ?? []), ...(edits.read(backing, Backing) ?? [])];
-    for (const record of [excess, backing, overlap]) if (edits.get(record).length > 0) edits.set(record);
-    return owed.map((share) => ({ ...share, asset }));
+  const moving = [...balances.keys()].flatMap((asset) => {
+    const { shares, sum, unsure } = sharesOf(edits, asset);
+    for (const record of ["e", "b", "d"].map((table) => recordName(table, fromText(asset))))
+      if (edits.get(record).length > 0) edits.set(record);
+    lowerOwn(edits, balances, asset, sum, unsure);
+    return shares;
   });
-  const [before, moving] = [duesIn(edits), await followed(shares, lineOf)];
-  for (const { asset, amount } of moving) debitAtMost(balances, asset, amount);
-  setDues(edits, [...before, ...moving]);
+  if (moving.length > 0) edits.set(recountedKey, Uint8Array.of(1));
+  setDues(edits, [...duesIn(edits), ...(await followed(moving, lineOf))]);
 }
 
-/** Moves the dues of desks that have left to their heirs. */
-export async function followDues(edits: Edits, lineOf: FindLine): Promise<void> {
-  setDues(edits, await followed(duesIn(edits), lineOf));
+/** Adds the dues of those shares whose desks were abandoned, unless they are listed. */
+export async function restoreAbandoned(edits: Edits, shares: Dues, lineOf: FindLine): Promise<void> {
+  const listed = duesIn(edits);
+  const isListed = ({ desk, asset }: Dues[number]) => listed.some((due) => due.asset === asset && equalBytes(due.desk, desk));
+  setDues(edits, [...listed, ...(await followed(shares, lineOf)).filter((due) => !due.open && !isListed(due))]);
+}
+
+/** Moves the dues of desks that have left to their heirs. It returns the desks that were abandoned. */
+export async function followDues(edits: Edits, lineOf: FindLine): Promise<Uint8Array[]> {
+  const dues = await followed(duesIn(edits), lineOf);
+  setDues(edits, dues);
+  return dues.filter(({ open }) => !open).map(({ desk }) => desk);
 }
 
 /** Forgets the dues that an advice shows to be swept. */

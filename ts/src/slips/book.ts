@@ -4,7 +4,7 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { bool, encode, fromText, struct, u64, type Of } from "../codec.js";
 import { carriedIn, noteUncredited, shortfallKey } from "../earlier/carry.js";
 import { meaningOf } from "../earlier/notes.js";
-import { debitAtMost, strikeDues } from "../earlier/shares.js";
+import { lowerOwn, strikeDues } from "../earlier/shares.js";
 import { Address, isOfAccount, zeroHash, type Stamp } from "../format.js";
 import type { Line } from "../heirs.js";
 import { usable, type Key } from "../keys.js";
@@ -253,9 +253,7 @@ export class Books {
   /** A wallet has no share for money that a desk carries over, so only that desk's message takes it out of its own balance. */
   #message(stamp: Stamp, asset: string, memo: Uint8Array): Verdict {
     if (!this.facts.trusted.has(bytesToHex(stamp.account))) return read();
-    const [credited, held] = [carriedIn(memo, this.edits) ?? 0n, this.balances.get(asset) ?? 0n];
-    if (held < credited) this.#add(shortfallKey(asset), credited - held);
-    debitAtMost(this.balances, asset, credited);
+    lowerOwn(this.edits, this.balances, asset, carriedIn(memo, this.edits) ?? 0n);
     return read();
   }
 
