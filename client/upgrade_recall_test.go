@@ -39,7 +39,7 @@ func TestAWalletRecallsWhatADeskPassedOnAfterTheUpgrade(t *testing.T) {
 		return result(phone.Recall(t.Context(), "gift"))
 	}
 	expect(t, recall(), client.Refused, client.ErrTooSoon)
-	tr.endClaimPeriod()
+	tr.client = tr.endClaimPeriod()
 	for range 2 {
 		expect(t, recall(), client.Saved)
 		tr.expectAccount(wallet, 100)

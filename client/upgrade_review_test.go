@@ -65,7 +65,9 @@ func TestAnEntryThatWasDismissedBecauseItsPartyJoinedComesBackOnce(t *testing.T)
 	l := newLateJoin(t, tagged)
 	dismiss := func() {
 		l.convert(l.payer, l.folder)
-		try.OK(t, l.settle(l.payer, l.expectBooks(l.payer, deposit-400, 0, 400)[0], client.Decision{To: client.Dismissed}))
+		for _, entry := range l.expectBooks(l.payer, deposit-400, 0, 400) {
+			try.OK(t, l.settle(l.payer, entry, client.Decision{To: client.Dismissed}))
+		}
 	}
 	dismiss()
 	l.join()
