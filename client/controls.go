@@ -44,17 +44,6 @@ func CheckLimits(limits []Limit) error {
 	return nil
 }
 
-// SetLimits bounds what a desk pays from now on. The chain has the day's total, so that holds at a standby which sets them too.
-func (w *Writer) SetLimits(limits []Limit) error {
-	if err := CheckLimits(limits); err != nil {
-		return err
-	}
-	if !w.inLoop(func() { w.duties.limits = slices.Clone(limits) }) {
-		return ErrClosed
-	}
-	return nil
-}
-
 // Controls reads a wallet's from its teller's chain. For a key that is not the wallet's home it returns ErrInvalid.
 func (c *Client) Controls(ctx context.Context, teller Key, wallet Address) (Controls, error) {
 	if err := c.checkIsHome(ctx, teller, wallet); err != nil {

@@ -25,7 +25,9 @@ const (
 
 // duties is what a writer must put in transitions though no caller asks: its policy, and the returns that it holds.
 type duties struct {
-	limits []Limit
+	limits       []Limit // in force
+	limitsStated bool    // by this writer, and not only by the chain
+	limitsDue    bool    // they are not in the chain or the pipeline
 
 	chosen       bool
 	wanted       *Policy // as this writer states it, if it does
@@ -72,7 +74,7 @@ func (w *Writer) edited(key string) (value []byte, found bool) {
 func (w *Writer) reviewDuties() {
 	recorded, policyErr := w.readPolicy(w.recorded)
 	held, heldErr := w.nextHeld(money.HeldTable)
-	if err := cmp.Or(policyErr, heldErr, w.reviewLeaving(), w.reviewConversion()); err != nil {
+	if err := cmp.Or(policyErr, heldErr, w.reviewLimits(), w.reviewLeaving(), w.reviewConversion()); err != nil {
 		w.core.Stop(err)
 		return
 	}
@@ -108,7 +110,7 @@ func (w *Writer) mustWrite(now time.Time) bool {
 	if w.untilStep(now) == 0 || w.untilBeat(now) <= 0 {
 		return true
 	}
-	mustState := (w.duties.policyDue || w.duties.keepDue) && w.duties.policyUrgent || w.mustResume()
+	mustState := (w.duties.policyDue || w.duties.keepDue || w.duties.limitsDue) && w.duties.policyUrgent || w.mustResume()
 	return w.mustBind() || w.mustNameRecovery() || w.leaving.due() || mustState && w.tip().Number > 0 && now.After(w.duties.lowDisksUntil)
 }
 
@@ -141,6 +143,7 @@ func (w *Writer) beginDraft(now time.Time, tip *Event) *draft {
 	if w.duties.policyDue {
 		d.setPolicy(w.duties.policy, w.duties.conversion.removals())
 	}
+	w.draftLimits(d)
 	w.duties.conversion.draftStep(d)
 	w.draftLeaving(d)
 	w.draftShares(d)
@@ -176,7 +179,7 @@ func (w *Writer) homeIsFull(out Outgoing) bool {
 
 // endDraft notes that a draft will be signed.
 func (w *Writer) endDraft(now time.Time, d *draft) {
-	w.duties.policyDue, w.duties.keepDue = false, false
+	w.duties.policyDue, w.duties.keepDue, w.duties.limitsDue = false, false, false
 	w.endReturns(now, d)
 	w.strangers().AllowN(now, d.Strangers)
 }

@@ -1,0 +1,52 @@
+package client
+
+import (
+	"slices"
+
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/money"
+)
+
+// SetLimits bounds what a desk pays from now on. The next transition records them, and Claim waits for that.
+// They then bind every writer of the key, until one sets others. The chain has the day's total too.
+func (w *Writer) SetLimits(limits []Limit) error {
+	err := CheckLimits(limits)
+	if err == nil && !w.inLoop(func() {
+		w.duties.limits, w.duties.limitsStated = slices.Clone(limits), true
+		err = w.reviewLimits()
+	}) {
+		return ErrClosed
+	}
+	return err
+}
+
+type limitList []Limit
+
+func (l *limitList) Code(c *codec.Coder) { codec.List(c, (*[]Limit)(l), slip.MaxLimits) }
+
+// reviewLimits is a part of reviewDuties.
+func (w *Writer) reviewLimits() error {
+	value, err := w.recorded(money.LimitsKey)
+	var recorded limitList
+	if codec.Decode(value, &recorded) != nil { // there is no record, or a thief's
+		recorded = nil
+	}
+	if !w.duties.limitsStated {
+		w.duties.limits = recorded
+	}
+	w.duties.limitsDue = !slices.Equal(w.duties.limits, recorded)
+	return err
+}
+
+func (w *Writer) draftLimits(d *draft) {
+	if !w.duties.limitsDue {
+		return
+	}
+	var value []byte
+	if len(w.duties.limits) > 0 {
+		value = codec.Encode((*limitList)(&w.duties.limits))
+	}
+	d.Set(money.LimitsKey, value)
+	d.needed = true
+}
