@@ -26,6 +26,10 @@ func TestRecordARelease(t *testing.T) {
 	u := newUser(t)
 	u.program = released
 	c := &cooperative{network: &network{user: u, dir: filepath.Join(u.home, "net")}, release: release, page: newBrowser(t)}
+	if release == withTellers {
+		c.recordWithTellers()
+		return
+	}
 	c.up("--desks", "3")
 	c.makeKeys()
 	c.tradeToTheEnd()
@@ -46,6 +50,10 @@ func (c *cooperative) makeKeys() {
 			try.OK(c.T, os.WriteFile(c.path(desk), []byte(listing+"\n"), 0o600))
 		}
 	}
+	c.givePageItsKey()
+}
+
+func (c *cooperative) givePageItsKey() {
 	c.visit("/wallet/")
 	secret := regexp.MustCompile(`nrsecret1\S+`).FindString(readText(c.T, c.path(onPage)))
 	c.page.shows("#setup", "Open a wallet")
@@ -131,7 +139,7 @@ func (c *cooperative) store() {
 	try.OK(c.T, os.WriteFile(c.path("deals.json"), try.Value(json.MarshalIndent(c.deals, "", " ")), 0o600))
 	c.down()
 	// These are large, or name the machine's folders.
-	for _, pattern := range []string{"onlooker", "net/nodes.json", "net/operators/*/*/node.log", "net/operators/*/*/data/store/BALLAST"} {
+	for _, pattern := range []string{"onlooker", "net/nodes.json", "net/tellers/host.log", "net/operators/*/*/node.log", "net/operators/*/*/data/store/BALLAST"} {
 		for _, path := range try.Value(filepath.Glob(c.path(pattern))) {
 			try.OK(c.T, os.RemoveAll(path))
 		}

@@ -14,8 +14,11 @@ import (
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-// The releases, oldest first. testdata/releases has what each one wrote.
+// The releases that had no tellers, oldest first. testdata/releases has what each one wrote.
 var releases = []string{"e5b2282", "b39d9fb", "04f6aac", "871c664"}
+
+// withTellers is the release after those.
+const withTellers = "31ef0d4c"
 
 const (
 	payroll = "net/desks/0.key"
@@ -43,7 +46,7 @@ type cooperative struct {
 func (c *cooperative) path(name string) string { return filepath.Join(c.home, name) }
 
 func (c *cooperative) since(release string) bool {
-	return slices.Index(releases, c.release) >= slices.Index(releases, release)
+	return c.release == withTellers || slices.Index(releases, c.release) >= slices.Index(releases, release)
 }
 
 func (c *cooperative) hasDebts() bool { return c.since("b39d9fb") }

@@ -26,7 +26,7 @@ globalThis.stores = {
     return JSON.stringify({ values: names.map((name, i) => [name, all[i]]), local: { ...localStorage } }, tagged, 1);
   },
 
-  async restore(json) {
+  async restore(json, version = 1) {
     const { values, local } = JSON.parse(json, (_, value) => {
       if (value?.$bigint !== undefined) return BigInt(value.$bigint);
       if (value?.$bytes !== undefined) return Uint8Array.from(atob(value.$bytes), (c) => c.charCodeAt(0));
@@ -36,7 +36,7 @@ globalThis.stores = {
     Object.assign(localStorage, local);
     // As the released pages made it, since a later page may upgrade the database when it opens it.
     await this.result(indexedDB.deleteDatabase("noterelay"));
-    const opening = indexedDB.open("noterelay", 1);
+    const opening = indexedDB.open("noterelay", version);
     opening.onupgradeneeded = () => opening.result.createObjectStore("values");
     const db = await this.result(opening);
     const store = db.transaction("values", "readwrite").objectStore("values");
