@@ -17,12 +17,15 @@ import (
 )
 
 // addTellers gives a bare treasury two tellers that run.
-func (tr *treasury) addTellers() {
+func (tr *treasury) addTellers(changes ...func(*client.Roster)) {
 	tr.t.Helper()
 	tr.tellers = []client.Key{client.GenerateKey(), client.GenerateKey()}
 	tr.account = tr.amend(func(r *client.Roster) {
 		r.Threshold = 1
 		r.AddTellers(tr.tellers[0].Address(), tr.tellers[1].Address())
+		for _, change := range changes {
+			change(r)
+		}
 	}, tr.desks...)
 	tr.Network = new(*tr.Network) // writers that are open go on reading the old one
 	tr.Network.Tellers = map[client.Hash][]client.Address{tr.account.ID(tr.Network): tr.account.Tellers.Addresses}

@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
@@ -11,7 +13,12 @@ import (
 )
 
 func TestAWalletRecallsWhatADeskPassedOnAfterTheUpgrade(t *testing.T) {
-	tr, lost := newBareTreasury(newWorld(t), 1), client.GenerateKey()
+	t.Run("Go", func(t *testing.T) { recallPassedOn(t, false) })
+	t.Run("TypeScript", func(t *testing.T) { recallPassedOn(t, true) })
+}
+
+func recallPassedOn(t *testing.T, byDevice bool) {
+	tr, lost := newBareTreasury(newWorld(t, withWeb), 1), client.GenerateKey()
 	desk := tr.desks[0]
 	wallet := tr.earlierWallet(desk)
 	x := tr.extendAsEarlier(wallet, func(x *format.Transition, change *ledger.Change) {
@@ -27,6 +34,7 @@ func TestAWalletRecallsWhatADeskPassedOnAfterTheUpgrade(t *testing.T) {
 		})
 	}
 	tr.inbox(desk, 1)
+	tr.addTellers(func(r *client.Roster) { r.Tellers.ClaimSeconds = 1 })
 	tr.expectAccount(wallet, 60, desk)
 	awaitFate(client.Unclaimed)
 
@@ -38,8 +46,14 @@ func TestAWalletRecallsWhatADeskPassedOnAfterTheUpgrade(t *testing.T) {
 		try.OK(t, phone.ShowLegs("gift", leg))
 		return result(phone.Recall(t.Context(), "gift"))
 	}
-	expect(t, recall(), client.Refused, client.ErrTooSoon)
-	tr.client = tr.endClaimPeriod()
+	time.Sleep(time.Second) // the period for claiming
+	if byDevice {
+		got := tr.newDevice().call("recallPart", wallet, fmt.Sprint(leg.Via, " ", leg.NoteID), usd(lost, 40))
+		if got.Fates[0] != client.Unclaimed {
+			t.Errorf("TypeScript called it %s", got.Fates[0])
+		}
+		tr.expectAccount(wallet, 100)
+	}
 	for range 2 {
 		expect(t, recall(), client.Saved)
 		tr.expectAccount(wallet, 100)

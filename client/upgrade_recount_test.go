@@ -39,7 +39,7 @@ func (tr *treasury) convertAsFifthRelease(wallet client.Key, taken uint64) {
 func TestAnAbandonedDesksShareIsNotInAWalletsOwnBalance(t *testing.T) {
 	for _, c := range []struct{ swept, converted bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
-			tr := newBareTreasury(newWorld(t), 3)
+			tr := newBareTreasury(newWorld(t, withWeb), 3)
 			gone := tr.desks[2]
 			wallet, has, dues := tr.walletOwedBy(gone), uint64(5), 1
 			if c.converted {
@@ -51,6 +51,10 @@ func TestAnAbandonedDesksShareIsNotInAWalletsOwnBalance(t *testing.T) {
 				has, dues = 105, 0
 			}
 			tr.abandon(gone)
+			device := tr.newDevice()
+			tr.eventually("TypeScript shows it apart", func() bool {
+				return device.call("balance", wallet, "", usd(gone, 0)).USD == has && device.call("abandoned", wallet, "", usd(gone, 0)).USD == 105-has
+			})
 			for range 2 {
 				tr.awaitHolding(wallet, has, dues)
 				for _, due := range try.Value(tr.client.Balance(t.Context(), wallet)).Dues {

@@ -15,6 +15,12 @@ const calls = {
   payUnlessPaid: (wallet, { id, to, amount }) => wallet.pay(id, { to, asset: "USD", amount: BigInt(amount) }, 0n),
   payRequest: (wallet, { id }) => wallet.payRequest(parseRequest(network, id)),
   send: (wallet, { id, to, amount }) => wallet.send(id, { to, asset: "USD", amount: BigInt(amount) }),
+  async recallPart(wallet, { id, to, amount }) {
+    const [via, noteID] = id.split(" ");
+    const sent = { to, noteID, parts: [{ via, noteID, amount: BigInt(amount) }] };
+    return { fates: [(await wallet.fate(sent)).state], ...(await wallet.recall(sent)) };
+  },
+  abandoned: async (wallet) => ({ usd: (await wallet.balance()).abandoned?.[0].amount }),
   async balance(wallet) {
     const { balances, mayBeOld } = await wallet.balance();
     return { usd: balances.get("USD"), mayBeOld };

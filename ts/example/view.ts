@@ -61,16 +61,18 @@ export function showBalances(reading: Reading<Holdings>): void {
       : "…";
   const lines = (amounts.length > 0 ? amounts : [instead]).map((textContent) => make("li", { textContent }));
   show("#balances", lines);
-  show("#on-its-way", onItsWay(value?.onItsWay ?? []));
+  show("#on-its-way", onItsWay(value?.onItsWay ?? [], value?.abandoned ?? []));
   const old = !current || value?.mayBeOld === true;
   say("#balance-title", value && old ? "Last known balance" : "Balance");
   say("#balance-age", current && old ? "Your teller has not confirmed it. If notes wait, press Collect to make room." : age(reading));
   find(".purse").classList.toggle("old", old);
 }
 
-function onItsWay(dues: Holdings["onItsWay"]): HTMLElement[] {
+function onItsWay(dues: Holdings["onItsWay"], abandoned: Holdings["onItsWay"]): HTMLElement[] {
   const lines = dues.map(({ desk, asset, amount }) => `${formatMoney(amount, asset)} more is on its way from desk ${nameOf(desk)}.`);
   if (dues.length > 0) lines.push("You can spend it once that desk has upgraded, and handed it to your teller.");
+  for (const { desk, asset, amount } of abandoned)
+    lines.push(`Desk ${nameOf(desk)} was removed while it owed you ${formatMoney(amount, asset)}. Ask its treasury for that.`);
   return lines.map((textContent) => make("li", { textContent }));
 }
 

@@ -3,7 +3,8 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
 import { post } from "./direct.js";
-import { convert, duesIn, followDues } from "./earlier/shares.js";
+import { takeOutShares } from "./earlier/recount.js";
+import { duesIn, followDues } from "./earlier/shares.js";
 import { unlessRejected } from "./errors.js";
 import { isOfAccount, zeroHash } from "./format.js";
 import { isBankAt, lineOf, standingsAt } from "./heirs.js";
@@ -36,6 +37,8 @@ export interface Holdings {
   accounts: { treasury: string; balances: Balances; open: boolean; changes: bigint }[];
   /** What desks owed the wallet before there were tellers, and have not yet moved to its account. It cannot be spent until then. */
   onItsWay: { desk: string; asset: string; amount: bigint }[];
+  /** The same of desks that were removed with no heir, if there is any. It will not come, so the wallet's owner must ask the treasury for it. */
+  abandoned?: Holdings["onItsWay"];
   /** Is set if advices may be missing, as when the mailbox is full, and the teller has not confirmed the balances. */
   mayBeOld?: true;
 }
@@ -50,6 +53,8 @@ export interface Look {
 
 /** Books that have taken in the waiting advices, and are never committed. */
 interface Trial {
+  /** The desks among the dues that were removed with no heir. */
+  gone?: string[];
   books: Books;
   edits: Edits;
 }
@@ -81,7 +86,7 @@ export class Accounts {
     if (bound || this.pool.login.key.forDesk) return { number, balances: look.head.balances, accounts: [], onItsWay: [] };
     const hasNothing = [...look.head.balances.values()].every((amount) => amount === 0n);
     if (mayMissAccounts(this.pool.login.network, hasNothing)) checkListed(!(await this.hasUnlisted(false)));
-    const { books, edits, silent, mayBeOld } = await this.#statedAt(look, heldBack);
+    const { books, edits, gone, silent, mayBeOld } = await this.#statedAt(look, heldBack);
     const views = this.pool.login.network.trustedAccounts.map((treasury) => ({ treasury, ...books.view(hexToBytes(treasury)) }));
     const accounts = views
       .filter((view) => view.number > 0n)
@@ -89,10 +94,12 @@ export class Accounts {
     const balances = new Map(books.balances);
     for (const [asset, amount] of accounts.flatMap((account) => [...account.balances]))
       balances.set(asset, (balances.get(asset) ?? 0n) + amount);
-    const onItsWay = duesIn(edits).map((due) => ({ ...due, desk: formatAddress(due.desk) }));
-    const isEmpty = silent.length + onItsWay.length === 0 && [...balances.values()].every((amount) => amount === 0n);
+    const dues = duesIn(edits).map((due) => ({ ...due, desk: formatAddress(due.desk) }));
+    const abandoned = dues.filter(({ desk }) => gone?.includes(desk));
+    const onItsWay = dues.filter((due) => !abandoned.includes(due));
+    const isEmpty = silent.length + dues.length === 0 && [...balances.values()].every((amount) => amount === 0n);
     if (isEmpty && this.tellers.hearsStrangers) checkListed(!(await this.hasUnlisted(false, isUnlisted)));
-    return { number, balances, accounts, onItsWay, ...(mayBeOld && { mayBeOld }) };
+    return { number, balances, accounts, onItsWay, ...(abandoned.length > 0 && { abandoned }), ...(mayBeOld && { mayBeOld }) };
   }
 
   /**
@@ -197,24 +204,24 @@ export class Accounts {
     const edits = new Edits({ ...emptyRegister(), records: await this.writer.recordsAt(head) });
     const books = new Books(factsOf(network, key), edits, head.balances);
     const findLine = (desk: Uint8Array) => lineOf(standingsAt(this.pool), desk);
-    await convert(edits, books.balances, findLine);
+    await takeOutShares(edits, books.balances, findLine, () => this.writer.pastOf(head));
     const isMessage = ({ slip, plain }: Waiting) => (slip?.type === "transfer" ? slip.payment : plain)?.amount === 0n;
     const advices = waiting.filter(({ slip }) => slip?.type === "advice");
     for (const note of [...waiting.filter(isMessage), ...advices]) books.book(note);
     if (duesIn(edits).length === 0) return { books, edits };
-    await followDues(edits, findLine);
+    const gone = (await followDues(edits, findLine)).map((desk) => formatAddress(desk));
     for (const advice of advices) books.book(advice); // an heir may have swept them
-    return { books, edits };
+    return { books, edits, gone };
   }
 
   /** Adds what the tellers say when they are asked. If one cannot make up for an unread mailbox, it reads that after all. */
   async #statedAt(look: Look, heldBack: boolean): Promise<Trial & { silent: string[]; mayBeOld: boolean }> {
-    const { books, edits } = await this.#booksAt(look);
-    const inquire = (treasury: string) => this.#inquire(hexToBytes(treasury), books, edits, look, heldBack);
+    const trial = await this.#booksAt(look);
+    const inquire = (treasury: string) => this.#inquire(hexToBytes(treasury), trial.books, trial.edits, look, heldBack);
     const known = await Promise.all(this.pool.login.network.trustedAccounts.map(inquire));
     const silent = this.pool.login.network.trustedAccounts.filter((_, i) => !known[i]);
-    if (silent.length === 0) return { books, edits, silent, mayBeOld: false };
-    const read = look.whole ? { books, edits } : await this.#booksAt(await this.look(false));
+    if (silent.length === 0) return { ...trial, silent, mayBeOld: false };
+    const read = look.whole ? trial : await this.#booksAt(await this.look(false));
     const isStale = (treasury: string) => read.books.view(hexToBytes(treasury)).stale;
     return { ...read, silent, mayBeOld: heldBack || this.tellers.mayOmit || this.pool.login.network.trustedAccounts.some(isStale) };
   }
