@@ -174,5 +174,5 @@ export class Tracer {
 
 function summarize(states: LegState[]): Fate["state"] {
   if (states.includes("returned")) return states.every((state) => state === "returned") ? "returned" : "partly_returned";
-  return (["partly_returned", "unknown", "waiting", "arrived"] as const).find((state) => states.includes(state)) ?? "consumed";
+  return (["partly_returned", "unknown", "waiting", "unclaimed", "arrived"] as const).find((state) => states.includes(state)) ?? "consumed";
 }
