@@ -117,7 +117,7 @@ var tellerRules = []breakage{
 	inEconomy("an earlier payment that is owed is credited too", "counted twice", "earlier.go", "case d.madeADebt(note.Stamp, d.facts.Treasury, d.facts.Self, route.Payout):", "case d.facts.Account != nil && d.madeADebt(note.Stamp, d.facts.Treasury, d.facts.Self, route.Payout):"),
 	inEconomy("a late return counts twice", "money made or lost", "earlier.go", "!bank && covers(debt):", "!bank && (covers(debt) || true):"),
 	inEconomy("a late payment is passed on after the sweep", "money made or lost", "earlier.go", "!d.take(debtKey(slip.WalletOf(note.From), t.Asset), amountOf(&t.Payment))", "!d.take(debtKey(slip.WalletOf(note.From), t.Asset), amountOf(&t.Payment)) && false"),
-	atALimit("a carry-over forgets what was on its way", "TestACarryOverTakesExactlyWhatWasCredited", "own balance", "carry.go", "held.Cmp(credited) < 0", "false"),
+	atALimit("a carry-over forgets what was on its way", "TestACarryOverTakesExactlyWhatWasCredited", "own balance", "carry.go", "d.add(shortfallKey(asset), short)", ""),
 	atALimit("a carry-over takes what was never credited", "TestACarryOverTakesExactlyWhatWasCredited", "own balance", "earlier.go", "d.noteUncredited(note)", ""),
 
 	// Cheats
