@@ -1,5 +1,4 @@
 // Makes one transition: it has the rules book each note and payment, keeps within a transition's limits, and signs.
-import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { encode, maxU64 } from "./codec.js";
 import { HeldReturn, heldTable, slipFor } from "./earlier/notes.js";
@@ -16,7 +15,7 @@ import { nextTransition, type Head, type Payout, type StateChange } from "./ledg
 import { encodeMovements, entryBytes, type Entry } from "./movements.js";
 import type { Network } from "./network.js";
 import type { Waiting } from "./opening.js";
-import { choosePolicy, type Wishes } from "./policy.js";
+import { statePolicy, type Wishes } from "./policy.js";
 import { CameBack, Edits, Policy, records, type Register } from "./register.js";
 import { Unanswered } from "./request.js";
 import type { Origin } from "./route.js";
@@ -87,10 +86,7 @@ export class Draft {
     this.#edits = new Edits(register);
     this.#facts = { ...factsOf(terms.network, terms.key), policy: () => this.policy, holds: (to) => this.#mustHold(to) };
     this.#books = new Books(this.#facts, this.#edits, head.balances);
-    const recorded = this.#edits.read(records.policy, Policy);
-    const same = (a: Policy, b: Policy) => equalBytes(encode(Policy, a), encode(Policy, b));
-    this.policy = choosePolicy(recorded, terms);
-    if (this.policy && !(recorded && same(this.policy, recorded))) this.#edits.set(records.policy, encode(Policy, this.policy));
+    this.policy = statePolicy(this.#edits, terms.key.address, terms);
   }
 
   /** Has a draft with no policy state this one, if there is any. */

@@ -1,10 +1,12 @@
 // Decides whom a chain credits, from what it has on record and what its wallet is told.
+import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { fromText } from "./codec.js";
+import { bool, encode, fromText, list, struct, type Of } from "./codec.js";
 import { check, rejectAs } from "./errors.js";
+import { Address } from "./format.js";
 import { parseAddress } from "./keys.js";
-import { maxSenders, type Policy } from "./register.js";
+import { maxSenders, Policy, records, type Edits } from "./register.js";
 
 export interface Wishes {
   /** Replaces the senders in the chain. */
@@ -39,13 +41,35 @@ export function policyIn(keyFile: string): Policy | undefined {
   return { anyone: words.includes("anyone"), senders, label: bytesToHex(sha256(fromText(words.join(" "))).subarray(0, 8)) };
 }
 
-/** The label stays, or the commands would apply their key file's lines again. */
-export function choosePolicy(inChain: Policy | undefined, { policy, keyFile, early }: Wishes): Policy | undefined {
-  const recorded = inChain ?? early;
-  let chosen = recorded;
-  if (keyFile && !recorded?.label) {
-    const isNone = !keyFile.anyone && keyFile.senders.length === 0;
-    chosen = { ...keyFile, senders: isNone ? [] : sorted([...(recorded?.senders ?? []), ...keyFile.senders]) };
-  }
-  return policy ? { ...policy, label: chosen?.label } : chosen;
+const maxRemoved = 256;
+/** What was taken out of a policy on purpose, the latest last. Nothing says which of two key files is newer, so none lists that again. */
+const Removed = struct({ anyone: bool, senders: list(Address, maxRemoved) });
+export type Removed = Of<typeof Removed>;
+
+const nobody = { anyone: false, senders: [] };
+const lacks = (senders: Uint8Array[]) => (sender: Uint8Array) => !senders.some((each) => equalBytes(each, sender));
+
+/** A key file's lines only add senders. internal/cli/session/testdata/key_files.json holds the commands to the same rule. */
+export function withKeyFile(recorded: Omit<Policy, "label">, removed: Removed, keyFile: Policy): Policy {
+  const wasNarrowed = !recorded.anyone && (removed.anyone || removed.senders.length > 0);
+  const senders = sorted([...recorded.senders, ...keyFile.senders.filter(lacks(removed.senders))]);
+  return { ...keyFile, anyone: keyFile.anyone && !wasNarrowed, senders };
+}
+
+/** Returns whom a transition credits, and records any change. The label stays, or the commands would apply their key file's lines again. */
+export function statePolicy(edits: Edits, signer: Uint8Array, { policy, keyFile, early }: Wishes): Policy | undefined {
+  const recorded = edits.read(records.policy, Policy) ?? early;
+  const removed = edits.read(records.removed(signer), Removed) ?? nobody;
+  const unstated = keyFile && !recorded?.label ? withKeyFile(recorded ?? nobody, removed, keyFile) : recorded;
+  const chosen = policy ? { ...policy, label: unstated?.label } : unstated;
+  if (!chosen || equalBytes(encode(Policy, chosen), edits.get(records.policy))) return chosen;
+
+  edits.set(records.policy, encode(Policy, chosen));
+  const dropped = [...removed.senders, ...(recorded?.senders ?? []).filter(lacks(removed.senders))].filter(lacks(chosen.senders));
+  const after = encode(Removed, {
+    anyone: !chosen.anyone && (removed.anyone || recorded?.anyone === true),
+    senders: dropped.slice(-maxRemoved),
+  });
+  if (!equalBytes(after, encode(Removed, removed))) edits.set(records.removed(signer), after);
+  return chosen;
 }

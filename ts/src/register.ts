@@ -24,6 +24,7 @@ export const CameBack = struct({ asset: text(32), amount: u64 });
 
 export const records = {
   policy: recordName("p"),
+  removed: (signer: Uint8Array) => recordName("x", signer),
   schedule: recordName("c"),
   /** The earlier payouts in a snapshot, which are not kept as a record. */
   payouts: recordName("i"),
