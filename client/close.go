@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -229,17 +228,32 @@ func (k *closing) openings(ctx context.Context) (books.Openings, error) {
 // giveNotice leaves a verdict for each member's and auditor's live page. One that has spoilt its own chain goes without.
 func (k *closing) giveNotice(ctx context.Context, verdict *Verdict) error {
 	return forEach(ctx, slices.Concat(k.record.waiting.Members(), k.account.Auditors), func(ctx context.Context, _ int, reader Address) error {
-		link, linkErr := k.linkTo(reader)
+		link, err := k.linkTo(ctx, reader)
+		if err != nil {
+			return onlyIfPassing(ctx, err)
+		}
 		notice, err := link.Notice(*verdict)
-		if errors.Join(linkErr, err) == nil {
+		if err == nil {
 			_, err = k.overwriteSide(ctx, link.Notices, &notice)
 		}
 		return onlyIfPassing(ctx, err)
 	})
 }
 
-func (k *closing) linkTo(member Address) (*books.Link, error) {
-	return books.NewLink(k.net, k.auditor, k.record.waiting.Root.Account, k.auditor.Address(), member)
+// linkTo returns the link to a member's present key.
+func (k *closing) linkTo(ctx context.Context, member Address) (*books.Link, error) {
+	if member == k.auditor.Address() {
+		return k.linkToSigner(member)
+	}
+	signer, err := k.signerOf(ctx, member)
+	if err != nil {
+		return nil, err
+	}
+	return k.linkToSigner(signer)
+}
+
+func (k *closing) linkToSigner(signer Address) (*books.Link, error) {
+	return books.NewLink(k.net, k.auditor, k.record.waiting.Root.Account, k.auditor.Address(), signer)
 }
 
 // forEach does something for many members at once, and stops at the first error.

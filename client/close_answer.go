@@ -118,7 +118,8 @@ func (w *Writer) answerAt(ctx context.Context, call *books.Call) (*books.Answer,
 	if call.Root.Account != w.account.Load().ID(c.net) || at == 0 {
 		return nil, errors.New("an auditor has called for a root that this member is not in")
 	}
-	consumed, err := c.awaitCovered(ctx, w.key, call)
+	left := w.leftWaiting()
+	consumed, err := c.awaitCovered(ctx, w.key, func(n Note) bool { return call.Covers(n.Stamp) && !left.take(&n) })
 	if err == nil {
 		err = w.await(ctx, func() bool { return w.core.Writable() && w.book.register.Known() >= max(at, consumed) })
 	}
@@ -128,6 +129,9 @@ func (w *Writer) answerAt(ctx context.Context, call *books.Call) (*books.Answer,
 	now, err := w.readFlows(ctx, cut)
 	if err != nil || now.since > at+1 {
 		return nil, cmp.Or(err, error(errRootTooOld))
+	}
+	if err := left.addTo(ctx, cut); err != nil {
+		return nil, err
 	}
 	debtsMoved, err := w.takeBack(ctx, cut, at, now.number)
 	if err != nil {
@@ -154,16 +158,16 @@ func (w *Writer) answerAt(ctx context.Context, call *books.Call) (*books.Answer,
 
 // awaitCovered returns a transition by which a member had consumed all that a call covers, of the notes that have reached it.
 // It looks more than once, since an operator may not know of the last commit yet.
-func (c *Client) awaitCovered(ctx context.Context, key Key, call *books.Call) (number uint64, err error) {
+func (c *Client) awaitCovered(ctx context.Context, key Key, covered func(Note) bool) (number uint64, err error) {
 	for wait := 50 * time.Millisecond; ; wait *= 3 {
-		number, err = c.scanCovered(ctx, key, call)
+		number, err = c.scanCovered(ctx, key, covered)
 		if !errors.Is(err, errNotesWait) || wait > callsEvery || !pause.For(ctx, wait) {
 			return number, err
 		}
 	}
 }
 
-func (c *Client) scanCovered(ctx context.Context, key Key, call *books.Call) (uint64, error) {
+func (c *Client) scanCovered(ctx context.Context, key Key, covered func(Note) bool) (uint64, error) {
 	box := mailbox.NewReader(c.pool, key)
 	defer box.Close()
 	for scanned := 0; scanned < maxMailboxScan; {
@@ -172,7 +176,7 @@ func (c *Client) scanCovered(ctx context.Context, key Key, call *books.Call) (ui
 			return 0, err
 		}
 		for i := range page.Runs {
-			if slices.ContainsFunc(page.Runs[i].Notes, func(n Note) bool { return call.Covers(n.Stamp) }) {
+			if slices.ContainsFunc(page.Runs[i].Notes, covered) {
 				return 0, errNotesWait
 			}
 		}

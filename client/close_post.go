@@ -16,7 +16,7 @@ import (
 
 const (
 	postPartBytes = 200 << 10
-	maxPostParts  = 512
+	maxPostParts  = 2048
 )
 
 // A post is a value on a side chain that may be too long for one. Each further part has a chain of its own.
@@ -53,7 +53,7 @@ func (c *Client) writePost(ctx context.Context, side Key, value codec.Value) (ui
 	return c.overwriteSide(ctx, side, p)
 }
 
-var errLongPost = errors.New("an answer or a call is over the limit of 100 MiB")
+var errLongPost = errors.New("an answer or a call is over the limit of 400 MiB")
 
 // overwriteSide is appendSide after whatever the chain holds.
 func (c *Client) overwriteSide(ctx context.Context, side Key, value codec.Value) (uint64, error) {

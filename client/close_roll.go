@@ -27,7 +27,13 @@ type called struct {
 
 	again    time.Time // from when it may be asked once more
 	patience time.Duration
+
+	urgeAt    time.Time
+	urgeEvery time.Duration
 }
+
+// urgeAfter outlasts the answer of a member that runs.
+const urgeAfter = 2 * callsEvery
 
 // callRoll takes the last answers of the desks that have left, and asks each member that has not been asked.
 func (k *closing) callRoll(ctx context.Context) (*roll, error) {
@@ -38,11 +44,10 @@ func (k *closing) callRoll(ctx context.Context) (*roll, error) {
 	}
 	r, digest := &roll{Gathering: books.Gather(k.net, call, openings), closing: k}, call.Digest(k.net)
 	for _, member := range call.Members() {
-		link, err := k.linkTo(member)
-		if err != nil {
-			return nil, err
-		}
-		r.members = append(r.members, &called{Link: link, address: member, patience: callsEvery})
+		r.members = append(r.members, &called{address: member, patience: callsEvery, urgeAt: time.Now().Add(urgeAfter), urgeEvery: urgeAfter})
+	}
+	if err := forEach(ctx, r.members, func(ctx context.Context, _ int, m *called) error { return r.relink(ctx, m) }); err != nil {
+		return nil, err
 	}
 	if err := forEach(ctx, call.Account.Roster().Left, r.takeLastAnswer); err != nil {
 		return nil, err
@@ -69,9 +74,13 @@ func (r *roll) each(ctx context.Context, do func(context.Context, *called) error
 
 func (r *roll) takeLastAnswer(ctx context.Context, _ int, desk Address) error {
 	var answer books.Answer
-	link, err := r.closing.linkTo(desk)
+	var number uint64
+	link, err := r.closing.linkTo(ctx, desk)
 	if err == nil {
-		_, err = r.closing.readPost(ctx, link.LastAnswers, &answer)
+		number, err = r.closing.readPost(ctx, link.LastAnswers, &answer)
+	}
+	if first, _ := r.closing.linkToSigner(desk); err == nil && number == 0 { // where an earlier release left it, whichever key signed
+		_, err = r.closing.readPost(ctx, first.LastAnswers, &answer)
 	}
 	if err == nil {
 		err = r.take(ctx, desk, &answer)
@@ -121,8 +130,35 @@ func (r *roll) hear(ctx context.Context) (*Verdict, error) {
 		if wait.Again && m.answered || m.asked == 0 {
 			return r.ask(ctx, m)
 		}
-		return nil
+		return r.urge(ctx, m)
 	})
+}
+
+// relink turns to a member's present key, which has to be asked anew.
+func (r *roll) relink(ctx context.Context, m *called) error {
+	link, err := r.closing.linkTo(ctx, m.address)
+	if err == nil && (m.Link == nil || link.NoticeSecret != m.NoticeSecret) {
+		m.Link, m.asked, m.read, m.again = link, 0, 0, time.Time{}
+	}
+	return err
+}
+
+// urge is for a member that is silent. Its key may have been replaced. Or it is a teller whose hosts stand by, which only a note wakes.
+func (r *roll) urge(ctx context.Context, m *called) error {
+	k := r.closing
+	if m.answered || time.Now().Before(m.urgeAt) {
+		return nil
+	}
+	m.urgeEvery = min(2*m.urgeEvery, time.Minute)
+	m.urgeAt = time.Now().Add(m.urgeEvery)
+	if err := r.relink(ctx, m); err != nil || !k.account.IsTeller(m.address) {
+		return err
+	}
+	note, err := Seal(k.net, firstKey(k.auditor), Payment{To: m.address, Memo: []byte("the books are being closed")})
+	if err == nil {
+		k.SendNotes(ctx, note) // a mailbox that refuses it has others
+	}
+	return err
 }
 
 func (r *roll) hearFrom(ctx context.Context, m *called) error {

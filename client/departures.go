@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"noterelay.example/noterelay/client/internal/link"
@@ -24,6 +25,15 @@ func (c *Client) standing(ctx context.Context, chain Address, fresh bool) (*wire
 func (c *Client) HasLeft(ctx context.Context, desk Address) (bool, error) {
 	standing, err := c.standing(ctx, desk, true)
 	return err == nil && standing.Closed, err
+}
+
+// LeftWithoutPaying reports whether the operators show that a desk's chain has closed with no transition for an id.
+func (c *Client) LeftWithoutPaying(ctx context.Context, key Key, id string) bool {
+	if left, _ := c.HasLeft(ctx, key.Address()); !left { // without an answer, nothing is shown
+		return false
+	}
+	sent, err := c.findAfter(ctx, key, id, 0)
+	return errors.Is(err, ErrUnknownKey) || err == nil && sent.Outcome == InDoubt && sent.NoteID == NoteID{} && sent.Ref == Ref{}
 }
 
 // IsLeaving reports whether a desk has handed over, so that it consumes direct notes and little else.

@@ -31,7 +31,7 @@ func (c *Client) Inbox(ctx context.Context, key Key) iter.Seq2[Incoming, error] 
 			var notes []*Note
 			mailbox.Unseen(page, seen, func(_ int, note *Note) { notes = append(notes, note) })
 			opened := openAll(opener, notes)
-			if err := c.shunInInbox(ctx, opened, silent, account); err != nil {
+			if err := c.shunInInbox(ctx, key.Address(), opened, silent, account); err != nil {
 				yield(Incoming{}, err)
 				return
 			}

@@ -238,7 +238,11 @@ func (o *Outbox) forget(id string, cause error) Result {
 
 // post sends a letter's note. Again says that it may have been sent before, from anywhere.
 func (o *Outbox) post(ctx context.Context, l *letter, again bool) Result {
-	return o.client.sendNotes(ctx, []Note{l.note}, again)[0]
+	result := o.client.sendNotes(ctx, []Note{l.note}, again)[0]
+	if result.Outcome == InDoubt && !passing(result.Err) && o.client.missedALeaver(ctx, &l.note) {
+		return refused(l.note.ID, errRecipientLeft)
+	}
+	return result
 }
 
 func (o *Outbox) conclude(id string, l *letter, result Result) Result {

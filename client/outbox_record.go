@@ -60,6 +60,9 @@ func (o *Outbox) checkBarred(ctx context.Context, id string, l *letter) Result {
 	if consumed {
 		return o.conclude(id, l, Result{Outcome: Saved, NoteID: l.note.ID})
 	}
+	if err == nil && o.client.missedALeaver(ctx, &l.note) {
+		return l.result()
+	}
 	return inDoubt(l.note.ID, errors.Join(fmt.Errorf("%s; this state folder will not send it, and another may have", l.reason), err))
 }
 
@@ -116,7 +119,7 @@ func (o *Outbox) follow(ctx context.Context, id string, l *letter, last *idRecor
 		return o.followSealed(ctx, id, l, last)
 	}
 	result := o.post(ctx, l, last.decided() || isSendID(id))
-	if result.Outcome == Refused { // that stands only if no other folder has joined in, or can
+	if result.Outcome == Refused && !errors.Is(result.Err, errRecipientLeft) { // that stands only if no other folder has joined in, or can
 		second, err := o.client.decide(ctx, o.recordKey(id), last, last.Refusing())
 		if err != nil || second.Terms != keyed.Refusal(l.fingerprint) {
 			result = inDoubt(l.note.ID, errors.Join(errors.New(result.reason()), err))

@@ -79,7 +79,7 @@ func (c *Client) purseAt(ctx context.Context, key Key, e *Event, register listed
 	}
 	keys := []string{money.DuesKey, money.UncreditedKey}
 	for _, treasury := range c.net.Trusted {
-		keys = append(keys, money.ViewKey(treasury))
+		keys = append(keys, money.ViewKey(treasury), money.RankKey(treasury))
 	}
 	for _, key := range keys {
 		if value := d.Get(key); value != nil {

@@ -47,6 +47,18 @@ func (c *Client) KeyReplaced(ctx context.Context, desk, signer Address) (bool, e
 	return c.Consumed(ctx, desk, wire.SignerInUse(signer))
 }
 
+// signerOf returns the address of the key that acts for a desk now. That is the desk's own, unless it was replaced.
+func (c *Client) signerOf(ctx context.Context, desk Address) (Address, error) {
+	if replaced, err := c.KeyReplaced(ctx, desk, Address{}); err != nil || !replaced {
+		return desk, err
+	}
+	standing, _, err := link.Do[*wire.Standing](ctx, c.pool, link.Call{Body: &wire.AskStanding{Mailbox: desk, Signer: true}}, nil)
+	if err != nil {
+		return desk, err
+	}
+	return *cmp.Or(standing.Signer, &desk), nil
+}
+
 // shunReplacedKeys runs outside the loop, and after Accept, which may list a sender too.
 func (w *Writer) shunReplacedKeys(ctx context.Context, notes []Incoming, silent *silences) error {
 	account, listed := w.account.Load(), sync.OnceValue(w.listedSenders)
@@ -58,21 +70,22 @@ func (w *Writer) shunReplacedKeys(ctx context.Context, notes []Incoming, silent 
 		if _, found := slices.BinarySearchFunc(listed(), sender, Address.Compare); found || note.listed {
 			return true
 		}
-		if account == nil && note.Amount > 0 && takesAny() { // it would take the same from the thief's own address
+		if account == nil && note.Amount > 0 && len(note.Memo) == 0 && takesAny() { // it would take the same from the thief's own address
 			return false
 		}
-		return asksAbout(account, sender)
+		return asksAbout(account, w.key.Address(), note)
 	})
 }
 
-// asksAbout reports whether a sender may be a desk that the recipient knows. A wallet has no list of those.
-// A desk has its account's, and could not ask about each of millions of wallets.
-func asksAbout(recipients *Account, sender Address) bool {
-	return recipients == nil || recipients.Index(sender) >= 0
+// asksAbout reports whether the recipient asks about a note's sender. A wallet has no list of desks, so it does. A desk could not ask about each of
+// millions of wallets' amounts, so it asks about its colleagues, and about messages, whose only worth is who wrote them.
+func asksAbout(recipients *Account, self Address, note *Incoming) bool {
+	isMessage := note.Kind == KindPlain && note.Amount == 0 && !recipients.IsTeller(self)
+	return recipients == nil || recipients.Index(note.From) >= 0 || isMessage
 }
 
 // shunInInbox is for notes that are only shown. A message that has no answer soon says so.
-func (c *Client) shunInInbox(ctx context.Context, notes []Incoming, silent *silences, account func() (*Account, error)) error {
+func (c *Client) shunInInbox(ctx context.Context, self Address, notes []Incoming, silent *silences, account func() (*Account, error)) error {
 	var accountErr error
 	replacedSoon := func(ctx context.Context, desk, signer Address) (bool, error) {
 		soon, cancel := context.WithTimeout(ctx, wire.DoubtAfter)
@@ -83,10 +96,10 @@ func (c *Client) shunInInbox(ctx context.Context, notes []Incoming, silent *sile
 		}
 		return replaced, err
 	}
-	err := shunReplacedKeys(ctx, c.net, notes, silent, replacedSoon, func(_ *Incoming, sender Address) bool {
+	err := shunReplacedKeys(ctx, c.net, notes, silent, replacedSoon, func(note *Incoming, _ Address) bool {
 		var own *Account
 		own, accountErr = account()
-		return accountErr == nil && asksAbout(own, sender)
+		return accountErr == nil && asksAbout(own, self, note)
 	})
 	for i := range notes {
 		if notes[i].postponed && notes[i].Amount == 0 {

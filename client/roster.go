@@ -93,6 +93,20 @@ func (c *Client) checkAmend(ctx context.Context, key Key, p *Proposal) (removes 
 	return err == nil && latest.Version() < p.Roster.Version, err // otherwise it can only close chains
 }
 
+// checkSigners finds an approval that the operators would refuse, before a leaving desk stands still for it.
+func (c *Client) checkSigners(ctx context.Context, key Key, p *Proposal, approvals []Approval) error {
+	if farewell, err := c.farewellOf(ctx, key, &p.Account); err != nil || farewell != nil { // an earlier try may yet commit
+		return err
+	}
+	return forEach(ctx, approvals, func(ctx context.Context, _ int, approval Approval) error {
+		replaced, err := c.KeyReplaced(ctx, approval.Desk, approval.KeyCustody().Signer)
+		if replaced {
+			return invalid(fmt.Errorf("%s: %v. Apply it without that signature, or with one by the present key", wire.SignerReplaced, approval.Desk))
+		}
+		return err
+	})
+}
+
 func (c *Client) amend(ctx context.Context, key Key, p *Proposal, approvals []Approval, abandon bool) (*Account, error) {
 	amendment := format.Amendment{Proposal: *p, Approvals: approvals}
 	if err := amendment.Check(c.net); err != nil {
@@ -103,10 +117,16 @@ func (c *Client) amend(ctx context.Context, key Key, p *Proposal, approvals []Ap
 		return nil, err
 	}
 	if removes && !abandon {
+		if err := c.checkSigners(ctx, key, p, approvals); err != nil {
+			return nil, err
+		}
 		amendment.Farewell, err = c.takeLeave(ctx, key, p)
 	}
 	if err == nil && !abandon && slices.Contains(p.Leavers(), key.Address()) {
-		err = onlyIfPassing(ctx, c.leaveLastAnswer(ctx, key, p)) // full disks must not keep a desk from leaving
+		err = onlyIfPassing(ctx, c.leaveLastAnswer(ctx, key, p))
+		if problem, is := errors.AsType[*Problem](err); is && problem.Reason == wire.DiskFull { // which must not keep a desk from leaving
+			err = nil
+		}
 	}
 	var committed *Stretch
 	if err == nil {

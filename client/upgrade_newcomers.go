@@ -81,6 +81,12 @@ func (w *Writer) emptyOwnAccount(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.pool.Timeout/4)
 	defer cancel()
+	if wasRecovered(w.key) { // so it can give no order
+		if w.recallAsDesk(ctx, self, Ref{}) != nil {
+			due.Store(true)
+		}
+		return
+	}
 	inquiry := &slip.Inquiry{Ref: keyed.NewSource(treasury, c.now()).Ref}
 	stated := c.ask(ctx, &request{
 		key: w.key, teller: c.homeOf(treasury, self), kind: KindInquiry, ref: inquiry.Ref,

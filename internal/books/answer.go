@@ -2,7 +2,6 @@ package books
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -117,7 +116,10 @@ func PairSecret(net *format.Network, key format.Key, other format.Address) (form
 }
 
 // ErrManyAssets says why a member cannot answer.
-var ErrManyAssets = errors.New("it has held more than 1,024 assets, which is too many for a close")
+var ErrManyAssets = fmt.Errorf("it has held more than %d assets, which is too many for a close", MaxAssets)
+
+// maxHidden is how many assets a member may have held, and still hide which it has spent. Each that it hides takes a proof of 8 kB.
+const maxHidden = 1024
 
 // Answer hides the cut's figures, and signs them.
 func (c *Cut) Answer(net *format.Network, key format.Key) (*Answer, error) {
@@ -130,7 +132,7 @@ func (c *Cut) Answer(net *format.Network, key format.Key) (*Answer, error) {
 		a.Call = lastCall(net, *c.last)
 	}
 	seed := key.Seed()
-	h := hiding{a, net.Digest("books secret", func(c *codec.Coder) { c.Fixed(seed[:]) }), map[format.Address]format.Hash{}}
+	h := hiding{a, net.Digest("books secret", func(c *codec.Coder) { c.Fixed(seed[:]) }), map[format.Address]format.Hash{}, len(figures) > maxHidden}
 	for _, peer := range c.call.Members() {
 		secret, err := PairSecret(net, key, peer)
 		if err != nil {
@@ -155,6 +157,7 @@ type hiding struct {
 	*Answer
 	own   format.Hash
 	pairs map[format.Address]format.Hash
+	brief bool
 }
 
 func (h hiding) hide(asset string, f *Figures, shares bool) Position {
@@ -178,6 +181,10 @@ func (h hiding) hide(asset string, f *Figures, shares bool) Position {
 	}
 	if shares {
 		p.Share = h.mask(asset, opening)
+	}
+	if h.brief && f.Spare().Sign() == 0 {
+		p.Proof = pedersen.ProveBit(h.context(asset), spare, h.own)
+		return p
 	}
 	p.Proof = pedersen.Prove(h.context(asset), spare, h.own)
 	return p

@@ -15,8 +15,8 @@ import (
 	"noterelay.example/noterelay/internal/format/slip"
 )
 
-// MaxAssets is the most that a member may ever have held, if it is to answer. Each takes a proof of 8 kB.
-const MaxAssets = 1024
+// MaxAssets is the most that a member may ever have held, if it is to answer. It is eight times what one can hold at once.
+const MaxAssets = 8 * ledger.MaxAssets
 
 // A Call asks the members for their books at a root.
 type Call struct {

@@ -116,7 +116,7 @@ func (a *Answer) isBacked(p *Position) bool {
 		}
 	}
 	spare, ok := pedersen.Sum(plus, minus)
-	return ok && p.Proof.Verify(a.context(p.Asset), spare)
+	return ok && (p.Proof.Verify(a.context(p.Asset), spare) || len(a.Positions) > maxHidden && p.Proof.VerifyBit(a.context(p.Asset), spare))
 }
 
 // inOrder returns the answers in the order of the account's partitions.

@@ -19,13 +19,13 @@ type Link struct {
 	NoticeSecret format.Hash
 }
 
-// NewLink is given the key of either of the two.
+// NewLink is given the key of either of the two. The auditor names the member by its present signer, so that no replaced key can find the chains.
 func NewLink(net *format.Network, key format.Key, account format.Hash, auditor, member format.Address) (*Link, error) {
-	other := auditor
+	own, other := key.Signer(), auditor
 	if key.Address() == auditor {
-		other = member
+		own, other = key, member
 	}
-	pair, err := PairSecret(net, key, other)
+	pair, err := PairSecret(net, own, other)
 	shared := format.KeyFromSeed(net.Digest("close link", func(c *codec.Coder) {
 		pair.Code(c)
 		account.Code(c)

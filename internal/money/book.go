@@ -92,6 +92,12 @@ func (d *Draft) book(note *Note) Verdict {
 	case *slip.Advice:
 		return d.advised(note, s)
 	case *slip.Recall:
+		if d.facts.asksForOwnAccount(note, s) {
+			return d.payOwnAccount(note.From)
+		}
+		if d.givesUpAccount(note, s) {
+			return d.suspendAccount(note.From, slip.PayeeIsDesk)
+		}
 		return d.recall(note, s)
 	case *slip.Denial:
 		return d.denied(note, s)

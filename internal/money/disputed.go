@@ -52,7 +52,8 @@ func (f *Facts) hasRemoved(note *Note, r *slip.Return) bool {
 	if f.Account == nil || note.Bounce != nil { // operators vouch for a bounce
 		return false
 	}
-	listedThen := r.By == f.Self && !f.isTeller() && note.Doubt == nil && note.Plain == nil
+	// Another treasury's desk shuts its thief out by a recovery. Only a lone key cannot.
+	listedThen := r.By == f.Self && !f.isTeller() && note.Doubt == nil && note.Plain == nil && !f.isForeign(note.Stamp.Account)
 	return f.Account.IsFormerBank(r.Payee) || listedThen && !f.PaysOutTo(r.Payee) && !f.Policy.Anyone
 }
 

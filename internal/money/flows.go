@@ -109,6 +109,20 @@ func (d *Draft) flowsIn(note *Note) {
 	}
 }
 
+// FlowOfWaiting returns the flow that consuming a colleague's note would make, unless it takes the register to tell.
+func FlowOfWaiting(note *Note) (flow Flow, known bool) {
+	switch note.Slip.(type) {
+	case nil, *slip.Sweep, *slip.Estate:
+		return flow, false
+	}
+	d := Draft{facts: &Facts{Account: new(format.Account), Treasury: note.Stamp.Account}}
+	d.flowsIn(note)
+	if d.flowCount > 0 {
+		flow = d.flows[0]
+	}
+	return flow, true
+}
+
 // flowOfTheRest notes whatever the draft has done to the member's money that its flows do not explain. So no
 // rule for the money of earlier releases needs to know of the close, and a rule that made money would show there.
 func (d *Draft) flowOfTheRest(before ledger.Balances) {

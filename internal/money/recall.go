@@ -98,6 +98,9 @@ func (d *Draft) creditOf(r *slip.Recall) (credit unclaimed, _ slip.Reason) {
 // undoCredit sends an unclaimed credit back to the member that it came from. That member asks, or else the payee turns it down.
 func (d *Draft) undoCredit(note *Note, r *slip.Recall, asker *format.Address) Verdict {
 	credit, reason := d.creditOf(r)
+	if reason == slip.Claimed && asker == nil && d.facts.isForeign(note.Stamp.Account) {
+		credit, reason = d.creditToTurnDown(r)
+	}
 	if reason != slip.None {
 		return because(Read, reason)
 	}

@@ -2,9 +2,11 @@ package money
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/slip"
 )
@@ -14,13 +16,17 @@ import (
 
 // Orderless returns those keys, among the ones whose home this teller is.
 func (f *Facts) Orderless() []format.Address {
-	return slices.DeleteFunc(f.Account.Roster().Left, func(key format.Address) bool { return !f.keeps(slip.WalletOf(key)) })
+	roster := f.Account.Roster()
+	return slices.DeleteFunc(slices.Concat(roster.Left, roster.FormerBanks), func(key format.Address) bool { return !f.keeps(slip.WalletOf(key)) })
 }
 
-// Vacate empties the account of a desk that has left. The money goes to its last heir, or else to suspense.
+// Vacate empties the account of a desk that has left. The money goes to its last heir, or else to suspense, as a former bank's does.
 // The outcome is Read if there was none, and NoRoom until the desk's chain is closed.
 func (d *Draft) Vacate(key format.Address) Verdict {
 	return d.step(paymentRoom, func() (verdict Verdict) {
+		if d.facts.Account.IsFormerBank(key) {
+			return d.suspendAccount(key, slip.FromBank)
+		}
 		if len(d.account(slip.WalletOf(key)).final()) == 0 {
 			return verdict
 		}
@@ -41,6 +47,55 @@ func (d *Draft) Vacate(key format.Address) Verdict {
 		d.put(AccountKey(a.wallet), &a.Account)
 		return verdict
 	})
+}
+
+// suspendAccount moves all of an account to suspense, under its owner's name. The outcome is Read if it has nothing.
+func (d *Draft) suspendAccount(key format.Address, reason slip.Reason) (verdict Verdict) {
+	a := d.account(slip.WalletOf(key))
+	a.Swept = nil
+	why := slip.Why{Reason: reason, Words: "this key is a wallet's no more, so the money is in its teller's suspense"}
+	for _, b := range slices.Clone(a.Balances) {
+		if !d.debitAccount(a, b.Asset, b.Amount) {
+			continue
+		}
+		verdict = d.suspend(a.wallet, b.Asset, b.Amount, reason)
+		d.enter(a, &key, slip.Advice{Event: slip.TakenBack, Party: d.facts.Self, Asset: b.Asset, Amount: ledger.Sum{Lo: b.Amount.Lo}, Why: why})
+	}
+	return verdict
+}
+
+// givesUpAccount reports the word of another treasury's desk that it had opened an account here. Operators vouch that it is one.
+func (d *Draft) givesUpAccount(note *Note, r *slip.Recall) bool {
+	own := note.Stamp != nil && r.Payer == note.From && r.Payee == note.From
+	return own && d.facts.isForeign(note.Stamp.Account) && d.facts.keeps(slip.WalletOf(note.From)) && d.account(slip.WalletOf(note.From)).Holder != nil
+}
+
+// creditToTurnDown returns a credit from before such a desk's account was open, which can still go back to its payer.
+func (d *Draft) creditToTurnDown(r *slip.Recall) (credit unclaimed, _ slip.Reason) {
+	key, _ := creditKeys(r)
+	if codec.Decode(d.get(key), &credit) != nil || !d.facts.inRoster(credit.by) {
+		return unclaimed{}, slip.Claimed
+	}
+	return credit, slip.None
+}
+
+// asksForOwnAccount reports how a recovered desk has its account paid to its balance. It asks by its chain, since only its first key can sign an order.
+func (f *Facts) asksForOwnAccount(note *Note, r *slip.Recall) bool {
+	return *r == slip.Recall{Payer: note.From, Payee: note.From} && f.isColleague(note.Stamp) && f.keeps(slip.WalletOf(note.From))
+}
+
+// payOwnAccount gives the orders in that desk's place.
+func (d *Draft) payOwnAccount(desk format.Address) Verdict {
+	for _, b := range d.account(slip.WalletOf(desk)).Balances {
+		a := d.account(slip.WalletOf(desk))
+		o := &slip.Order{Deadline: d.facts.Now, Payee: desk, Asset: b.Asset, Amount: lesser(b.Amount, amount{Lo: math.MaxUint64}).Lo}
+		binary.BigEndian.PutUint64(o.Ref[:], uint64(a.Latest+1)<<16) // which no verdict has
+		d.decide(a, desk, o)
+	}
+	if d.account(slip.WalletOf(desk)).Holder == nil { // so that a later sweep is advised
+		return d.inquiry(desk, new(slip.Inquiry))
+	}
+	return Verdict{}
 }
 
 // final returns the money that no payer can take back.

@@ -63,9 +63,7 @@ func (d *Draft) advised(note *Note, a *slip.Advice) Verdict {
 		d.missed(note.Stamp.Account, a)
 		return because(Read, slip.Untrusted)
 	}
-	if view := d.View(note.Stamp.Account); view.hear(a) {
-		d.put(ViewKey(note.Stamp.Account), &view)
-	}
+	d.hearRanked(note.Stamp, a)
 	d.strikeDues(a)
 	return Verdict{}
 }
@@ -80,6 +78,9 @@ func (d *Draft) missed(treasury format.Hash, a *slip.Advice) {
 
 // turnDown undoes a credit to a member's address. Its payer was of another treasury, or did not know that the desk had joined.
 func (d *Draft) turnDown(note *Note, a *slip.Advice) Verdict {
+	if self := d.facts.Self; a.Open && (a.Partial || len(a.Balances) > 0) && a.Event != slip.TakenBack && d.facts.isForeign(note.Stamp.Account) {
+		return d.giveBack(note, note.From, slip.Why{Reason: slip.PayeeIsDesk}, &slip.Recall{Payer: self, Payee: self}) // it can give no order there
+	}
 	if a.Event != slip.Credited || a.Open || note.Stamp.Account == (format.Hash{}) {
 		return Verdict{}
 	}

@@ -8,6 +8,10 @@ import (
 // standing answers an AskStanding. What is on its way is told only of a desk that is leaving or has left, or to the chain's own key.
 func (c *Core) standing(s *host.Replica, caller host.Caller, call *wire.Call, m *wire.AskStanding) {
 	token, custody, own := call.Sender, call.KeyCustody(), call.Key != nil && *call.Key == m.Mailbox
+	if m.Signer {
+		c.reads.NameSigner(s, caller, token, m.Mailbox)
+		return
+	}
 	if m.Towards == nil {
 		c.reads.Standing(s, caller, token, m)
 		return

@@ -47,7 +47,8 @@ export function markReplacedKeys(
     const { stamp, plain: content } = waiting;
     if (stamp || !content) return waiting;
     const sender = bytesToHex(content.from);
-    if (content.amount > 0n && policy?.anyone && !listed.has(sender)) return waiting; // it would take the same from the thief's own address
+    const isBareAmount = content.amount > 0n && content.memo.length === 0;
+    if (isBareAmount && policy?.anyone && !listed.has(sender)) return waiting; // it would take the same from the thief's own address
     const waits = unanswered.get(sender);
     if (waits) return { ...waiting, waits };
     try {

@@ -44,13 +44,22 @@ func (s statement) challenge(place, side int, bit Commitment, r *point) *scalar.
 // Prove returns the proof for secret.Commit() in a context, or nil if the value is out of range.
 // Its random numbers come from the seed, which must be secret, and from all that it proves. So a seed may be used again.
 func Prove(context []byte, secret Secret, seed [32]byte) Proof {
-	value, proof := secret.Value.Int(), make(Proof, longProof)
-	switch {
+	switch value := secret.Value.Int(); {
 	case value.Sign() < 0 || value.BitLen() > longProof:
 		return nil
 	case value.BitLen() <= shortProof:
-		proof = proof[:shortProof]
+		return prove(context, secret, seed, shortProof)
 	}
+	return prove(context, secret, seed, longProof)
+}
+
+// ProveBit is Prove for a value that is 0 or 1, and tells that much.
+func ProveBit(context []byte, secret Secret, seed [32]byte) Proof {
+	return prove(context, secret, seed, 1)
+}
+
+func prove(context []byte, secret Secret, seed [32]byte, bits int) Proof {
+	proof := make(Proof, bits)
 	s := statementOf(context, secret.Commit(), len(proof))
 	random := func(place int, use byte) *scalar.Scalar {
 		return Hash([]byte("noterelay/1/nonce"), seed[:], s[:], []byte{byte(place), use}).open()
@@ -88,9 +97,15 @@ func choose(ifZero, ifOne *scalar.Scalar, bit int) *scalar.Scalar {
 
 // Verify reports whether p was made for this commitment, in this context.
 func (p Proof) Verify(context []byte, whole Commitment) bool {
-	if len(p) != shortProof && len(p) != longProof {
-		return false
-	}
+	return (len(p) == shortProof || len(p) == longProof) && p.holds(context, whole)
+}
+
+// VerifyBit is Verify for a proof from ProveBit.
+func (p Proof) VerifyBit(context []byte, whole Commitment) bool {
+	return len(p) == 1 && p.holds(context, whole)
+}
+
+func (p Proof) holds(context []byte, whole Commitment) bool {
 	s, sum, v := statementOf(context, whole, len(p)), new(point).Identity(), valueTable().Basepoint()
 	for place := len(p) - 1; place >= 0; place-- {
 		bit := &p[place]

@@ -113,7 +113,11 @@ func repeatAfterLeaving(s *session.Session, o *order) (client.Result, error) {
 	if _, err := writer.Prepare(s.Cmd.Context()); err != nil {
 		return client.Result{}, idUnchecked(err)
 	}
-	return writer.Pay(s.Cmd.Context(), o.id, o.Payment)
+	result, err := writer.Pay(s.Cmd.Context(), o.id, o.Payment)
+	if result.Outcome == client.InDoubt && s.LeftWithoutPaying(s.Cmd.Context(), s.Key, o.id) {
+		return client.Result{Outcome: client.Refused}, fmt.Errorf("%w: this desk has left its account, and never paid that id", client.ErrRefused)
+	}
+	return result, err
 }
 
 func deniedForLeaving(s *session.Session, err error) bool {

@@ -17,13 +17,16 @@ type Standing struct {
 	Bank     bool            // AskStanding.Towards is a bank of its account, if AskStanding.Start asks
 	Blocked  bool            // an output of it waits for room in that mailbox, likewise
 	Leaving  *format.Leaving // as its last transition states
+	Signer   *format.Address // that acts for it, if AskStanding.Signer asks and its key was replaced
 }
 
 // Code implements codec.Value.
 func (m *Standing) Code(c *codec.Coder) {
 	m.Account.Code(c)
-	codeFlags(c, &m.Closed, &m.Sending, &m.Bouncing, &m.Young, &m.Bank, &m.Blocked)
+	signer := m.Signer != nil
+	codeFlags(c, &m.Closed, &m.Sending, &m.Bouncing, &m.Young, &m.Bank, &m.Blocked, &signer)
 	codec.Option(c, &m.Leaving)
+	codeFlagged(c, signer, &m.Signer)
 }
 
 // AskStanding asks for a mailbox's Standing. It needs no key.
@@ -33,18 +36,24 @@ type AskStanding struct {
 	Start   bool // asks for Standing.Young, which is always fresh. With Towards it asks only for Standing.Bank if Fresh is set, or else for Standing.Blocked.
 	// Towards asks for Standing.Sending, which is told only of a chain that is leaving or closed, or to its own key. That answer is always fresh.
 	Towards *format.Address
+	Signer  bool // asks for Standing.Signer alone. That answer is always fresh.
 }
 
 // Code implements codec.Value.
 func (m *AskStanding) Code(c *codec.Coder) {
 	m.Mailbox.Code(c)
 	towards := m.Towards != nil
-	codeFlags(c, &m.Fresh, &towards, &m.Start)
-	if towards && c.Decoding() {
-		m.Towards = new(format.Address)
+	codeFlags(c, &m.Fresh, &towards, &m.Start, &m.Signer)
+	codeFlagged(c, towards, &m.Towards)
+}
+
+// codeFlagged codes an address that is there only if its flag is set.
+func codeFlagged(c *codec.Coder, flag bool, address **format.Address) {
+	if flag && c.Decoding() {
+		*address = new(format.Address)
 	}
-	if towards {
-		m.Towards.Code(c)
+	if flag {
+		(*address).Code(c)
 	}
 }
 

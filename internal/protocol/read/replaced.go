@@ -129,6 +129,17 @@ func (rs *Reads) ifStillCurrent(s *host.Replica, caller host.Caller, then func()
 	}
 }
 
+// NameSigner answers an AskStanding for the key that acts for a chain.
+func (rs *Reads) NameSigner(s *host.Replica, caller host.Caller, token format.TokenID, chain format.Address) {
+	rs.chains.Barrier(s, chain, rs.orDecline(s, caller, rs.metered(caller, token, func() {
+		standing := new(wire.Standing)
+		if signer := rs.chains.Signer(s, chain); signer != (format.Address{}) {
+			standing.Signer = &signer
+		}
+		rs.h.Reply(caller, standing)
+	})))
+}
+
 // Signer answers a Lookup of a wire.SignerInUse.
 func (rs *Reads) Signer(s *host.Replica, caller host.Caller, token format.TokenID, m *wire.Lookup) {
 	rs.chains.Barrier(s, m.Mailbox, rs.orDecline(s, caller, rs.metered(caller, token, func() {

@@ -310,6 +310,12 @@ func (j judge) recall(r *slip.Recall) {
 	from, asker := j.arrival.from, j.arrival.from
 	a := j.account(j.p, r.Payee)
 	c := a.credits[*r]
+	if r.Payer == r.Payee && from == a.holder && j.arrival.stamp != nil && from.treasury != nil && !j.isColleague(from) && a.open {
+		for _, asset := range slices.Sorted(maps.Keys(a.balances())) {
+			j.move(a, slip.TakenBack, asset, -a.balances()[asset])
+		}
+		return
+	}
 	if r.Payer == r.Payee && j.arrival.stamp != nil && j.isColleague(from) && a.holder.treasury != nil && !j.isColleague(a.holder) {
 		a.foreign = true
 		j.suspendSwept(a)
@@ -328,6 +334,9 @@ func (j judge) recall(r *slip.Recall) {
 	turnedDown := from == a.holder && j.arrival.stamp != nil || j.arrival.note.Stamp.IsBounce()
 	entitled := c != nil && (j.arrival.stamp != nil || r.Payer == from.address) && c.by == asker
 	allowed := c != nil && !c.undone && !a.open && (turnedDown || j.isDue(c) && entitled && !a.holder.usedAsWallet())
+	if turnedDown && c != nil && !c.undone && a.holder.treasury != nil && !j.isColleague(a.holder) { // it can give no order
+		allowed = a.balances()[c.Asset] >= int64(c.Amount)
+	}
 	if entitled && !a.open && j.verdict.Reason == slip.Claimed {
 		j.e.counts["a sign of use stops a recall"]++
 	}

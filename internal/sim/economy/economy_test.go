@@ -40,7 +40,8 @@ var reached = []string{
 	"estate credited", "bounced estate credited", "a note waits for an estate", "desk left", "desk abandoned", "member recovered",
 	"sweep credited", "earlier note paid", "earlier note read: " + slip.AtHome.String(), "earlier note sent back: " + slip.NotOwed.String(),
 	"books closed", "books proved", "advice omitted", "archive searched", "twins race", "a bank's debt is written off",
-	"a foreign desk's sweep is suspended", "a desk that has left recalls", "a sign of use stops a recall", "return suspended: " + slip.RemovedKey.String(),
+	"a foreign desk's sweep is suspended", "a desk that has left recalls", "a sign of use stops a recall", "recall suspended: " + slip.PayeeIsDesk.String(),
+	"return suspended: " + slip.RemovedKey.String(),
 	"question answered: " + slip.TooSoon.String(), "question answered: " + slip.Unclaimed.String(), "question answered: " + slip.Claimed.String(),
 	"question answered: " + slip.Recalled.String(), "question answered: " + slip.NoSuchCredit.String(),
 }

@@ -13,7 +13,7 @@ import { isHome, type Network } from "../network.js";
 import { recordName, type Edits, type Policy } from "../register.js";
 import type { Content } from "../seal.js";
 import { reasons } from "./reasons.js";
-import { maxWords, Slip, Sum, why, type Advice, type Payment, type SlipOf, type Why } from "./slip.js";
+import { events, maxWords, Slip, Sum, why, type Advice, type Payment, type SlipOf, type Why } from "./slip.js";
 
 export interface Facts {
   self: Uint8Array;
@@ -56,6 +56,9 @@ export type Output = Of<typeof Output>;
 /** A wallet's account in one treasury, as its advices tell it. */
 const View = struct({ number: u64, open: bool, stale: bool, balances: Balances });
 export type View = Of<typeof View>;
+
+/** Between which of its teller's transitions the view with this number was true. An earlier release may have changed the view since. */
+const Rank = struct({ number: u64, from: u64, to: u64 });
 
 const none = new Uint8Array();
 const read = (reason = 0): Verdict => ({ outcome: "read", reason });
@@ -238,10 +241,26 @@ export class Books {
   #advised(stamp: Stamp, advice: Advice): Verdict {
     if (!this.facts.trusted.has(bytesToHex(stamp.account))) this.#missed(stamp.account, advice);
     if (!isHome(this.facts.trusted, this.facts.self, stamp)) return read(reasons.untrusted);
-    const view = hear(this.view(stamp.account), advice);
-    if (view) this.edits.set(recordName("W", stamp.account), encode(View, view));
+    this.#hearRanked(stamp, advice);
     strikeDues(this.edits, advice);
     return read();
+  }
+
+  /**
+   * A teller's thief can give its advices any number. So the later transition wins, and the number decides only within one.
+   * A held statement leaves later than it was written. So it goes by its number, and its transition only bounds its time.
+   */
+  #hearRanked({ account, number: transition }: Stamp, advice: Advice): void {
+    const view = this.view(account);
+    const rank = this.edits.read(recordName("E", account), Rank) ?? { number: 0n, from: 0n, to: 0n };
+    if (transition < rank.from || advice.number === 0n) return;
+    const held = advice.event === events.stated && advice.ref.every((byte) => byte === 0);
+    const isLater = !held && rank.number === view.number && transition > rank.to;
+    const overrules = isLater && (advice.number < view.number || (advice.number === view.number && !advice.moved?.partial));
+    const heard = hear(overrules ? { ...view, number: 0n, stale: true } : view, advice);
+    if (!heard) return;
+    this.edits.set(recordName("W", account), encode(View, heard));
+    this.edits.set(recordName("E", account), encode(Rank, { number: heard.number, from: held ? rank.from : transition, to: transition }));
   }
 
   /** Has the wallet's other devices inquire, which may trust that treasury. */
