@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
 	"time"
@@ -16,6 +15,8 @@ import (
 
 // ArchiveFolder is the archive's usual name in the data folder. A wipe or a restore of that then takes the store and the archive together.
 const ArchiveFolder = "archive"
+
+const mountPatience = 3 * time.Second
 
 func (cfg Config) archivePlace() string {
 	return cmp.Or(cfg.Archive, filepath.Join(cfg.Data, ArchiveFolder))
@@ -31,6 +32,22 @@ func (cfg Config) checkArchive() error {
 	if _, err := archive.Open(place); err != nil || archive.IsURL(place) {
 		return err
 	}
+	return unlessHung(func() error { return cfg.checkFolder(place) })
+}
+
+// unlessHung passes a check that does not end, since a node starts while its archive is down.
+func unlessHung(check func() error) error {
+	answer := make(chan error, 1)
+	go func() { answer <- check() }()
+	select {
+	case err := <-answer:
+		return err
+	case <-time.After(mountPatience):
+		return nil
+	}
+}
+
+func (cfg Config) checkFolder(place string) error {
 	if info, err := os.Stat(place); err == nil && !info.IsDir() {
 		return fmt.Errorf("archive (%s) must be a folder, and a file is in its way", place)
 	}
@@ -40,15 +57,15 @@ func (cfg Config) checkArchive() error {
 	return nil
 }
 
-// roomForHistory takes it that any folder may share the data's volume. One that does not uses up none of the room.
-func (cfg Config) roomForHistory(d disk.Config) int64 {
-	if archive.IsURL(cfg.Archive) {
-		return math.MaxInt64
+func (cfg Config) roomForHistory(d disk.Config) func() host.Room {
+	folder := &disk.Neighbour{Config: d, Folder: cfg.archivePlace()}
+	room := func() host.Room {
+		if archive.IsURL(cfg.Archive) || !folder.Shares() {
+			return host.AmpleRoom
+		}
+		return d.Surplus()
 	}
-	room, err := d.Surplus()
-	if room <= 0 && err == nil { // the disk's own watcher reports an error
-		d.Log.Warn("the disk has no room for a shard's history, so its move waits; grow the disk, or move the archive")
-	}
+	room() // for its first look
 	return room
 }
 
@@ -57,6 +74,6 @@ func (cfg Config) tiers(d disk.Config) (host.Tiers, error) {
 	return host.Tiers{
 		Bucket: bucket, Window: cmp.Or(cfg.HotWindow, tier.DefaultWindow), Boot: time.Now().Add(cfg.ClockShift),
 		Run: tier.Run, Pinned: tier.Pinned, BaseIDs: tier.BaseIDs, PackBytes: int(min(tier.PackBytes, cfg.ownMemory()/32)),
-		Room: func() int64 { return cfg.roomForHistory(d) },
+		Room: cfg.roomForHistory(d),
 	}, err
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -65,6 +64,7 @@ func (f Files) Damage(name string, part float64) {
 type Archive struct {
 	Files   Files
 	Down    bool            // every call fails
+	Full    bool            // every write fails
 	Garbles bool            // it damages the packs that it is given
 	Rotten  map[string]bool // the files of which every read fails
 	Cramped bool            // its volume is the store's, and has little more than the reserve left
@@ -77,7 +77,7 @@ var errArchiveDown = errors.New("the archive is down")
 type bucket struct{ *Node }
 
 func (b bucket) Create(name string, data []byte) error {
-	if b.Archive.Down {
+	if b.Archive.Down || b.Archive.Full {
 		return errArchiveDown
 	}
 	err := b.Archive.Files.Create(name, data)
@@ -117,11 +117,11 @@ func (n *Node) tiers() host.Tiers {
 	}
 }
 
-func (n *Node) roomForHistory() int64 {
+func (n *Node) roomForHistory() host.Room {
 	if n.Archive.Cramped {
-		return 0
+		return host.Room{Loan: 2 << 10}
 	}
-	return math.MaxInt64
+	return host.AmpleRoom
 }
 
 // beside does an errand at one moment, and tells the node at a later one. A crash may come between.

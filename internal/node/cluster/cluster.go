@@ -74,6 +74,7 @@ func New(cfg Config, l *loop.Loop, peers *peer.Peers) *Cluster {
 	c.saver = saver{folder: cfg.Data, log: cfg.Log, wake: pause.NewSignal(), unsaved: map[string][]byte{}}
 	c.loadPlacement()
 	c.loadPins()
+	c.loadSizes()
 	c.retiring = cfg.wasRetiring()
 	c.planner.Retired = errors.Is(CheckRetired(cfg.Data), ErrRetired) // a process may open its store again
 	homes := c.planner.Table.Homes()

@@ -2,10 +2,13 @@ package cluster
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/protocol"
+	"noterelay.example/noterelay/internal/protocol/placement"
 )
 
 const (
@@ -16,6 +19,8 @@ const (
 
 	// passingBytes bounds what a copy takes for a while beyond its own size, in the logs: up to twice that size.
 	passingBytes = 1 << 30
+
+	sizesFile = "sizes" // of the operator's shards, since a silent sibling cannot tell them again
 )
 
 // A roomGauge measures the disk.
@@ -23,6 +28,7 @@ type roomGauge struct {
 	measured, warned time.Time
 	tables           map[format.Shard]uint64 // bytes, as last weighed
 	tablesDue        time.Time
+	saved            map[format.Shard]uint64 // bytes, as in sizesFile
 }
 
 // apportion makes the shards' own bytes add up to the store's. What belongs to none, such as the log, is shared evenly.
@@ -79,5 +85,34 @@ func (c *Cluster) measureRoom(ctx context.Context) {
 			}
 		}
 		c.planner.SetRoom(max(spare/3, spare-passingBytes))
+		c.saveSizes()
 	})
+}
+
+func (c *Cluster) loadSizes() {
+	c.load(sizesFile, func(data []byte) error {
+		var saved placement.Sizes
+		err := codec.Decode(data, &saved)
+		if err == nil {
+			c.planner.MergeSizes(saved)
+		}
+		return err
+	})
+}
+
+// saveSizes saves them if one has changed by much. The caller holds the lock.
+func (c *Cluster) saveSizes() {
+	sizes := c.planner.Sizes()
+	changed := func(s placement.Size) bool {
+		was := c.room.saved[s.Shard]
+		return max(was, s.Bytes)-min(was, s.Bytes) > was/8+1<<20
+	}
+	if !slices.ContainsFunc(sizes, changed) {
+		return
+	}
+	c.room.saved = map[format.Shard]uint64{}
+	for _, s := range sizes {
+		c.room.saved[s.Shard] = s.Bytes
+	}
+	c.saver.save(sizesFile, codec.Encode(&sizes))
 }

@@ -15,10 +15,11 @@ func (d Config) Usage() (used, spare int64, err error) {
 	return d.size(folder) - d.size(filepath.Join(folder, store.BallastFile)), int64(usage.AvailBytes) - int64(reserveOf(usage.TotalBytes)), err
 }
 
-// Surplus returns how many bytes can be taken for good. That leaves the reserve, and a quarter as much for new notes.
-func (d Config) Surplus() (int64, error) {
-	usage, err := d.FS.GetDiskUsage(d.Data)
-	return int64(usage.AvailBytes) - int64(reserveOf(usage.TotalBytes)/4*5), err
+// Surplus returns how many bytes packs can take. That leaves the reserve, and a quarter as much for new notes.
+func (d Config) Surplus() host.Room {
+	usage, _ := d.FS.GetDiskUsage(d.Data) // the disk's own watcher reports an error
+	reserve := reserveOf(usage.TotalBytes)
+	return host.Room{Spare: int64(usage.AvailBytes) - int64(reserve/4*5), Loan: int64(min(usage.AvailBytes, reserve) / 16)}
 }
 
 // TablesByShard returns about how many bytes each shard has in the store's tables.

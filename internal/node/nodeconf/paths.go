@@ -24,14 +24,17 @@ func (f folder) check(file string, required, paths [][2]string) error {
 func (f folder) checkPaths(paths [][2]string) error {
 	for _, setting := range paths {
 		name, path := setting[0], setting[1]
-		if _, err := os.Stat(f.Resolve(path)); err == nil {
-			continue
-		}
+		var mistake error
 		switch {
 		case strings.HasPrefix(path, "~") || strings.Contains(path, "$"):
-			return fmt.Errorf("%s = %q: ~ and variables are not expanded here, so write the path in full", name, path)
+			mistake = fmt.Errorf("%s = %q: ~ and variables are not expanded here, so write the path in full", name, path)
 		case strings.TrimSpace(path) != path:
-			return fmt.Errorf("%s = %q begins or ends with a space", name, path)
+			mistake = fmt.Errorf("%s = %q begins or ends with a space", name, path)
+		default:
+			continue // with no look at it, since its mount may hang
+		}
+		if _, err := os.Stat(f.Resolve(path)); err != nil {
+			return mistake
 		}
 	}
 	return nil

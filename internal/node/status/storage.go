@@ -100,6 +100,8 @@ func (n *Node) watchStorage() {
 		case n.life.Err() != nil:
 		case f.Trouble != nil && was.Trouble == nil:
 			n.Log.Error("cannot use the archive; history stays in the store meanwhile", "error", f.Trouble)
+		case f.NoRoom && !was.NoRoom:
+			n.Log.Warn("history is owed, and the disk has no room for it; grow the disk, or move the archive", "chains", f.Owed)
 		case f.Owed > 0 && was.Owed == 0:
 			n.Log.Warn("history is owed, since it was skipped or the archive has lost it; fetching it from the other operators", "chains", f.Owed)
 		case f.Whole() && warned:

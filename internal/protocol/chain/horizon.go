@@ -160,6 +160,28 @@ func (c *chain) appendUnknown(ids []format.NoteID, notes []format.Note) []format
 	return ids
 }
 
+// HasUnknown reports whether the first notes of a mailbox are so old that only the archive can tell if they are consumed.
+func (cs *Chains) HasUnknown(s *host.Replica, name format.Address) bool {
+	c := cs.get(s, name)
+	return c.oldestWaiting() < c.Cold.Horizon
+}
+
+// LearnSpent has the mailbox swept of the notes that a block of dropped history consumed, and returns how many those are.
+func (cs *Chains) LearnSpent(s *host.Replica, name format.Address, b *pack.Block) (ids int) {
+	c := cs.get(s, name)
+	for _, t := range b.Transitions {
+		if t.Number > c.Cold.Dropped { // its notes may be kept
+			break
+		}
+		for _, id := range t.Consumed {
+			cs.verdicts.Add(noteOf{name, id}, verdict{spent: true})
+		}
+		ids += len(t.Consumed)
+	}
+	c.sweepSoon()
+	return ids
+}
+
 // sweepAfterSearch sweeps again once it is known whether some old notes are late copies.
 func (c *chain) sweepAfterSearch(unknown []format.NoteID) {
 	if len(unknown) == 0 || c.searching {

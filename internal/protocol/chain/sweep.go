@@ -86,8 +86,11 @@ func (c *chain) sweep() (cost int) {
 		c.sweeping = cost >= host.RoundBudget && len(used) > 0
 		if c.sweeping || !c.allConsumed(r) {
 			front = min(front, r.Arrival)
-			waiting++
+			before := len(unknown)
 			unknown = c.appendUnknown(unknown, r.Notes)
+			if len(unknown) == before || c.searching || cost >= host.RoundBudget { // one search can judge many runs
+				waiting++
+			}
 		} else {
 			used = append(used, r.Ref())
 		}

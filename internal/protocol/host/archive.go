@@ -2,6 +2,7 @@ package host
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"noterelay.example/noterelay/internal/protocol/pack"
@@ -12,8 +13,7 @@ type Tiers struct {
 	Bucket pack.Bucket
 	// Beside runs work off the loop, and then gives done to the Core as input.
 	Beside func(work, done func())
-	// Room returns how many more bytes of history a move may bring, before the store would run short.
-	Room func() int64
+	Room   func() Room
 
 	Window time.Duration // history stays in the store for one to two of these; with 0 nothing leaves it
 	Boot   time.Time     // when the Core's clock read 0
@@ -23,6 +23,15 @@ type Tiers struct {
 	PackBytes int    // of memory, for the transitions of one pack
 	BaseIDs   int    // the newest spent ids, which a replica is given when it skips a chain's past
 }
+
+// Room is how many bytes packs may take of the store's volume.
+type Room struct {
+	Spare int64 // for good, before the store would run short; it may be negative
+	Loan  int64 // even so, for a pass that then drops more than that
+}
+
+// AmpleRoom is that of an archive on another volume.
+var AmpleRoom = Room{Spare: math.MaxInt64}
 
 // ErrArchiveHung stands for the error of an errand that has not ended in time.
 var ErrArchiveHung = errors.New("the archive does not answer")

@@ -16,6 +16,8 @@
 //	write.go  making a pack
 //	read.go   finding a number, ids, or what is lost
 //	examine.go telling a lost pack from an outage
+//	extent.go reading a pack that no forest points to
+//	series.go putting its extents into a forest
 //	share.go  taking over what a sibling has archived
 package pack
 

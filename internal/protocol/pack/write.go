@@ -11,7 +11,10 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 )
 
-const magic = "noterelay pack 1"
+const (
+	magic     = "noterelay pack 1"
+	headBytes = uint64(len(magic) + 8)
+)
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -49,14 +52,19 @@ func (a *Archive) Write(parts []Part, nonce uint64) (Pack, []Forest, error) {
 }
 
 type writer struct {
-	net  *format.Network
-	data []byte
+	net   *format.Network
+	start uint64 // of data, in the pack
+	data  []byte
 }
 
 func (w *writer) add(piece codec.Value) Place {
 	start := len(w.data)
 	w.data = codec.Append(w.data, piece)
-	return Place{Offset: uint64(start), Size: uint64(len(w.data) - start), Checksum: crc32.Checksum(w.data[start:], castagnoli)}
+	return placeOf(w.data[start:], w.start+uint64(start))
+}
+
+func placeOf(piece []byte, offset uint64) Place {
+	return Place{Offset: offset, Size: uint64(len(piece)), Checksum: crc32.Checksum(piece, castagnoli)}
 }
 
 func (w *writer) addPart(part Part) (Forest, error) {
@@ -90,15 +98,20 @@ func (w *writer) addExtent(part Part) (Ref, error) {
 		}
 		refs = append(refs, ref)
 	}
-	index := indexOf(part.Blocks)
+	return w.addIndex(refs, part.Blocks), nil
+}
+
+// addIndex ends an extent.
+func (w *writer) addIndex(refs Forest, blocks []*Block) Ref {
+	index := indexOf(blocks)
 	if len(refs) == 1 {
 		refs[0].ids = index.span()
-		return refs[0], nil
+		return refs[0]
 	}
 	for page := range slices.Chunk(index, pageEntries) {
 		refs = append(refs, Ref{Place: w.add(&page), ids: page.span(), kind: indexKind})
 	}
-	return w.addNode(extentKind, refs), nil
+	return w.addNode(extentKind, refs)
 }
 
 func (w *writer) addNode(kind kind, children Forest) Ref {

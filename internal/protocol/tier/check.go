@@ -126,6 +126,7 @@ func (k *Keeper) findGone(find func(*pack.Reading) ([]pack.ID, error), then func
 			k.fail(err)
 			return
 		}
+		k.missing = k.missing || len(gone) > 0
 		for _, id := range gone {
 			k.judge(id, &pack.Fault{Pack: id})
 		}
@@ -166,6 +167,9 @@ func (k *Keeper) markFrom(from host.Key, gone map[pack.ID]bool) {
 		for i, part := range b.parts {
 			if part.Forest != nil {
 				k.setForest(b.shards[i], part.Chain, part.Forest)
+				if k.missing {
+					k.seekStrays(b.shards[i], part.Chain)
+				}
 			}
 		}
 		if next != nil {
@@ -177,10 +181,13 @@ func (k *Keeper) markFrom(from host.Key, gone map[pack.ID]bool) {
 }
 
 func (k *Keeper) unlist(gone []pack.ID) {
+	k.missing, k.survey = false, nil
+	clear(k.strays) // which may point into those
 	k.each(len(gone), func(i int, next func()) {
 		var size host.Count
 		k.h.Disk.Load(packKey(gone[i]), &size)
 		k.h.Disk.Delete(packKey(gone[i]))
+		k.h.Disk.Delete(reusedKey(gone[i]))
 		k.record.Packs, k.record.Bytes = k.record.Packs-1, k.record.Bytes-uint64(size)
 		k.h.Disk.Save(recordKey(), &k.record)
 		delete(k.gone, gone[i])

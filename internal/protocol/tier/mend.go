@@ -28,7 +28,9 @@ type mending struct {
 	lapped  bool // it has come to the end of the list
 	storing bool
 	gained  bool // some history, with no pack
-	room    func() int64
+	room    func() host.Room
+
+	skimmedIDs int
 }
 
 // A debt is what is being fetched of one chain.
@@ -45,7 +47,7 @@ type debt struct {
 // A source is a node that may have a chain's history.
 type source struct {
 	wire.NodeID
-	shared bool // in this node's own archive
+	shared bool // in this node's own archive, where this node's own are the strays
 }
 
 // A question is a request for a page that is out to a peer.
@@ -53,7 +55,10 @@ type question struct {
 	answered func(*wire.Past) // or nil
 }
 
-func (k *Keeper) mend() { (&mending{Keeper: k, room: sync.OnceValue(k.h.Tiers.Room)}).fill() }
+func (k *Keeper) mend() {
+	k.noRoom = false
+	(&mending{Keeper: k, room: sync.OnceValue(k.h.Tiers.Room)}).fill()
+}
 
 func (m *mending) full() bool { return m.bytes >= m.h.Tiers.PackBytes }
 
@@ -111,6 +116,9 @@ func (k *Keeper) sourcesOf(s *host.Replica, name format.Address) (sources []sour
 	if moving {
 		sources = append(sources, source{NodeID: lender, shared: true})
 	}
+	if k.seeksStrays(s, name) {
+		sources = append(sources, source{NodeID: k.h.Self, shared: true})
+	}
 	sources = append(sources, source{NodeID: k.h.Self})
 	if moving {
 		sources = append(sources, source{NodeID: lender})
@@ -136,23 +144,43 @@ func (d *debt) step() (cost int) {
 	}
 	before := d.bytes
 	switch from := d.sources[0]; {
-	case from.NodeID == d.h.Self:
-		d.chains.Block(d.name, d.next, d.take)
+	case from.shared && from.NodeID == d.h.Self:
+		d.reuse()
 	case from.shared:
 		d.ask(from, d.name, d.next, d.share)
-	case d.mayWait() && int64(d.bytes) >= d.room():
-		d.sources = nil
-		d.soon()
+	case d.lacksRoom():
+		d.skim(from)
 	default:
-		d.ask(from, d.name, d.next, func(m *wire.Past) { d.take(blockOf(m)) })
+		d.fetch(from, d.next, d.take)
 	}
 	return d.bytes - before
 }
 
-// mayWait reports whether the shard is still on its way from a sibling, which serves it until nothing is owed.
-func (d *debt) mayWait() bool {
-	_, moving := d.lenders[d.shard.ID]
-	return moving && !d.shard.Current()
+// lacksRoom reports whether the next block would go into the disk's reserve. One that the store has may, since the store then drops it.
+func (d *debt) lacksRoom() bool {
+	room := d.room()
+	if int64(d.bytes) < room.Spare {
+		return false
+	}
+	dropped, _, _ := d.chains.Tiers(d.name)
+	lacks := d.next <= dropped || int64(d.bytes) >= room.Loan
+	d.noRoom = d.noRoom || lacks
+	return lacks
+}
+
+// putOff leaves the rest of the debt to a later mending.
+func (d *debt) putOff() {
+	d.sources = nil
+	d.soon()
+}
+
+// fetch gives then a source's block from a number on, or a later one, or nil.
+func (d *debt) fetch(from source, number uint64, then func(*pack.Block)) {
+	if from.NodeID == d.h.Self {
+		d.chains.Block(d.name, number, then)
+	} else {
+		d.ask(from, d.name, number, func(m *wire.Past) { then(blockOf(m)) })
+	}
 }
 
 func blockOf(m *wire.Past) *pack.Block {

@@ -19,6 +19,10 @@ type pass struct {
 	at    *visit // whose transitions are being read
 	batch *batch
 	tidy  []*visit // once the batch is stored
+
+	limit    int   // bytes, of the batch
+	borrowed int64 // bytes that it has written beyond the spare room
+	resting  bool  // it writes no more, and only drops
 }
 
 // A visit is one chain's turn.
@@ -32,11 +36,11 @@ type visit struct {
 	part  int // in the batch, or -1
 }
 
-func (k *Keeper) hurried() bool { return k.lanes.Space != lane.Roomy }
+func (k *Keeper) hurried() bool { return k.lanes.Space != lane.Roomy || k.cramped }
 
 func (k *Keeper) passDue() bool {
 	every := k.h.Tiers.Window
-	if k.hurried() {
+	if k.hurried() || k.unwritten != nil {
 		every = k.pause()
 	}
 	since := time.Duration(k.h.Clock()-int64(k.record.Passed)) * time.Millisecond
@@ -50,12 +54,25 @@ func (k *Keeper) pass() {
 		return
 	}
 	p := &pass{Keeper: k, began: k.h.Clock(), batch: new(batch)}
+	p.measure(0)
 	k.h.Background(p.step)
+}
+
+// measure fits the next pack to the room, after one of so many bytes. A store gives room back only some seconds after a drop.
+// So a pass that has used up its loan leaves the rest to the next.
+func (p *pass) measure(written int) {
+	room, full := p.h.Tiers.Room(), int64(p.h.Tiers.PackBytes)
+	if room.Spare < room.Loan {
+		p.borrowed += int64(written)
+	}
+	p.cramped = room.Spare < max(2*full, 4*room.Loan)
+	p.resting = p.borrowed > 0 && p.borrowed >= room.Loan
+	p.limit = int(min(full, max(room.Spare-room.Loan, room.Loan-p.borrowed, 1)))
 }
 
 func (p *pass) step() (cost int) {
 	switch {
-	case p.batch.bytes >= p.h.Tiers.PackBytes:
+	case p.batch.bytes >= p.limit:
 		p.flush(func() { p.h.Background(p.step) })
 		return 0
 	case p.at != nil:
@@ -94,7 +111,7 @@ func (p *pass) visit(name format.Address) *visit {
 
 // read adds a chain's next block to the batch, or ends its visit.
 func (p *pass) read(v *visit) (cost int) {
-	if v.next > v.goal || v.shard.Erased() {
+	if v.next > v.goal || p.resting || v.shard.Erased() {
 		p.at, p.tidy = nil, append(p.tidy, v)
 		return 0
 	}
@@ -107,19 +124,20 @@ func (p *pass) read(v *visit) (cost int) {
 	return block.Size() + len(block.Transitions)*host.KeyCost
 }
 
-// flush stores the batch, however long that takes, and tidies the chains whose visits have ended.
+// flush stores the batch, and tidies the chains whose visits have ended. It tries until that works, unless the disk
+// is low: what is archived already must then be dropped, since that may be what makes room for the batch.
 func (p *pass) flush(then func()) {
 	if len(p.batch.parts) == 0 {
 		p.tidyUp(then)
 		return
 	}
 	p.store(p.batch, func(err error) {
-		p.trouble = err
-		if err != nil {
+		p.measure(p.batch.bytes)
+		if err != nil && !p.hurried() {
 			p.h.After(p.pause(), func() { p.flush(then) })
 			return
 		}
-		p.batch = new(batch)
+		p.batch, p.resting = new(batch), p.resting || err != nil
 		if p.at != nil {
 			p.at.part = -1
 		}
@@ -131,9 +149,8 @@ func (p *pass) flush(then func()) {
 func (p *pass) tidyUp(then func()) {
 	visits, old := p.tidy, pack.RankAt(p.began-p.h.Tiers.Window.Milliseconds())
 	p.tidy = nil
-	unfinished := p.at
-	if unfinished != nil && p.hurried() {
-		visits = append(visits, unfinished)
+	if p.at != nil && p.hurried() {
+		visits = append(visits, p.at)
 	}
 	p.each(len(visits), func(i int, next func()) {
 		v := visits[i]
@@ -141,7 +158,7 @@ func (p *pass) tidyUp(then func()) {
 		if p.hurried() {
 			upTo, reach = v.next-1, p.chains.Forest(v.name).Reach()
 		}
-		if v == unfinished { // to prune its ids would read all the rest
+		if _, archived, _ := p.chains.Tiers(v.name); archived < v.goal { // to prune its ids would read all the rest
 			below = 0
 		}
 		if len(p.gone)+len(p.suspects) > 0 {
@@ -155,6 +172,9 @@ func (p *pass) finish() {
 	p.record.Passed = uint64(p.began)
 	if p.found { // an idle node writes nothing
 		p.h.Disk.Save(recordKey(), &p.record)
+	}
+	if !p.resting && len(p.owed) == 0 {
+		p.unwritten = nil
 	}
 	p.end()
 }

@@ -18,8 +18,7 @@ func (d *debt) share(m *wire.Past) {
 		return
 	}
 	if theirs.Last() > d.chains.Committed(d.name) { // an extent that is cut short still answers for all its ids
-		d.sources = nil
-		d.soon()
+		d.putOff()
 		return
 	}
 	var needed []pack.ID
@@ -39,12 +38,8 @@ func (d *debt) adopt(grafted pack.Forest, unlisted []pack.ID) {
 		found, err = r.Find(unlisted)
 		return err
 	}, func() {
-		for _, p := range found {
-			d.list(p)
-		}
-		d.setForest(d.shard, d.name, grafted)
-		d.sources, d.gained = nil, true
-		d.soon()
+		d.settle(grafted, found)
+		d.putOff()
 	})
 }
 

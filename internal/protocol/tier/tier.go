@@ -9,10 +9,14 @@
 //	check.go  finding packs that are gone, and the history that is owed for them
 //	mend.go   getting that back
 //	share.go  finding it in the archive that a sibling shares
+//	survey.go finding it in the packs that an earlier store wrote
+//	reuse.go  taking those over
+//	skim.go   reading it for its ids, while there is no room for it
 //	refill.go getting hot history back into the store, beside all that
 package tier
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -51,6 +55,8 @@ type Keeper struct {
 	doubtAt time.Duration    // before which a reader's failure asks for no other check
 	gone    map[pack.ID]bool // listed packs that are missing or damaged, until all that is owed for them is marked
 
+	unwritten error // why the last pack could not be stored, while that is still to do
+
 	verifyFrom host.Key
 	suspects   map[pack.ID]suspect
 	examineAt  time.Duration // them again
@@ -62,6 +68,15 @@ type Keeper struct {
 	mendFrom host.Key
 	asked    map[wire.AskPast]*question
 	refills  refills
+
+	missing bool    // some pack that is gone may come back, as when its volume was not mounted
+	survey  *survey // under way, or nil
+	strays  map[format.Shard]*strays
+
+	cramped bool                      // the last pass found little room on the store's volume
+	noRoom  bool                      // the last mending found none
+	skimmed map[format.Address]uint64 // the next transition to read for its ids
+	nonce   uint64                    // of a write that failed, so that another try leaves no second file; or 0
 }
 
 // record is stored.
@@ -78,10 +93,16 @@ func (r *record) Code(c *codec.Coder) {
 
 func recordKey() host.Key { return host.TablePack.Key(1) }
 
-func packKey(id pack.ID) host.Key {
+func owedKey(s *host.Replica, name format.Address) host.Key {
+	return host.TableOwed.Key(s.ID).Name(name)
+}
+
+func packKey(id pack.ID) host.Key { return keyIn(0, id) }
+
+func keyIn(list format.Shard, id pack.ID) host.Key {
 	var name [32]byte
 	copy(name[:], id[:])
-	return host.TablePack.Key(0).Name(name)
+	return host.TablePack.Key(list).Name(name)
 }
 
 // New starts the keeper, unless the node has no hot window.
@@ -90,6 +111,7 @@ func New(h *host.Host, chains *chain.Chains, lanes *lane.Lanes) *Keeper {
 		h: h, chains: chains, lanes: lanes, gone: map[pack.ID]bool{}, suspects: map[pack.ID]suspect{}, owed: map[format.Shard]int{},
 		verifyFrom: packKey(pack.ID{byte(h.Session >> 8), byte(h.Session >> 16)}), // so that frequent starts do not read the same ones
 		mendFrom:   host.TableOwed.Key(0), asked: map[wire.AskPast]*question{}, lenders: map[format.Shard]wire.NodeID{},
+		strays: map[format.Shard]*strays{}, skimmed: map[format.Address]uint64{},
 		refills: refills{listed: map[format.Address]bool{}},
 	}
 	h.Disk.Load(recordKey(), &k.record)
@@ -121,6 +143,7 @@ func (k *Keeper) tick() (again bool) {
 	if k.busy || k.h.Stopping || k.h.Now < k.retryAt {
 		return true
 	}
+	k.forgetStrays()
 	switch {
 	case !k.checked:
 		k.begin(func() { k.check(0, k.end) })
@@ -132,6 +155,8 @@ func (k *Keeper) tick() (again bool) {
 		k.begin(func() { k.check(0, k.pass) })
 	case k.passDue():
 		k.begin(func() { k.check(verifiedInPass, k.pass) })
+	case k.survey != nil:
+		k.begin(k.goOnSurveying)
 	case len(k.owed) > 0 && k.h.Now >= k.mendAt:
 		k.begin(k.mend)
 	}
@@ -179,12 +204,17 @@ func (k *Keeper) errand(work func(*pack.Reading) error, done func(*pack.Reading,
 func (k *Keeper) store(b *batch, done func(error)) {
 	var written pack.Pack
 	var forests []pack.Forest
-	nonce := k.h.Rand.Uint64()
+	nonce := cmp.Or(k.nonce, k.h.Rand.Uint64())
+	k.nonce = 0
 	k.errand(func(r *pack.Reading) (err error) {
 		written, forests, err = r.Write(b.parts, nonce)
 		return err
 	}, func(_ *pack.Reading, err error) {
+		k.unwritten = err
 		if err != nil {
+			if _, damaged := errors.AsType[*pack.Fault](err); !damaged {
+				k.nonce = nonce
+			}
 			done(err)
 			return
 		}
@@ -232,6 +262,9 @@ func (k *Keeper) setForest(s *host.Replica, name format.Address, f pack.Forest) 
 
 func (k *Keeper) onSkip(s *host.Replica, name format.Address, from *wire.NodeID) {
 	k.reckon(s, name)
+	if s.Kind() == wire.Bad {
+		k.seekStrays(s, name)
+	}
 	k.mendAt, k.mendWait = 0, 0
 	if from != nil && !k.h.Others(from.Operator) {
 		k.lenders[s.ID] = *from
@@ -241,7 +274,7 @@ func (k *Keeper) onSkip(s *host.Replica, name format.Address, from *wire.NodeID)
 
 // reckon keeps the list of the chains that are owed.
 func (k *Keeper) reckon(s *host.Replica, name format.Address) {
-	key := host.TableOwed.Key(s.ID).Name(name)
+	key := owedKey(s, name)
 	switch listed, owed := k.owed[s.ID] > 0 && k.h.Disk.Get(key) != nil, k.chains.Forest(name).Owed(0) != nil || k.chains.Lacks(name) > 0; {
 	case owed && !listed:
 		k.h.Disk.Save(key, new(host.Count))
@@ -278,6 +311,7 @@ type Figures struct {
 	Packs, Bytes uint64
 	Gone         int   // packs that are missing or damaged, and not yet counted in Owed
 	Owed         int   // chains, of which some history is owed
+	NoRoom       bool  // that waits, since the disk could not hold it
 	Trouble      error // why the last check or write failed, or nil
 	Unchecked    bool  // the archive fails or awaits a check, so Gone may not count them all
 }
@@ -289,10 +323,10 @@ func (k *Keeper) failure() error {
 	if k.hungAt != 0 && k.h.Now >= k.hungAt {
 		return host.ErrArchiveHung
 	}
-	if k.trouble == nil && len(k.suspects) > 0 {
-		return k.suspects[sorted(k.suspects)[0]].flaw
+	if err := cmp.Or(k.trouble, k.unwritten); err != nil || len(k.suspects) == 0 {
+		return err
 	}
-	return k.trouble
+	return k.suspects[sorted(k.suspects)[0]].flaw
 }
 
 func (k *Keeper) unchecked() bool {
@@ -301,7 +335,7 @@ func (k *Keeper) unchecked() bool {
 
 // Figures returns them.
 func (k *Keeper) Figures() Figures {
-	f := Figures{Packs: k.record.Packs, Bytes: k.record.Bytes, Gone: len(k.gone), Trouble: k.failure(), Unchecked: k.unchecked()}
+	f := Figures{Packs: k.record.Packs, Bytes: k.record.Bytes, Gone: len(k.gone), Trouble: k.failure(), Unchecked: k.unchecked(), NoRoom: k.noRoom && len(k.owed) > 0}
 	for _, chains := range k.owed {
 		f.Owed += chains
 	}

@@ -56,5 +56,5 @@ var skips = []breakage{
 	broken("an heir takes over while it owes", "TestASourceServesUntilItsHeirOwesNothing", "does not vote",
 		edit{"protocol/catchup/recover.go", "u.h.Owes(r.ID)", "false"}),
 	broken("an heir does not list the packs that it shares", "TestAShardMovesWithinOneArchiveWithNoCopy", "it lists the packs",
-		edit{"protocol/tier/share.go", "d.list(p)", "_ = p"}),
+		edit{"protocol/tier/reuse.go", "d.list(p)", "_ = p"}),
 }

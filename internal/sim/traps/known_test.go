@@ -11,7 +11,6 @@ import (
 func (p past) owe(nodes ...*sim.Node) (mend func()) {
 	var rules []*sim.Rule
 	for _, n := range nodes {
-		n.Archive.Files = sim.Files{}
 		rules = append(rules, p.wipeAndSkip(n))
 	}
 	return func() {

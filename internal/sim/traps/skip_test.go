@@ -27,6 +27,7 @@ func (s stage) wipeAndSkip(n *sim.Node) *sim.Rule {
 	s.t.Helper()
 	mending := s.Hold(sim.Is[*wire.AskPast])
 	n.Wipe()
+	n.Archive.Files = sim.Files{}
 	n.Start()
 	s.untilVoting(n)
 	s.want(owes(n), "it votes, and owes the past")

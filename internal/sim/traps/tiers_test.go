@@ -377,7 +377,7 @@ func TestAMoveWaitsForRoomForItsHistory(t *testing.T) {
 	p.remembers(heir)
 }
 
-func TestACrampedNodeSharesTiersAndMendsItsArchive(t *testing.T) {
+func TestACrampedNodeSharesAndTiersButFetchesOnlyWhatFits(t *testing.T) {
 	p, n := withPast(t, sim.Config{Nodes: 2})
 	heir := p.Node(0, 1)
 	n[0].Archive.Cramped, heir.Archive = true, n[0].Archive
@@ -388,6 +388,10 @@ func TestACrampedNodeSharesTiersAndMendsItsArchive(t *testing.T) {
 	p.untilVoting(heir)
 	n[0].Erase(0)
 	heir.Archive.Files = sim.Files{}
+	p.Run(ages)
+	p.want(heir.Core.Archive().NoRoom, "a voter fetches nothing into its reserve, and says so")
+	p.cannotRead(heir)
+	heir.Archive.Cramped = false
 	p.Run(ages)
 	p.want(heir.Core.Archive().Owed == 0, "a voter gets its history back")
 	p.remembers(heir)

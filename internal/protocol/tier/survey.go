@@ -1,0 +1,130 @@
+package tier
+
+import (
+	"maps"
+	"slices"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/pack"
+)
+
+// An archive outlives the store that listed its packs. So a replica that began empty or old, or has missed packs,
+// first reads those that its store did not write. Nothing is ever deleted, so no last copy can be.
+
+// packBytesPerStray bounds the memory of the strays by a few packs'.
+const packBytesPerStray = 64
+
+// strays are the extents that a survey has found in one shard, by chain.
+type strays struct {
+	chains map[format.Address][]pack.Extent
+	count  int
+}
+
+// A survey is one reading of those packs.
+type survey struct {
+	asker format.Shard
+	found map[format.Shard]*strays
+	left  []pack.Pack
+	begun bool
+	room  int // for more extents
+}
+
+// reusedKey marks a listed pack that this store did not write, and so may use only a part of.
+func reusedKey(id pack.ID) host.Key { return keyIn(2, id) }
+
+// seekStrays notes that the archive may hold what a chain is owed.
+func (k *Keeper) seekStrays(s *host.Replica, name format.Address) {
+	if key := owedKey(s, name); !s.Erased() && k.h.Disk.Get(key) != nil {
+		k.h.Disk.Save(key, new(host.Count(1)))
+	}
+}
+
+func (k *Keeper) seeksStrays(s *host.Replica, name format.Address) bool {
+	var seeks host.Count
+	return k.h.Disk.Load(owedKey(s, name), &seeks) && seeks != 0
+}
+
+// surveyFor plans a survey of a shard, and of the others that may come to need one.
+func (k *Keeper) surveyFor(asker format.Shard) {
+	if k.survey != nil {
+		return
+	}
+	k.survey = &survey{asker: asker, found: map[format.Shard]*strays{}, room: k.h.Tiers.PackBytes / packBytesPerStray}
+	for s := range k.h.Shards {
+		if known := k.strays[s.ID]; known != nil {
+			k.survey.room -= known.count
+		} else if k.owed[s.ID] > 0 || s.Kind() == wire.Bad {
+			k.survey.found[s.ID] = &strays{chains: map[format.Address][]pack.Extent{}}
+		}
+	}
+}
+
+// goOnSurveying lists the archive, or reads its next pack. It makes way for a pass.
+func (k *Keeper) goOnSurveying() {
+	v, nonce := k.survey, k.h.Session
+	step := func(work func(*pack.Reading) error, then func()) {
+		k.errand(work, func(_ *pack.Reading, err error) {
+			if err != nil {
+				k.fail(err)
+				return
+			}
+			then()
+			if k.passDue() || k.h.Stopping {
+				k.end()
+			} else {
+				k.goOnSurveying()
+			}
+		})
+	}
+	var all []pack.Pack
+	var extents map[format.Address]pack.Extent
+	switch {
+	case !v.begun:
+		step(func(r *pack.Reading) (err error) {
+			all, err = r.Packs()
+			return err
+		}, func() {
+			v.begun, v.left = true, slices.DeleteFunc(all, func(p pack.Pack) bool { return k.lists(p.ID) && k.h.Disk.Get(reusedKey(p.ID)) == nil })
+		})
+	case len(v.left) > 0:
+		next := v.left[0]
+		step(func(r *pack.Reading) error {
+			data, _, err := r.Examine(next, nonce) // what a flawed one held is fetched
+			extents = r.Extents(next, data)
+			return err
+		}, func() {
+			v.left = v.left[1:]
+			v.add(k.h.Net, extents)
+		})
+	default:
+		maps.Copy(k.strays, v.found)
+		k.survey, k.trouble, k.mendAt, k.mendWait = nil, nil, 0, 0
+		k.mend()
+	}
+}
+
+// add keeps the extents of the survey's shards. If those are too many, it leaves some shards to a later survey.
+func (v *survey) add(net *format.Network, extents map[format.Address]pack.Extent) {
+	for name, e := range extents {
+		if in := v.found[net.ShardOf(name)]; in != nil {
+			in.chains[name], in.count = append(in.chains[name], e), in.count+1
+			v.room--
+		}
+	}
+	for shard := net.Shards - 1; shard >= 0 && v.room < 0; shard-- {
+		if id := format.Shard(shard); id != v.asker && v.found[id] != nil {
+			v.room += v.found[id].count
+			delete(v.found, id)
+		}
+	}
+}
+
+// forgetStrays frees those of the shards that have no more use for them.
+func (k *Keeper) forgetStrays() {
+	maps.DeleteFunc(k.strays, func(id format.Shard, _ *strays) bool {
+		s := k.h.Shard(id)
+		return s == nil || s.Current() && k.owed[id] == 0
+	})
+}
