@@ -93,6 +93,7 @@ func (s *saboteur) play(ctx context.Context) error {
 		drills = append(drills,
 			sabotage{"outlast the grace", all, func(o []int) { s.outlastGrace(ctx, o) }},
 			sabotage{"recover with nodes down", all, func(o []int) { s.recoverWithoutFirst(ctx, o) }},
+			sabotage{"give up disks", all, func(o []int) { s.giveUpDisks(ctx, o) }},
 			sabotage{"spoil three", all, func(o []int) { s.spoilThree(ctx, o) }})
 	}
 	drills = append(drills, sabotage{"lose the archives in turn", all, func(o []int) { s.loseArchives(ctx, o) }})

@@ -18,6 +18,10 @@ func TestThePromisesHoldThroughALongOutageAndRecoveriesWithTwoNodesEach(t *testi
 	checkLocally(t, localOptions{nodes: 2, only: []string{"outlast the grace", "recover with nodes down", "spoil three"}})
 }
 
+func TestThePromisesHoldWhenDisksAreGivenUpAsSoonAsNodesAreReady(t *testing.T) {
+	checkLocally(t, localOptions{nodes: 2, only: []string{"give up disks"}})
+}
+
 func TestThePromisesHoldThroughGateways(t *testing.T) {
 	checkLocally(t, localOptions{nodes: 1, gateways: 1, only: []string{"kill", "pause", "replace an operator", "lose gateways", "pause gateways"}})
 }

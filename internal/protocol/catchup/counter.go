@@ -16,13 +16,31 @@ func (u *CatchUp) confirm(r *shard) {
 	switch {
 	case u.coverOf(r, r.record) == byVoters:
 		r.Claim() // peers save stamps only now and then, so only a catch-up is sure to mend an old disk
-	case u.h.Now-r.enteredAt < awaitVotersFor:
+	case !u.hasAllInReach(r) || u.h.Now-r.enteredAt < awaitVotersFor:
 		u.askAround(r, &r.recorded, u.askToRecord)
 	default:
 		u.takeCountersWord(r)
 		u.vote(r)
 		u.compareAgain(r)
 	}
+}
+
+// hasAllInReach reports whether a counted replica has merged what every sound peer that answers holds. Otherwise it asks for more.
+//
+// If its counter was restored too, a write may be on just one of them, and a majority could form without that one. A bare majority has no such choice.
+func (u *CatchUp) hasAllInReach(r *shard) bool {
+	peers := r.recorders(func(v *peerState) bool { return v.kind != wire.Bad && !u.h.Silent(v.node) })
+	if peers.Len() < u.h.Net.Majority() {
+		return true
+	}
+	all := true
+	for operator := range peers.All {
+		if r.vouched.Missing(r.Replica)(operator) {
+			u.ask(r, u.h.Home(operator, r.ID))
+		}
+		all = u.merged(r, operator) != nil && all
+	}
+	return all
 }
 
 // takeCountersWord has the shard's nodes report that, once the replica votes. A peer's news of an old disk then still counts.

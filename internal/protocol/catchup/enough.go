@@ -120,7 +120,9 @@ func (u *CatchUp) enough(r *shard) bool {
 	switch u.coverOf(r, func(operator uint8) *peerState { return u.merged(r, operator) }) {
 	case byVoters:
 		return true
-	case byTrust, byCounter, byAll:
+	case byCounter:
+		return u.hasAllInReach(r) && u.gather(r) > notYet
+	case byTrust, byAll:
 		return u.gather(r) != notYet
 	case byConsent:
 		for operator := range u.h.Operators() {
