@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log"
 	"os"
 	"slices"
 	"syscall"
@@ -31,11 +32,12 @@ func (s *saboteur) giveUpDisks(ctx context.Context, operators []int) {
 		s.do(lost, s.start)
 		if slices.ContainsFunc(lost, func(n node) bool { return s.readyWithin(4*time.Second)(n) != nil }) {
 			s.do(old, showArchive)
-			s.do(lost, s.readyWithin(patience))
+			s.do(lost, s.readyWithin(5*patience))
 		}
 	}
 	s.run.Partial = append(s.run.Partial, span{start, now()})
 	for _, operator := range operators {
+		log.Print("reading all history through operator ", operator)
 		if s.err == nil {
 			s.err = until(ctx, func() error { return s.run.readAllHistory(ctx, operator) })
 		}

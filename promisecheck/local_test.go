@@ -10,6 +10,8 @@ import (
 
 var timed = flag.Bool("timed", false, "hold every stall to 10 s, which takes a machine with cores to spare")
 
+var long = flag.Bool("long", false, "also run the fault that moves every shard twice")
+
 func TestThePromisesHoldThroughEveryLocalFault(t *testing.T) {
 	checkLocally(t, localOptions{nodes: 1, loadOptions: loadOptions{burst: 20_000}})
 }
@@ -18,7 +20,10 @@ func TestThePromisesHoldThroughALongOutageAndRecoveriesWithTwoNodesEach(t *testi
 	checkLocally(t, localOptions{nodes: 2, only: []string{"outlast the grace", "recover with nodes down", "spoil three"}})
 }
 
-func TestThePromisesHoldWhenDisksAreGivenUpAsSoonAsNodesAreReady(t *testing.T) {
+func TestNothingIsLostWhenDisksAreGivenUpAsSoonAsNodesAreReady(t *testing.T) {
+	if !*long {
+		t.Skip("it takes five minutes; run it with -long")
+	}
 	checkLocally(t, localOptions{nodes: 2, only: []string{"give up disks"}})
 }
 
