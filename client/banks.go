@@ -49,9 +49,9 @@ func (w *Writer) meetBanks(ctx context.Context, notes []Incoming, silent *silenc
 	}
 }
 
-// announces reports that note, or the recall of a desk that may just have left.
+// announces reports that note, which an auditor may send too, or the recall of a desk that may just have left.
 func (n *Incoming) announces(account *Account) bool {
-	return n.Direct() && (n.Kind == KindPlain || n.Kind == KindRecall) && account.Index(n.From) >= 0
+	return n.Direct() && (n.Kind == KindPlain || n.Kind == KindRecall) && (account.Index(n.From) >= 0 || account.Admits(n.From))
 }
 
 // announceBanks sends that note to each teller, if a change of members that is in force has altered the banks.
