@@ -32,6 +32,16 @@ func TestANewcomerDialsOnceForASlowHandshake(t *testing.T) {
 	}
 }
 
+func TestANewcomerDropsNoHandshakeWhenAllAreSlow(t *testing.T) {
+	for _, slow := range []time.Duration{500 * time.Millisecond, 2 * time.Second, 4 * time.Second} {
+		r := newRig(t, 5, 5*time.Second)
+		r.frozen, r.slower = 0b11, map[int]time.Duration{2: slow, 3: slow, 4: slow}
+		if v := r.send(); v.Err != nil || len(r.sockets) > 3 {
+			t.Errorf("with handshakes of %v: %v after %d dials", slow, v.Err, len(r.sockets))
+		}
+	}
+}
+
 func TestANewcomerOnALongLineBeginsOneHandshake(t *testing.T) {
 	for _, roundTrip := range []time.Duration{30 * time.Millisecond, 60 * time.Millisecond, 150 * time.Millisecond} {
 		r := newRig(t, 5, 5*time.Second)

@@ -45,7 +45,7 @@ func (p *Pool) freeSocket() bool {
 // leastUseful returns the oldest socket that may be closed, or nil. One that owes answers
 // and is alive never may: a write that it would have declined would be left in doubt.
 func (p *Pool) leastUseful() *Conn {
-	for _, useless := range []func(*Conn) bool{(*Conn).cutOff, (*Conn).hangs, (*Conn).idleAndUnwelcome, (*Conn).dead} {
+	for _, useless := range []func(*Conn) bool{(*Conn).cutOff, (*Conn).hangsInVain, (*Conn).idleAndUnwelcome, (*Conn).dead} {
 		for _, c := range p.conns {
 			if useless(c) {
 				return c
@@ -63,6 +63,18 @@ func (c *Conn) cutOff() bool {
 }
 
 func (c *Conn) hangs() bool { return c.owner.dialing == c && c.waited() >= c.grace() }
+
+// hangsInVain reports a dial that another could do better than. Once dials have reached more operators than may be down,
+// one of them is only slow. To close any might waste its place in that node's queue, and the node's work.
+func (c *Conn) hangsInVain() bool {
+	reached := 0
+	for _, o := range c.pool.operators {
+		if o.dialing != nil && o.dialing.roundTrip != 0 {
+			reached++
+		}
+	}
+	return c.hangs() && reached <= c.pool.minority()
+}
 
 // waited returns how long a dial has taken. A newcomer does not count what its own process took.
 func (c *Conn) waited() time.Duration {
