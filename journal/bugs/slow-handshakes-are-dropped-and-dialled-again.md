@@ -9,3 +9,13 @@
 **Test.** `TestANewcomerDropsNoHandshakeWhenAllAreSlow`.
 
 **Cost.** A client whose three dials all meet frozen nodes waits for those dials to time out, which is about 2 s where an operator lists another seed.
+
+**It does not end the surge.** `visits-surge` ran three times on 32 quiet cores, in turn with 31ef0d4c, with five cores for the nodes. One run of 31ef0d4c did not end within 200 s.
+
+| | dials a visit | ack p99 at second 78 | purchases' p99 | "busy" replies |
+| --- | --- | --- | --- | --- |
+| 31ef0d4c | 5.0, 4.5 | 4.2, 2.4 s | 58, 59 s | 650,000, 644,000 |
+| with the fix | 5.6, 5.3, 5.1 | 9.2, 6.1, 4.4 s | 63, 61, 58 s | 770,000, 591,000, 558,000 |
+
+So dropped handshakes were not its cause. Each live node's one core was 90% busy over the whole run, and after the surge they saved about 2,100 notes a second against 1,600 offered. At that margin a backlog of 30,000 takes a minute.
+The count of dials includes those that the killed operator's machine refuses, which a waiting newcomer repeats and which cost no node anything. That they are most of the five is a guess. What the four "busy" replies to each visit cost is not measured.
