@@ -76,12 +76,12 @@ func (w *Writer) emptyOwnAccount(ctx context.Context) {
 		return
 	}
 	treasury := accountID(c.net, w.account.Load())
-	if !slices.Contains(c.treasuries(), treasury) || !due.Swap(false) {
+	if treasury == (Hash{}) || len(w.account.Load().Tellers.Addresses) == 0 || !due.Swap(false) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.pool.Timeout/4)
 	defer cancel()
-	if wasRecovered(w.key) { // so it can give no order
+	if wasRecovered(w.key) || !slices.Contains(c.treasuries(), treasury) { // so it can give no order
 		if w.recallAsDesk(ctx, self, Ref{}) != nil {
 			due.Store(true)
 		}

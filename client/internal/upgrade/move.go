@@ -82,5 +82,5 @@ func (c Chain) NoteAccount(b Books, note *money.Note, verdict money.Verdict) boo
 // IsCollected reports the advice of a credit that a desk must not turn down, since it has that whole account paid to itself.
 func IsCollected(b Books, facts *money.Facts, note *money.Note) bool {
 	advice, is := note.Slip.(*slip.Advice)
-	return is && advice.Event == slip.Credited && facts.Account != nil && note.Stamp.Account == facts.Treasury && facts.Counts(note.Stamp) && b.Get(AccountKey) != nil
+	return is && advice.Event == slip.Credited && facts.Account != nil && note.Stamp.Account == facts.Treasury && facts.Account.IsTeller(note.From) && b.Get(AccountKey) != nil
 }
