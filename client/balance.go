@@ -28,6 +28,7 @@ type Holding struct {
 	Treasury Hash     `json:"treasury"`
 	Balances Balances `json:"balances"`
 	Open     bool     `json:"open"` // until then a payer can recall its credit. It stays false only if the teller has not answered.
+	Changes  uint64   `json:"-"`    // how many its Balances have. A Movement's Entry is the number of one.
 
 	stale bool
 }

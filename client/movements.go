@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"iter"
-	"maps"
 	"math/big"
 	"slices"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"noterelay.example/noterelay/internal/format/movement"
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/wire"
-	"noterelay.example/noterelay/internal/money"
 )
 
 type (
@@ -175,6 +173,8 @@ type Posting struct {
 	Adjusted map[string]*big.Int
 	// Incomplete says that money may have moved, and that there is no record: an earlier release wrote it, or a thief.
 	Incomplete bool
+
+	ofAccounts bool // it has a wallet's advices or views
 }
 
 // Postings yields the transitions after one number up to another, or for 0 to the chain's head.
@@ -214,40 +214,30 @@ type postingReader struct {
 	key      Key
 	desks    []Address
 	balances map[string]Amount
-	entered  map[accountEntry]bool
-	views    map[string]Balances   // of a wallet's accounts, by their records' keys
-	unviewed map[string][]Movement // what devices that do not trust a treasury have recorded since its view was whole
-	whole    bool                  // it reads from the chain's start
-
-	overtaken overtaken // nil until an adjustment needs it
+	accounts *accountPast // nil until a transition tells of one
 }
 
-// explain takes out of a wallet's adjustments what its overtaken advices account for.
+// explain completes the posting of a wallet's transition with what only its whole past tells.
 func (r *postingReader) explain(ctx context.Context, c *Client, p *Posting) (err error) {
-	if len(p.Adjusted) > 0 && len(r.views) > 0 && r.overtaken == nil {
-		r.overtaken, err = c.readOvertaken(ctx, r.key)
+	if !p.ofAccounts {
+		return nil
 	}
-	r.overtaken.explain(p)
-	return err
-}
-
-// An accountEntry names one change to a wallet's account. A repeated order is advised of it again.
-type accountEntry struct {
-	treasury Hash
-	number   uint64
-}
-
-func (r *postingReader) isRepeat(m Movement) bool {
-	entry := accountEntry{m.Treasury, m.Entry}
-	repeat := r.entered[entry]
-	r.entered[entry] = m.Treasury != Hash{}
-	return repeat
+	if r.accounts == nil {
+		r.accounts, err = c.readAccountPast(ctx, r.key)
+		if err != nil {
+			return err
+		}
+	}
+	p.Movements = r.accounts.withoutRepeats(p.Number, p.Movements)
+	for asset, amount := range r.accounts.adjusted[p.Number] {
+		signedSums(p.Adjusted).add(asset, 1, amount)
+	}
+	return nil
 }
 
 // meetDesks is all that it takes to read movements.
 func (r *postingReader) meetDesks(ctx context.Context, c *Client, first *Header) error {
-	r.balances, r.entered = map[string]Amount{}, map[accountEntry]bool{}
-	r.views, r.unviewed, r.whole = map[string]Balances{}, map[string][]Movement{}, first.Number == 1
+	r.balances = map[string]Amount{}
 	if first.Account != (Hash{}) { // read after the chain's head, so it has every desk that a record names
 		account, err := c.joinedAccount(ctx, r.key)
 		if err != nil {
@@ -289,7 +279,9 @@ func (r *postingReader) read(h *Header, sealed []byte) (*Posting, error) {
 		posting.Incomplete = len(r.follow(h, &change, nil)) > 0 || !idle
 		return posting, nil //nolint:nilerr // a transition with no record must not hide the others
 	}
-	record.Movements = slices.DeleteFunc(withoutForged(r.net, r.key.Address(), record.Movements), r.isRepeat)
+	record.Movements = withoutForged(r.net, r.key.Address(), record.Movements)
+	isAdvised := func(m Movement) bool { return m.Treasury != Hash{} }
+	posting.ofAccounts = h.Account == Hash{} && (slices.ContainsFunc(record.Movements, isAdvised) || slices.ContainsFunc(change.Edits, isView))
 	posting.Time, posting.Movements = record.Time, record.Movements
 	payouts := change.Payouts // in the same order
 	for i := range posting.Movements {
@@ -303,53 +295,24 @@ func (r *postingReader) read(h *Header, sealed []byte) (*Posting, error) {
 
 // follow takes the balances past a transition, and returns what it did to them that these movements do not explain.
 func (r *postingReader) follow(h *Header, change *ledger.Change, movements []Movement) map[string]*big.Int {
-	unexplained := map[string]*big.Int{}
-	add := func(asset string, sign int, amount *big.Int) { addSigned(unexplained, asset, sign, amount) }
+	unexplained := signedSums{}
 	if h.Checkpoint == h.Number {
 		for asset, amount := range r.balances {
-			add(asset, -1, amount.Big())
+			unexplained.add(asset, -1, amount.Big())
 		}
 		clear(r.balances)
 	}
 	for _, b := range change.Balances {
-		add(b.Asset, -1, r.balances[b.Asset].Big())
-		add(b.Asset, 1, b.Amount.Big())
+		unexplained.add(b.Asset, -1, r.balances[b.Asset].Big())
+		unexplained.add(b.Asset, 1, b.Amount.Big())
 		r.balances[b.Asset] = b.Amount
 	}
 	for i := range movements {
-		m := &movements[i]
-		if view := money.ViewKey(m.Treasury); isUnvetted(m) {
-			m.Via, r.unviewed[view] = Address{}, append(r.unviewed[view], *m)
-		} else if _, known := r.views[view]; known || r.whole || m.Treasury == (Hash{}) {
-			add(m.Asset, -m.Kind.Sign(), new(big.Int).SetUint64(m.Amount))
+		if m := &movements[i]; m.Treasury == (Hash{}) {
+			unexplained.takeOff(m)
+		} else {
+			m.Via = Address{} // which only marked it for vetting
 		}
 	}
-	r.followViews(change.Edits, add)
-	maps.DeleteFunc(unexplained, func(_ string, rest *big.Int) bool { return rest.Sign() == 0 })
 	return unexplained
-}
-
-// followViews adds what some edits did to a wallet's accounts, where it knows what those held before.
-func (r *postingReader) followViews(edits []ledger.Edit, add func(asset string, sign int, amount *big.Int)) {
-	for _, edit := range edits {
-		view, is := viewIn(edit)
-		if !is {
-			continue
-		}
-		var caughtUp []Movement
-		if !view.Stale {
-			caughtUp, r.unviewed[edit.Key] = r.unviewed[edit.Key], nil
-		}
-		if before, known := r.views[edit.Key]; known || r.whole {
-			for _, m := range caughtUp {
-				add(m.Asset, -m.Kind.Sign(), new(big.Int).SetUint64(m.Amount))
-			}
-			for sign, balances := range map[int]Balances{-1: before, 1: view.Balances} {
-				for _, b := range balances {
-					add(b.Asset, sign, b.Amount.Big())
-				}
-			}
-		}
-		r.views[edit.Key] = view.Balances
-	}
 }

@@ -17,34 +17,6 @@ import (
 
 // Where a period lies in a chain, and what was held at its ends. These need only the key, and do not disturb a running writer.
 
-// firstLeap is how far back a search for a time looks first.
-const firstLeap = 256
-
-// SignedBefore returns the last transition that was signed before a time, of those up to a number, or 0. Undated says that it has no time, and
-// only counts as earlier: an earlier release wrote it, or a thief. The search leaps back, so its reads grow with the logarithm of the distance.
-// If the writers' clocks have passed that time more than once, it finds one of those places.
-func (c *Client) SignedBefore(ctx context.Context, key Key, t time.Time, upTo uint64) (number uint64, undated bool, _ error) {
-	later := upTo + 1
-	for leap := uint64(firstLeap); number+1 < later; leap = min(4*leap, upTo) {
-		from := number + 1
-		if unknown := later - from; unknown > firstLeap {
-			from = later - min(leap, unknown/2)
-		}
-		for past, err := range c.changes(ctx, key, from, from) {
-			if err != nil {
-				return 0, false, err
-			}
-			signed := movement.TimeOf(past.Movements)
-			if past.header.Number >= later || !signed.Before(t) {
-				later = past.header.Number
-				break
-			}
-			number, undated = past.header.Number, signed.IsZero()
-		}
-	}
-	return number, undated, nil
-}
-
 // BalancesAfter returns what key's chain held after a transition. That leaves out a wallet's accounts.
 func (c *Client) BalancesAfter(ctx context.Context, key Key, number uint64) (Balances, error) {
 	if number == 0 {

@@ -180,7 +180,7 @@ func (p *purse) state(ctx context.Context, c *Client, key Key) (state State, err
 	for _, treasury := range c.treasuries() {
 		if view := d.View(treasury); view.Number > 0 {
 			add(view.Balances)
-			state.Accounts = append(state.Accounts, Holding{treasury, view.Balances, view.Open, view.Stale})
+			state.Accounts = append(state.Accounts, Holding{treasury, view.Balances, view.Open, view.Number, view.Stale})
 		}
 	}
 	state.Balances = state.Balances[:0]

@@ -28,6 +28,8 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [retail-money](retail-money.md): Money that a wallet can spend at any desk
 - [tellers](tellers.md): The tellers' rules, and what attacked them
 - [tellers-review](tellers-review.md): A model's review of those rules
+- [withdrawing](withdrawing.md): What the page does with a payment that nobody waits for
+- [dating](dating.md): Which period a row belongs to, under a wrong clock
 - [writer-on-rules](writer-on-rules.md): How one writer drives those rules as a desk, a teller or a lone key
 - [teller-hosts](teller-hosts.md): Setting tellers up, bounding their folders, and timing their takeovers
 - [orders](orders.md): A wallet's order, and the wait for its verdict

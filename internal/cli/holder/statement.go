@@ -58,10 +58,11 @@ type entry struct {
 	deskd.Route
 	MemoUnproved bool        `json:"memo_unproved,omitempty"` // its payer has not signed the memo
 	Treasury     client.Hash `json:"treasury,omitzero"`       // that has the wallet's account in which this happened; Time is then the teller's
-	Waiting      bool        `json:"waiting,omitempty"`       // its advice is not consumed yet, so Number is the chain's last
+	Waiting      bool        `json:"waiting,omitempty"`       // the chain does not have it yet, so Number is the chain's last
 
-	refund bool   // it is from the chain, and brings back a payment of this key
-	advice uint64 // its entry in that account
+	undated bool   // its Time is not by the clock of its chain or its account
+	refund  bool   // it is from the chain, and brings back a payment of this key
+	advice  uint64 // its entry in that account
 }
 
 func textOf(a client.Address) string {
@@ -76,7 +77,7 @@ func entriesOf(event *deskd.Event) (entries []entry) {
 	entryOf := func(kind string, note *deskd.Note, party client.Address) entry {
 		e := entry{Number: event.Number, Kind: kind, Time: event.Time, Sent: note.Time, NoteID: note.NoteID, Note: note, Party: textOf(party)}
 		if e.Time.IsZero() {
-			e.Time = e.Sent
+			e.Time, e.undated = e.Sent, true
 		}
 		return e
 	}
@@ -166,6 +167,9 @@ func adjustment(p *client.Posting, asset string) entry {
 // remark says in words what JSON says in fields.
 func (e entry) remark() string {
 	remarks := []string{e.verdict()}
+	if e.Waiting {
+		remarks = slices.Insert(remarks, 0, "waiting: it comes again under a later number")
+	}
 	if e.Via != (client.Address{}) {
 		remarks = append(remarks, describePassedOn(e.Route))
 	}
@@ -242,8 +246,10 @@ func StatementCommand() *cobra.Command {
 		Long: `List the notes that the key received and paid, oldest first, dated by the key's
 own clock. It reads the writer's --state, or asks the running desk. What those lack
 comes from the key's chain, which has each movement of money, but memos only for a
-wallet's account. A wallet's advices that still wait come last. It consumes nothing,
-and fences no writer.
+wallet's account. It consumes nothing, and fences no writer.
+
+What a wallet's chain does not have yet comes last, and is marked as waiting. Those rows
+come again under a later number, so skip them if you join parts by --after.
 
 --from and --to take a day in UTC, a time such as 2027-01-31T17:00:00+01:00, or how
 long ago, such as 90m. They add the opening and closing balance of each asset, which

@@ -50,12 +50,14 @@ type ledger struct {
 type statement struct {
 	*ledger
 	out      func(entry) error
+	after    uint64 // it lists only what is later, or waits
 	covered  uint64 // the last transition that it has dealt with
 	entries  int
 	balances map[string]string // after the last event; nil if they are not known
 	gap      *entry            // of a row of transitions, which is written once that ends
 
 	advised map[advice]bool // a repeated order is advised again
+	purse   *purse
 
 	head   client.Header
 	astray bool // the folder's last transition is not the chain's
@@ -63,7 +65,6 @@ type statement struct {
 	next      func() (*client.Posting, error, bool)
 	stop      func()
 	found     *client.Posting // the last one that was asked for
-	whole     bool            // it reads a wallet's chain from the start, which alone tells what its accounts held before
 	read      uint64          // the last posting that next gave
 	unreached error           // why the chain is not asked any more
 }
@@ -75,12 +76,15 @@ type advice struct {
 }
 
 func (l *ledger) writeStatement(after, upTo uint64, write func(entry) error) error {
-	st := &statement{ledger: l, out: write, covered: after, stop: func() {}, advised: map[advice]bool{}}
+	st := &statement{ledger: l, out: write, after: after, covered: after, stop: func() {}, advised: map[advice]bool{}}
 	defer func() { st.stop() }()
 	st.head, st.unreached = l.headUnlessDown() // first, so that a running writer's events reach it
+	st.purse = st.readPurse()
+	if st.purse != nil && after <= st.head.Number {
+		st.covered = 0 // only the whole history tells which advices are repeats
+	}
 	waiting := st.waitingAdvices()
-	st.whole = after == 0 && st.mayHaveAccounts()
-	for event, err := range l.history(after, st.compare) {
+	for event, err := range l.history(st.covered, st.compare) {
 		if err == nil && (event.Number > upTo || st.isLost(event)) {
 			break
 		}
@@ -95,10 +99,11 @@ func (l *ledger) writeStatement(after, upTo uint64, write func(entry) error) err
 	if err := st.fill(min(st.head.Number, upTo), nil, gapElsewhere); err != nil {
 		return err
 	}
-	for i := range waiting {
-		waiting[i].Number, waiting[i].Waiting = st.covered, true
+	err := st.writeWaiting(waiting)
+	if err == nil && st.purse != nil && st.unreached == nil {
+		err = st.writeWaiting(st.purse.unlisted())
 	}
-	switch err := errors.Join(st.write(waiting), st.endGap()); {
+	switch err := errors.Join(err, st.endGap()); {
 	case err != nil:
 		return err
 	case st.unreached != nil && (hasNothing || l.needsChain):
@@ -111,30 +116,6 @@ func (l *ledger) writeStatement(after, upTo uint64, write func(entry) error) err
 		l.warn("No notes are on record.")
 	}
 	return nil
-}
-
-// mayHaveAccounts reports a lone key in a network with tellers.
-func (st *statement) mayHaveAccounts() bool {
-	return st.unreached == nil && st.head.Account == client.Hash{} && len(st.Network().Tellers) > 0
-}
-
-// waitingAdvices returns the entries of those in a wallet's mailbox. They move on into the chain, so it then reads the head again.
-func (st *statement) waitingAdvices() (entries []entry) {
-	if !st.mayHaveAccounts() {
-		return nil
-	}
-	for note, err := range st.Inbox(st.ctx, st.key) {
-		if err != nil {
-			st.unreached = err
-			return nil
-		}
-		if note.Advice != nil && !note.Silent() {
-			entries = append(entries, advisedEntry(0, new(deskd.ReceivedOf(&note))))
-		}
-	}
-	slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(a.advice, b.advice) })
-	st.head, st.unreached = st.Head(st.ctx, st.key, st.key.Address())
-	return entries
 }
 
 // headUnlessDown reads the chain's head, but gives up early if a majority of the operators turn its connections away.
@@ -258,11 +239,8 @@ func (st *statement) posting(number uint64) *client.Posting {
 		return st.found
 	}
 	for fresh := false; st.unreached == nil; {
-		if st.next == nil || number <= st.read || number > st.read+nearPostings && !st.whole {
+		if st.next == nil || number <= st.read || number > st.read+nearPostings {
 			st.read, fresh = number-1, true
-			if st.whole {
-				st.read = 0
-			}
 			st.stop()
 			st.next, st.stop = iter.Pull2(st.Postings(st.ctx, st.key, st.read, 0))
 		}
@@ -328,12 +306,22 @@ func (st *statement) write(entries []entry) error {
 		} else if e.advice > 0 {
 			st.advised[told] = true
 		}
-		if err := st.out(e); err != nil {
+		if err := st.list(e); err != nil {
 			return err
 		}
-		st.entries++
 	}
 	return nil
+}
+
+func (st *statement) list(e entry) error {
+	if st.purse != nil {
+		st.purse.count(&e)
+	}
+	if e.Number <= st.after && !e.Waiting {
+		return nil
+	}
+	st.entries++
+	return st.out(e)
 }
 
 // endGap comes before each row, and last.
@@ -346,6 +334,5 @@ func (st *statement) endGap() error {
 		return nil
 	}
 	st.gap = nil
-	st.entries++
-	return st.out(*gap)
+	return st.list(*gap)
 }

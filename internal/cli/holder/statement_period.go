@@ -18,11 +18,19 @@ import (
 
 // A balanceRow is what was held of one asset at one end of a period.
 type balanceRow struct {
-	Number uint64    `json:"number"`
-	Kind   string    `json:"kind"`
-	Time   time.Time `json:"time,omitzero"` // that was asked for
-	Amount string    `json:"amount"`
-	Asset  string    `json:"asset"`
+	Number  uint64    `json:"number"`
+	Kind    string    `json:"kind"`
+	Time    time.Time `json:"time,omitzero"` // that was asked for
+	Amount  string    `json:"amount"`
+	Asset   string    `json:"asset"`
+	Waiting bool      `json:"waiting,omitempty"` // it counts such rows, so it is not the balance at Number
+}
+
+func (b balanceRow) remark() string {
+	if b.Waiting {
+		return "waiting: it counts the rows that are marked so"
+	}
+	return ""
 }
 
 func (b balanceRow) when() string {
@@ -35,21 +43,27 @@ func (b balanceRow) when() string {
 func (b balanceRow) record() []string {
 	record := make([]string, len(csvColumns))
 	copy(record, []string{strconv.FormatUint(b.Number, 10), b.Kind, b.when(), b.Amount, cell(b.Asset)})
+	record[slices.Index(csvColumns, "reason")] = b.remark()
 	return record
 }
 
 func (b balanceRow) String() string {
-	return fmt.Sprintf("%d  %-10s  %*s  %s %s", b.Number, b.Kind, len(command.TimeLayout), b.when(), b.Amount, command.Printable(b.Asset))
+	text := fmt.Sprintf("%d  %-10s  %*s  %s %s", b.Number, b.Kind, len(command.TimeLayout), b.when(), b.Amount, command.Printable(b.Asset))
+	if b.Waiting {
+		text += "  (" + b.remark() + ")"
+	}
+	return text
 }
 
 // A position is the balances after a transition.
 type position struct {
 	number  uint64
 	amounts map[string]*big.Int
+	waiting bool // it counts rows that the chain does not have yet
 }
 
 func positionOf(number uint64, balances client.Balances) *position {
-	p := &position{number, map[string]*big.Int{}}
+	p := &position{number: number, amounts: map[string]*big.Int{}}
 	for _, b := range balances {
 		p.amounts[b.Asset] = b.Amount.Big()
 	}
@@ -71,7 +85,7 @@ func (p *position) assetsWith(other *position) []string {
 }
 
 func (p *position) add(e *entry) {
-	p.number = max(p.number, e.Number)
+	p.number, p.waiting = max(p.number, e.Number), p.waiting || e.Waiting
 	if sign := signs[e.Kind]; sign != 0 && e.Amount > 0 {
 		amount := new(big.Int).SetUint64(e.Amount)
 		p.amounts[e.Asset] = amount.Add(p.of(e.Asset), amount.Mul(amount, big.NewInt(sign)))
@@ -96,7 +110,7 @@ func (l *ledger) answer(q *query, out func(row) error) error {
 	}
 	balances := func(kind string, at time.Time, end *position) error {
 		for _, asset := range p.opening.assetsWith(p.closing) {
-			if err := out(balanceRow{end.number, kind, at, end.of(asset).String(), asset}); err != nil {
+			if err := out(balanceRow{end.number, kind, at, end.of(asset).String(), asset, end.waiting}); err != nil {
 				return err
 			}
 		}
@@ -160,28 +174,34 @@ func (l *ledger) locate(q *query, head uint64) (first, last uint64, undated bool
 		last, undated, err = l.SignedBefore(l.ctx, l.key, q.to, head)
 	}
 	if !q.from.IsZero() && !undated && err == nil {
-		first, undated, err = l.SignedBefore(l.ctx, l.key, q.from, last)
+		first, undated, err = l.SignedBefore(l.ctx, l.key, q.from, head) // as for the end of the period before
 	}
-	return max(first, q.after), max(last, q.after), undated, err
+	return max(min(first, last), q.after), max(last, q.after), undated, err
 }
 
-// addUp reads the whole statement, and goes by each row's own time.
+// addUp reads the whole statement, and goes by each row's date.
 func (l *ledger) addUp(q *query) (*period, error) {
 	p, whole := &period{opening: positionOf(0, nil), closing: positionOf(0, nil)}, true
+	var entries []entry
 	err := l.writeStatement(0, math.MaxUint64, func(e entry) error {
+		entries = append(entries, e)
+		return nil
+	})
+	entries = pairSweeps(entries)
+	for i, date := range datesOf(entries) {
+		e := entries[i]
 		switch {
 		case e.Kind == kindGap:
 			whole, p.gathered = false, append(p.gathered, e)
-		case !q.to.IsZero() && !e.Time.Before(q.to):
-			return nil
-		case e.Time.Before(q.from), e.Number <= q.after && !e.Waiting:
+		case !q.to.IsZero() && !date.Before(q.to):
+			continue
+		case date.Before(q.from), e.Number <= q.after && !e.Waiting:
 			p.opening.add(&e)
 		default:
 			p.gathered = append(p.gathered, e)
 		}
 		p.closing.add(&e)
-		return nil
-	})
+	}
 	if !whole && err == nil {
 		l.warn("The statement has a gap, so its balances are left out.")
 		p.opening, p.closing = positionOf(0, nil), positionOf(0, nil)
@@ -211,6 +231,6 @@ func (l *ledger) walletsPeriod(wallet client.Address, first, last uint64) (*peri
 		}
 		p.closing = now
 	}
-	p.closing = &position{last, p.closing.amounts}
+	p.closing = &position{number: last, amounts: p.closing.amounts}
 	return p, nil
 }

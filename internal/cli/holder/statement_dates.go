@@ -1,0 +1,67 @@
+package holder
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/clientcore/dating"
+)
+
+// datesOf returns the time by which each entry of a whole statement belongs to a period.
+// Each account has its teller's clock, and the chain has its writers'. An earlier release's entries keep their senders' times.
+func datesOf(entries []entry) []time.Time {
+	dates, byClock := make([]time.Time, len(entries)), map[client.Hash][]int{}
+	for i, e := range entries {
+		dates[i] = e.Time
+		if !e.undated && e.Kind != kindGap {
+			byClock[e.Treasury] = append(byClock[e.Treasury], i)
+		}
+	}
+	for _, places := range byClock {
+		slices.SortStableFunc(places, func(a, b int) int { return cmp.Compare(entries[a].advice, entries[b].advice) })
+		times := make([]time.Time, len(places))
+		for i, place := range places {
+			times[i] = dates[place]
+		}
+		for i, date := range dating.InOrder(times) {
+			dates[places[i]] = date
+		}
+	}
+	return dates
+}
+
+// pairSweeps has money leave a wallet's own balance no later than a sweep puts it into its account.
+// The chain takes it out only in its next transition, so a period that ends in between would have it twice.
+func pairSweeps(entries []entry) (paired []entry) {
+	withAmount := func(e entry, amount uint64) entry {
+		e.Note = new(*e.Note)
+		e.Amount = amount
+		return e
+	}
+	shares := map[int]entry{} // by their sweeps' places
+	for at, swept := range entries {
+		if swept.Kind != kindRaised || swept.advice == 0 {
+			continue
+		}
+		i := slices.IndexFunc(entries, func(e entry) bool {
+			isBookedFirst := e.Number <= swept.Number && (swept.Waiting || !e.Waiting)
+			return e.Kind == kindLowered && e.Asset == swept.Asset && e.Amount > 0 && isBookedFirst && e.Time.After(swept.Time)
+		})
+		if i >= 0 {
+			share := withAmount(entries[i], min(entries[i].Amount, swept.Amount))
+			share.Time, share.undated = swept.Time, true
+			shares[at], entries[i] = share, withAmount(entries[i], entries[i].Amount-share.Amount)
+		}
+	}
+	for at, e := range entries {
+		if share, has := shares[at]; has {
+			paired = append(paired, share)
+		}
+		if e.Kind != kindLowered || e.Amount > 0 {
+			paired = append(paired, e)
+		}
+	}
+	return paired
+}

@@ -1,0 +1,25 @@
+# Which period a row belongs to, under a wrong clock
+
+A desk's period is a row of its transitions, found by a search that took their times to ascend. One payment under a fast clock made two searches disagree, and 200 rows were in no day.
+A day's end must be the same place whenever it is asked for.
+
+| Option | What goes wrong |
+| --- | --- |
+| The first transition past midnight, or a writer whose dates never go back | After one moment a year ahead, every statement is empty for a year. |
+| The last transition before midnight | One slow moment pulls all of today into a day that was exported already. |
+| Each row by its own time | A fast row is missing from every closing balance until its date. A desk must read its whole chain. |
+| Disbelieve what is later than the reader's clock | The answer changes once that date comes, and a month is exported twice. |
+| The operators' clocks | Needs a new field in the protocol, and mends no chain that exists. |
+| **The shorter stretch is the wrong one** | Chosen. |
+
+Rows after a drop keep the highest date until they have lasted as long as the stretch ahead of them. Then all of them move to the time of the row that decided it, and not to their own times.
+So a right clock never moves a row into a period that has ended. `internal/clientcore/dating` has the rule, for desks and for wallets' accounts.
+
+## What cannot be fixed
+
+A clock that is set back before the day's first row writes a chain that a right clock could have written yesterday. No reader can tell the two apart, so those rows count as yesterday's.
+The same goes for a slow stretch that outlasts all that it falls behind. They are in that period when it is exported again.
+
+## What is not fixed
+
+The search applies the rule to 8,192 transitions on each side of the place that it finds. A wrong stretch that is longer can still mislead it. Reading the whole chain would end that, at millions of transitions a day.
