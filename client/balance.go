@@ -21,6 +21,8 @@ type State struct {
 	Dues     []Due     `json:"-"` // on their way from desks that have yet to sweep, and not in Balances
 	// MayBeOld says that advices may be missing, as when the mailbox is full, and that the teller has not confirmed the Balances.
 	MayBeOld bool `json:"may_be_old,omitempty"`
+	// Unlisted says that the Balances leave out money in a treasury whose tellers the network file does not list. Anyone can found one.
+	Unlisted bool `json:"unlisted,omitempty"`
 }
 
 // A Holding is a wallet's account in one treasury.
@@ -39,13 +41,15 @@ func (c *Client) Balance(ctx context.Context, key Key) (State, error) {
 	if err != nil {
 		return State{}, err
 	}
+	unlisted := false
 	if e.Account == (Hash{}) && c.mayMissAccounts(isNothing(e.Balances)) {
-		if err := c.checkAccountsListed(ctx, key); err != nil {
+		unlisted, err = c.checkAccountsListed(ctx, key)
+		if err != nil {
 			return State{}, err
 		}
 	}
 	if e.Account != (Hash{}) || len(c.treasuries()) == 0 {
-		return State{Number: e.Number, Balances: e.Balances}, nil
+		return State{Number: e.Number, Balances: e.Balances, Unlisted: unlisted}, nil
 	}
 	w := wallet{client: c, key: key, seals: lazyOpener(c.net, key), purse: newPurse()}
 	state, g, err := w.survey(ctx, skimBytes, e.Number)

@@ -158,8 +158,10 @@ func (w *wallet) survey(ctx context.Context, limit int, atLeast uint64) (State, 
 	if err != nil || len(g.silent) > 0 || !isNothing(state.Balances) || w.copy().desk {
 		return state, g, err
 	}
-	if c := w.client; c.mayMissAccounts(true) || w.hearsStrangers.Load() && len(state.Dues) == 0 {
-		err = c.checkNoAccount(ctx, w.key, c.isUnlisted, false)
+	if c := w.client; c.mayMissAccounts(true) {
+		state.Unlisted, err = c.checkAccountsListed(ctx, w.key)
+	} else if w.hearsStrangers.Load() && len(state.Dues) == 0 {
+		state.Unlisted, err = c.hasSignOfAccount(ctx, w.key, c.isUnlisted)
 	}
 	return state, g, err
 }

@@ -223,7 +223,10 @@ func (w *Writer) surveySince(ctx context.Context, asked time.Time) (silent []Has
 	w.wallet.reading.Lock()
 	defer w.wallet.reading.Unlock()
 	return w.sourcing.survey.since(asked, func() ([]Hash, error) {
-		_, g, err := w.wallet.survey(ctx, skimBytes, 0)
+		state, g, err := w.wallet.survey(ctx, skimBytes, 0)
+		if err == nil && state.Unlisted {
+			err = invalid(fmt.Errorf("this wallet has money only in a treasury that the network file does not list: %w", errOldNetworkFile))
+		}
 		return g.silent, err
 	})
 }

@@ -39,6 +39,7 @@ type deviceAnswer struct {
 	NoteID          client.NoteID
 	Number, USD     uint64
 	MayBeOld        bool
+	Unlisted        bool
 	Parts           []client.Part
 	Credited        []uint64
 	Fates           []client.Fate

@@ -16,8 +16,10 @@ import (
 // call that wallet empty, or close a payment's id as an overdraft. Nor may it consume a trusted treasury's advice
 // as a forgery, which would lose its memo. So the wallet stops, and asks for the new file.
 
+var errOldNetworkFile = errors.New("get the new network file from your operator")
+
 func errUnlisted(treasury Hash) error {
-	return invalid(fmt.Errorf("the treasury %v keeps this wallet's money at tellers, which the network file does not list: get the new network file from your operator", treasury))
+	return invalid(fmt.Errorf("the treasury %v keeps this wallet's money at tellers, which the network file does not list: %w", treasury, errOldNetworkFile))
 }
 
 func (c *Client) lacksTellers(treasury Hash) bool {
@@ -29,7 +31,7 @@ func (c *Client) isUnlisted(treasury Hash) bool {
 }
 
 // predates reports whether the network file seems older than a treasury's tellers. One that trusts only others may have
-// made its choice, so that stops only a wallet which has nothing else.
+// made its choice, and anyone can found a treasury. So that only marks the balance, and keeps the ids, of a wallet which has nothing else.
 func (c *Client) predates(treasury Hash) bool {
 	return len(c.net.Trusted) == 0 && treasury != Hash{} || c.lacksTellers(treasury)
 }
@@ -50,20 +52,42 @@ func checkNoAdvice(notes []Incoming, isUnlisted func(treasury Hash) bool) error 
 	return nil
 }
 
-// checkAccountsListed returns an ErrInvalid if a wallet's mailbox or chain shows an account that the network file predates.
-func (c *Client) checkAccountsListed(ctx context.Context, key Key) error {
-	return c.checkNoAccount(ctx, key, c.predates, false)
+// evidence is what counts as a sign of an account. A sweep advises no wallet that has yet to open its account,
+// so what desks owed under an earlier release can be one too.
+type evidence uint8
+
+const (
+	advices     evidence = iota
+	hiddenDebts          // too, which the key's own balance has stopped showing
+	allDebts             // since none of them can be spent from there
+)
+
+// checkAccountsListed returns an ErrInvalid if a teller has told a wallet of an account that the network file predates.
+// Debts alone only suggest one, since their treasury may have no tellers yet.
+func (c *Client) checkAccountsListed(ctx context.Context, key Key) (suggested bool, _ error) {
+	suggested, err := c.hasSignOfAccount(ctx, key, c.predates)
+	if suggested {
+		err = c.checkNoAccount(ctx, key, c.predates, advices)
+	}
+	return suggested, err
 }
 
-// checkNoAccount does so for any treasuries. A sweep advises no wallet that has yet to open its account, so what desks owed under
-// an earlier release shows one too. That counts at once toSpend, and otherwise once the key's own balance has stopped showing it.
-func (c *Client) checkNoAccount(ctx context.Context, key Key, isUnlisted func(Hash) bool, toSpend bool) (unlisted error) {
+func (c *Client) hasSignOfAccount(ctx context.Context, key Key, isUnlisted func(Hash) bool) (bool, error) {
+	err := c.checkNoAccount(ctx, key, isUnlisted, hiddenDebts)
+	if errors.Is(err, errOldNetworkFile) {
+		return true, nil
+	}
+	return false, err
+}
+
+// checkNoAccount returns an ErrInvalid if a wallet's mailbox or chain shows an account in one of some treasuries.
+func (c *Client) checkNoAccount(ctx context.Context, key Key, isUnlisted func(Hash) bool, counts evidence) (unlisted error) {
 	opener := lazyOpener(c.net, key)
 	last, err := c.skim(ctx, key, 0, func(page *wire.Page) {
 		notes := openAll(opener, notesOf(page, func(n *Note) bool { return n.Stamp != nil && isUnlisted(n.Stamp.Account) }))
 		unlisted = cmp.Or(unlisted, checkNoAdvice(notes, isUnlisted))
 		for i := range notes {
-			if n := &notes[i]; toSpend && n.Kind == KindPlain && n.Amount > 0 && c.lacksTellers(n.Stamp.Account) {
+			if n := &notes[i]; counts == allDebts && n.Kind == KindPlain && n.Amount > 0 && c.lacksTellers(n.Stamp.Account) {
 				unlisted = errUnlisted(n.Stamp.Account)
 			}
 		}
@@ -87,10 +111,13 @@ func (c *Client) checkNoAccount(ctx context.Context, key Key, isUnlisted func(Ha
 			}
 		}
 	}
+	if counts == advices {
+		return nil
+	}
 	if len(register[money.UncreditedKey]) > 0 && len(c.net.Trusted) > 0 && len(c.treasuries()) == 0 {
 		return errUnlisted(c.net.Trusted[0])
 	}
-	if !toSpend && len(register[money.DuesKey]) == 0 {
+	if counts == hiddenDebts && len(register[money.DuesKey]) == 0 {
 		return nil
 	}
 	return c.checkNoDues(ctx, key, head, register, isUnlisted)
@@ -134,7 +161,7 @@ func (w *Writer) checkNoHiddenFunds(batch []Outgoing) error {
 	if own.Of(p.Asset).Cmp64(p.Amount) >= 0 {
 		return nil
 	}
-	unlisted := c.checkNoAccount(w.life, w.key, c.predates, true)
+	unlisted := c.checkNoAccount(w.life, w.key, c.predates, allDebts)
 	if !errors.Is(unlisted, ErrInvalid) {
 		return unlisted
 	}

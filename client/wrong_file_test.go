@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -9,26 +10,17 @@ import (
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-// expectWrongFile has both clients try a payment, and perhaps the balance. Each must ask for the new network file.
-func (w *world) expectWrongFile(wallet client.Key, id string, p client.Payment, balanceToo bool) {
+// expectWrongFile has both clients try a payment, which must ask for the new network file. A balance that is short must say so.
+func (w *world) expectWrongFile(wallet client.Key, id string, p client.Payment, isShort bool) {
 	w.t.Helper()
-	ctx, device, calls := w.t.Context(), w.open(w.client, wallet, client.WriterOptions{}), []string{"pay"}
-	errs := []error{result(device.Pay(ctx, id, p)).Err}
-	if balanceToo {
-		_, balance := w.client.Balance(ctx, wallet)
-		_, collected := device.Collect(ctx)
-		errs, calls = append(errs, balance, collected), append(calls, "balance")
+	ctx, device, phone := w.t.Context(), w.open(w.client, wallet, client.WriterOptions{}), w.newDevice()
+	expect(w.t, result(device.Pay(ctx, id, p)), client.Refused, client.ErrInvalid)
+	if answer := phone.ask("pay", wallet, id, p); !strings.Contains(answer.Rejected, "network file") {
+		w.t.Errorf("TypeScript says %+v", answer)
 	}
-	for i, err := range errs {
-		if !errors.Is(err, client.ErrInvalid) {
-			w.t.Errorf("Go's call %d says %v", i, err)
-		}
-	}
-	phone := w.newDevice()
-	for _, call := range calls {
-		if answer := phone.ask(call, wallet, id, p); !strings.Contains(answer.Rejected, "network file") {
-			w.t.Errorf("TypeScript's %s says %+v", call, answer)
-		}
+	marks := []bool{try.Value(w.client.Balance(ctx, wallet)).Unlisted, try.Value(device.Collect(ctx)).Unlisted, phone.call("balance", wallet, "", p).Unlisted}
+	if isShort && slices.Contains(marks, false) {
+		w.t.Errorf("Balance, Collect and TypeScript mark it as %v", marks)
 	}
 }
 
@@ -36,7 +28,10 @@ func TestAnOldNetworkFileHidesNoSweptMoney(t *testing.T) {
 	tr := newBareTreasury(newWorld(t, withWeb), 1)
 	wallet, rent, old := tr.earlierWallet(tr.desks[0]), usd(tr.desks[0], 50), tr.distrustful(tr.Network.Trusted...)
 	tr.addTellers()
-	tr.expectAccount(wallet, 100, tr.desks[0])
+	tr.eventually("the sweep", func() bool { // which advises nobody
+		tr.receive(tr.desks[0], 0)
+		return try.Value(tr.client.Balance(t.Context(), tr.home(wallet))).Balances.Of("USD").Equals64(100)
+	})
 	old.expectWrongFile(wallet, "rent", rent, false)
 	old.pay(wallet, usd(tr.bank, 5)) // which takes the shares out of the key's own balance
 	old.expectWrongFile(wallet, "rent", rent, true)

@@ -41,6 +41,8 @@ export interface Holdings {
   abandoned?: Holdings["onItsWay"];
   /** Is set if advices may be missing, as when the mailbox is full, and the teller has not confirmed the balances. */
   mayBeOld?: true;
+  /** Is set if the balances leave out money in a treasury whose tellers the network does not list. Anyone can found one. */
+  unlisted?: true;
 }
 
 /** The chain's head, and the waiting notes that bear on the balance. */
@@ -85,7 +87,8 @@ export class Accounts {
     const { number, bound } = look.head;
     if (bound || this.pool.login.key.forDesk) return { number, balances: look.head.balances, accounts: [], onItsWay: [] };
     const hasNothing = [...look.head.balances.values()].every((amount) => amount === 0n);
-    if (mayMissAccounts(this.pool.login.network, hasNothing)) checkListed(!(await this.hasUnlisted(false)));
+    let unlisted = mayMissAccounts(this.pool.login.network, hasNothing) && (await this.#hasUnlisted("hidden debts"));
+    if (unlisted) checkListed(!(await this.#hasUnlisted("advices"))); // debts alone may be of a treasury that has no tellers yet
     const { books, edits, gone, silent, mayBeOld } = await this.#statedAt(look, heldBack);
     const views = this.pool.login.network.trustedAccounts.map((treasury) => ({ treasury, ...books.view(hexToBytes(treasury)) }));
     const accounts = views
@@ -98,15 +101,24 @@ export class Accounts {
     const abandoned = dues.filter(({ desk }) => gone?.includes(desk));
     const onItsWay = dues.filter((due) => !abandoned.includes(due));
     const isEmpty = silent.length + dues.length === 0 && [...balances.values()].every((amount) => amount === 0n);
-    if (isEmpty && this.tellers.hearsStrangers) checkListed(!(await this.hasUnlisted(false, isUnlisted)));
-    return { number, balances, accounts, onItsWay, ...(abandoned.length > 0 && { abandoned }), ...(mayBeOld && { mayBeOld }) };
+    if (isEmpty && this.tellers.hearsStrangers) unlisted ||= await this.#hasUnlisted("hidden debts", isUnlisted);
+    return {
+      number,
+      balances,
+      accounts,
+      onItsWay,
+      ...(abandoned.length > 0 && { abandoned }),
+      ...(mayBeOld && { mayBeOld }),
+      ...(unlisted && { unlisted }),
+    };
   }
 
   /**
    * Reports whether the mailbox or the chain shows an account in a treasury whose tellers the network file lacks. A sweep advises no wallet that has yet to open its
-   * account, so what desks owed under an earlier release shows one too. That counts at once `toSpend`, and otherwise once the key's own balance has stopped showing it.
+   * account, so what desks owed under an earlier release can show one too. A debt is hidden once the key's own balance has stopped showing it.
    */
-  async hasUnlisted(toSpend: boolean, lacks = predates): Promise<boolean> {
+  async #hasUnlisted(counts: "advices" | "hidden debts" | "all debts", lacks = predates): Promise<boolean> {
+    const toSpend = counts === "all debts";
     const { network } = this.pool.login;
     const isUnlisted = (treasury: Uint8Array) => lacks(network, bytesToHex(treasury));
     const isOwed = ({ plain, stamp }: Waiting) =>
@@ -117,6 +129,7 @@ export class Accounts {
     const { books, edits } = await this.#booksAt({ head, waiting: [], whole: false });
     const viewed = recorded.keys("W").map((name) => hexToBytes(name).subarray(1));
     if (viewed.some((treasury) => isUnlisted(treasury) && books.view(treasury).balances.size > 0)) return true;
+    if (counts === "advices") return false;
     if (hasTellers(network)) return false; // then the balance lists the dues, and the other money must stay usable
     if (network.trustedAccounts.length > 0 && recorded.get(recordName("Ou")).length > 0) return true;
     const desks = await Promise.all(duesIn(toSpend ? edits : recorded).map(({ desk }) => standingsAt(this.pool)(desk)));
@@ -127,9 +140,10 @@ export class Accounts {
   async hidesFundsFor({ asset, amount }: Order, head: Head): Promise<boolean> {
     const { books } = await this.#booksAt({ head, waiting: [], whole: false });
     if ((books.balances.get(asset) ?? 0n) >= amount) return false;
-    if (!hasTellers(this.pool.login.network)) return this.hasUnlisted(true);
+    if (!hasTellers(this.pool.login.network)) return this.#hasUnlisted("all debts");
     await this.tellers.waiting(true);
-    return this.tellers.hearsStrangers && !(await unlessRejected(this.holdings()));
+    if (!this.tellers.hearsStrangers) return false;
+    return (await unlessRejected(this.holdings()))?.unlisted === true;
   }
 
   /**

@@ -39,6 +39,9 @@ is new, this opens it, and from then on no payer can recall what it paid.`,
 		if len(state.Accounts) > 0 {
 			lines[0] = fmt.Sprintf("After transition %d, and the advices since:", state.Number)
 		}
+		if state.Unlisted {
+			command.Progress(cmd, "This leaves out money in a treasury whose tellers the network file does not list. If you trust that one, get the new network file from your operator.")
+		}
 		if state.MayBeOld {
 			lines[0] = "The last known balance, which may be old:"
 			command.Progress(cmd, "The wallet's teller has not confirmed this, and cannot while the mailbox is full. 'noterelay receive' makes room.")
