@@ -10,8 +10,8 @@
 | `12,500` USD was read as thousands. | It is refused, for any asset with decimals. |
 | The reasons why a direct note was not credited were wrong. | They are reworded. |
 | The first screen had no word of a link. | It has. |
-
-**Tests.** `TestThePageTellsTheTruthAboutLinks`, and `ts/test/money.test.ts`.
+| With another treasury's network file it called a wallet empty. The model that fixed the libraries pointed this out. | It says that it cannot show the money. |
+**Tests.** `TestThePageTellsTheTruthAboutLinks`, `TestThePageOfAnotherTreasuryCallsNoWalletEmpty`, and `ts/test/money.test.ts`.
 
 **Cost.** `1,000` must be written `1000` or `1,000.00`.
 

@@ -49,7 +49,7 @@ function readForm(session: Session): Required<Payment> {
 }
 
 function checkFunds({ balances, inbox }: Session, { asset, amount }: Payment): void {
-  if (!balances.current || !balances.value || balances.value.mayBeOld) return;
+  if (!balances.current || !balances.value || balances.value.mayBeOld || balances.value.unlisted) return;
   const total = (amounts: bigint[]) => amounts.reduce((sum, part) => sum + part, 0n);
   const ofAsset = <T extends { asset: string }>(all: T[] = []) => all.filter((each) => each.asset === asset);
   const held = balances.value.balances.get(asset) ?? 0n;

@@ -14,7 +14,7 @@ import { describe, effectOf, isSettling, signed, stateOf, type Entry } from "./a
 import { formatMoney } from "./money.js";
 import { nameOf } from "./names.js";
 import type { Reading } from "./reading.js";
-import { counted, outlookOf, when, whyFailed } from "./words.js";
+import { counted, obstacles, outlookOf, when, whyFailed } from "./words.js";
 
 /** The first of the waiting notes. */
 export interface Inbox {
@@ -52,19 +52,23 @@ function age({ current, value, at, error }: Reading<unknown>): string {
 export function showBalances(reading: Reading<Holdings>): void {
   const { value, current, error } = reading;
   const amounts = [...(value?.balances ?? [])].map(([asset, amount]) => formatMoney(amount, asset));
-  const instead = value
-    ? value.accounts.some(({ changes }) => changes > 1n)
-      ? "Nothing left"
-      : "Nothing yet"
-    : error
-      ? "Balance unavailable"
-      : "…";
+  const instead =
+    value && !value.unlisted
+      ? value.accounts.some(({ changes }) => changes > 1n)
+        ? "Nothing left"
+        : "Nothing yet"
+      : error || value
+        ? "Balance unavailable"
+        : "…";
   const lines = (amounts.length > 0 ? amounts : [instead]).map((textContent) => make("li", { textContent }));
   show("#balances", lines);
   show("#on-its-way", onItsWay(value?.onItsWay ?? [], value?.abandoned ?? []));
   const old = !current || value?.mayBeOld === true;
   say("#balance-title", value && old ? "Last known balance" : "Balance");
-  say("#balance-age", current && old ? "Your teller has not confirmed it. If notes wait, press Collect to make room." : age(reading));
+  const doubt = value?.unlisted
+    ? obstacles.unlisted_treasury
+    : old && "Your teller has not confirmed it. If notes wait, press Collect to make room.";
+  say("#balance-age", (current && doubt) || age(reading));
   find(".purse").classList.toggle("old", old);
 }
 
