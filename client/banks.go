@@ -5,10 +5,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+
+	"noterelay.example/noterelay/internal/money"
 )
 
 // Money enters and leaves a treasury at the banks that its roster names. A desk reads the roster after it has fetched money from
-// outside, and before it judges that. A teller cannot afford to for each order. So whoever changes the banks then sends it a note,
+// outside, before it judges that, and before it pays a bank.
+// A teller cannot afford to for each order. So whoever changes the banks then sends it a note,
 // which it fetches no later than the orders that follow, and it reads the roster for that.
 
 // isDeposit reports a note by which one of an account's banks brings money in. A bank's own balance
@@ -47,6 +50,16 @@ func (w *Writer) meetBanks(ctx context.Context, notes []Incoming, silent *silenc
 	for _, note := range unsure {
 		note.postponeOn(err)
 	}
+}
+
+// lacksRosterFor reports payments to a bank, until the roster has been read for them.
+func (d *draft) lacksRosterFor(payments []money.Payment) (money.Need, bool) {
+	need := money.Need{Question: money.RosterRead}
+	if d.opaque || !slices.ContainsFunc(payments, func(p money.Payment) bool { return p.Amount > 0 && d.account.IsBank(p.To) }) {
+		return need, false
+	}
+	_, read := d.facts.Answers[need]
+	return need, !read
 }
 
 // announces reports that note, which an auditor may send too, or the recall of a desk that may just have left.

@@ -81,8 +81,9 @@ func TestARefusedBatchLeavesNothingToReturn(t *testing.T) {
 
 func TestABatchPaysOnceAcrossRestartsAndTakeovers(t *testing.T) {
 	w, ctx := newWorld(t), t.Context()
-	desk, ann, state := w.fundedDesk(100), soleBank, t.TempDir()
+	desk, ann, state := w.fundedDesk(100), client.GenerateKey(), t.TempDir()
 	payments := []client.Payment{usd(ann, 1), usd(ann, 2), usd(ann, 3)}
+	w.list(desk, ann) // a payment to a bank is not signed in an outage
 
 	// The first process dies with the batch signed, stored and unanswered.
 	doomed := w.writer(w.connect(hasty), desk, client.WriterOptions{State: state})

@@ -44,6 +44,10 @@ func (w *Writer) answer(ctx context.Context, need money.Need) (money.Answer, err
 	if need.Question == money.Archived {
 		return money.Answer{}, w.lookUp(ctx, layout.RecordPrefix+need.Key)
 	}
+	if need.Question == money.RosterRead {
+		_, err := w.refreshAccount(ctx, w.account.Load())
+		return money.Answer{}, err
+	}
 	if need.Question == money.UsedAsWallet {
 		used, err := w.client.wasUsedAsWallet(ctx, w.key, need.Desk)
 		return money.Answer{Yes: used}, err

@@ -42,7 +42,12 @@ func (d *draft) pay(batch []Outgoing) (money.Verdict, error) {
 		return refused, err
 	}
 	d.listOutputs(false)
-	verdict := d.step(func() money.Verdict { return d.payBy(d.Draft, payments...) })
+	verdict := d.step(func() money.Verdict {
+		if need, lacks := d.lacksRosterFor(payments); lacks {
+			return money.Verdict{Outcome: money.Waits, Need: need}
+		}
+		return d.payBy(d.Draft, payments...)
+	})
 	if verdict.Outcome == money.Refused {
 		return verdict, d.whyRefused(payments, verdict.Reason)
 	}

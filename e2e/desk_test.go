@@ -64,7 +64,7 @@ func TestCommandsGoThroughADeskAndAStandbyPaysNothingTwice(t *testing.T) {
 	paid := n.transfer("pay", key, n.wallet, 30, "--id", "a") // with another --state than the desk's
 	n.startTransfer("pay", key, n.wallet, 31, "--id", "a").wait().exits(2, "different payment")
 	n.startTransfer("pay", key, n.wallet, 71).wait().exits(3, "too low")
-	eventually(t, "the teller has it", func() bool { return n.fate(key, "a") == "unclaimed" })
+	eventually(t, "the teller has it", func() bool { return n.fate(key, "a") == "arrived" })
 	rows, err := csv.NewReader(strings.NewReader(n.client("statement", "--key", key, "--json=false", "--csv").exits(0).stdout)).ReadAll()
 	try.OK(t, err)
 	equal(t, "rows", len(rows), 3)

@@ -7,3 +7,6 @@
 | The economy's "wrong close" | A desk that joined late may be the heir to which an earlier release's note bounces. That is an opening position, as closing.md says. Seeds 98 and 242 reached it once recalls went otherwise. | Only such an heir may have one, and it must still stand still. |
 | `TestRecallSaysWhyNothingMoves`, `TestTheWalletPageTakesBackWhatNobodyHasCollected` | They waited for a payment by the payee's `inbox`, which now claims it. | They wait by the payer's `fate`, and check the same. |
 | `TestAFormerBankIsNotCreditedOrPaidButCanReturnAPayout` | It had a removed bank's return credited at once. | The return waits in suspense. A part is settled to the wallet, and the rest dismissed. |
+| The economy's "wrongly recalled" | Another treasury's desk may turn a credit down though its inquiry opened the account first. | Only if that account has had no order, and has not gone to suspense. |
+| `TestCommandsGoThroughADeskAndAStandbyPaysNothingTwice` | It waited for `unclaimed` at a wallet that had run `send`. | It waits for `arrived`. |
+| `TestABatchPaysOnceAcrossRestartsAndTakeovers` | It needs a batch that is signed in an outage, and a payment to a bank now waits for the roster. | The same, with a listed key as payee. |
