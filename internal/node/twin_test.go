@@ -31,6 +31,9 @@ func TestAnOnlyNodeEndsOnceAnotherMachineHasReplacedIt(t *testing.T) {
 	if !errors.Is(old.Err(), cluster.ErrReplaced) {
 		t.Fatalf("it ended with %v", old.Err())
 	}
+	if err := cluster.CheckReplaced(old.Data); !errors.Is(err, cluster.ErrReplaced) {
+		t.Errorf("its disk does not keep it down: %v", err)
+	}
 	as[*wire.Receipts](r, replacement.open().send(r.note(p.keys[0], 8)))
 	replacement.Stop()
 	old.Start() // as the rig wants no node to end in an error

@@ -82,7 +82,7 @@ func RunNode(cmd *cobra.Command, path string, adjust func(*node.Config)) error {
 	if err := checkSettings(path, config); err != nil {
 		return err
 	}
-	if err := cluster.CheckRetired(config.Data); errors.Is(err, cluster.ErrRetired) {
+	if err := errors.Join(cluster.CheckRetired(config.Data), cluster.CheckReplaced(config.Data)); staysDown(err) {
 		return command.BadInput(err)
 	} else if err != nil {
 		return err
@@ -111,13 +111,17 @@ func RunNode(cmd *cobra.Command, path string, adjust func(*node.Config)) error {
 		return fmt.Errorf("%w\nThis node may be running already. If another program or node has the port, choose a free one in %s", err, path)
 	} else if errors.Is(err, host.ErrOthersDisk) {
 		return command.BadInput(files.BlameSetting(path, "data", err))
-	} else if errors.Is(err, cluster.ErrReplaced) || errors.Is(err, cluster.ErrRetired) {
+	} else if staysDown(err) {
 		return command.BadInput(err) // which the unit does not restart
 	} else if err != nil && !errors.Is(err, cmd.Context().Err()) {
 		return err
 	}
 	config.Log.Info("stopped")
 	return nil
+}
+
+func staysDown(err error) bool {
+	return errors.Is(err, cluster.ErrReplaced) || errors.Is(err, cluster.ErrRetired)
 }
 
 // holdPIDFile holds the pid file that a configuration names, if it does.

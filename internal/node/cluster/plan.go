@@ -71,7 +71,7 @@ func (c *Cluster) Run(ctx context.Context) error {
 			return nil
 		}
 		if c.standing.replaced {
-			return ErrReplaced
+			return c.endReplaced()
 		}
 		if err := spread(news); err != nil {
 			return err

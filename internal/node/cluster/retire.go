@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,13 +75,18 @@ func (c Config) wasRetiring() bool {
 // CheckRetired returns ErrRetired if no node may start on a data folder.
 func CheckRetired(data string) error {
 	path := filepath.Join(data, retiredFile)
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+	return ifMarked(path, fmt.Errorf("%w: keep it stopped, and disable its service. "+
+		"If it is still needed, and no other machine has been given that index, delete %s and %s, and start it again",
+		ErrRetired, path, filepath.Join(data, retiringFile)))
+}
+
+// ifMarked returns why if a file exists.
+func ifMarked(path string, why error) error {
+	_, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
-		return err
 	}
-	return fmt.Errorf("%w: keep it stopped, and disable its service. "+
-		"If it is still needed, and no other machine has been given that index, delete %s and start it again", ErrRetired, path)
+	return cmp.Or(err, why)
 }
 
 // saveRetirement makes the end of a retirement durable. Only then may the card tell of it, since the siblings then forget the node.

@@ -3,6 +3,8 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"os"
+	"regexp"
 	"testing"
 	"time"
 
@@ -67,6 +69,19 @@ func TestAnEmptyNodeRetiresOnlyOnceItsSiblingSaysThatItVotes(t *testing.T) {
 	r.expectRetired("before it has saved that", false)
 	try.OK(t, r.saveRetirement())
 	r.expectRetired("once its sibling votes", true)
+}
+
+func TestTheAdviceForARetiredNodeEndsItsRetirement(t *testing.T) {
+	r := newRetiree(t, 1)
+	try.OK(t, r.saveRetiring())
+	r.planFor(placement.DefaultGrace / 4)
+	try.OK(t, r.saveRetirement())
+	for _, file := range regexp.MustCompile(regexp.QuoteMeta(r.Data)+`/\w+`).FindAllString(CheckRetired(r.Data).Error(), -1) {
+		try.OK(t, os.Remove(file))
+	}
+	if err := CheckRetired(r.Data); err != nil || r.wasRetiring() {
+		t.Errorf("without the files that it names, the node still retires: %v", err)
+	}
 }
 
 func TestARetiringNodeLeavesNoShardToASiblingWhoseCardSaysRetired(t *testing.T) {

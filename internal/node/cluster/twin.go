@@ -3,10 +3,12 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"github.com/hashicorp/memberlist"
 
+	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol"
@@ -45,6 +47,19 @@ func (g *siblings) yieldToTwin() error {
 
 // ErrReplaced ends a node whose twin gossip has not shown. It could not wait for that twin at a start, so it must not be started again unasked.
 var ErrReplaced = errors.New("another machine has replaced this node: keep this one stopped, or stop the other first")
+
+// replacedFile keeps such a node down, since Kubernetes restarts a program however it ends.
+const replacedFile = "replaced"
+
+func (c Config) endReplaced() error {
+	return errors.Join(ErrReplaced, files.Replace(filepath.Join(c.Data, replacedFile), nil, 0o600))
+}
+
+// CheckReplaced returns ErrReplaced if the last node on a data folder ended with that.
+func CheckReplaced(data string) error {
+	path := filepath.Join(data, replacedFile)
+	return ifMarked(path, fmt.Errorf("%w. Once the other is stopped for good, delete %s and start this one again", ErrReplaced, path))
+}
 
 // provenAfter is how long the peers have to tell a node that has reached them that its disk is old, or that a sibling votes.
 const provenAfter = 3 * time.Second
