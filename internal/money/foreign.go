@@ -47,6 +47,23 @@ func (d *Draft) markForeign(desk format.Address) Verdict {
 	return Verdict{}
 }
 
+// meetForeign follows a note by which a key has turned a credit down, or a bounce off it. Its stamp may show another treasury's desk.
+// No report comes of one that consumed its earlier payments before it upgraded, and only it knows whether it credited them.
+func (d *Draft) meetForeign(note *Note) {
+	a := d.account(slip.WalletOf(note.From))
+	switch {
+	case !a.Funded || !d.facts.isForeign(note.Stamp.Account):
+	case a.Holder == nil && a.Desk == 0:
+		for _, b := range a.final() {
+			d.addDisputes(DisputedKey(SuspenseKey(a.wallet, b.Asset)), dispute{note.From, b.Amount})
+		}
+		a.Desk = foreignDesk
+		d.keepSwept(a)
+	case a.Holder != nil && note.Bounce != nil: // it has left, and can no longer give the account up
+		d.suspendAccount(note.From, slip.PayeeIsDesk)
+	}
+}
+
 // markElder follows a desk's own sweep. If its join was in doubt at the upgrade, a colleague may have swept a debt to it that is void after all.
 func (d *Draft) markElder(desk format.Address) {
 	if !d.facts.keeps(slip.WalletOf(desk)) {

@@ -27,6 +27,7 @@ func (d *Draft) recall(note *Note, r *slip.Recall) Verdict {
 	case !d.facts.keeps(slip.WalletOf(r.Payee)):
 		return because(Read, slip.Misrouted)
 	case note.From == r.Payee:
+		defer d.meetForeign(note)
 		return d.undoCredit(note, r, nil)
 	case !d.facts.isColleague(note.Stamp):
 		return because(Read, slip.Untrusted)

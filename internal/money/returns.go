@@ -172,6 +172,7 @@ func (d *Draft) bounced(note *Note) Verdict {
 	case *slip.Return:
 		return d.sendToHeir(note, s)
 	case *slip.Advice: // a desk that has left cannot turn the credit down itself
+		defer d.meetForeign(note)
 		if s.Event == slip.Credited && !s.Open && d.facts.keeps(slip.WalletOf(note.From)) {
 			return d.undoCredit(note, &slip.Recall{Payer: s.Party, Payee: note.From, Ref: s.Ref}, nil)
 		}

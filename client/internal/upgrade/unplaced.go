@@ -56,7 +56,7 @@ func EntryAt(get func(key string) []byte, account *format.Account, key string) (
 	digest := sha256.Sum256(slices.Concat([]byte(key), get(key), get(settlementsKey(key))))
 	e.ID, e.Why = hex.EncodeToString(digest[:8]), explanations[e.Cause]
 	if by != nil {
-		e.Why += fmt.Sprintf(" Removed keys have returned %v of it: %v.", disputed, by)
+		e.Why += fmt.Sprintf(" These keys put %v of it in dispute: %v.", disputed, by)
 	}
 	return e, nil
 }

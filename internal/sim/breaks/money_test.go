@@ -12,7 +12,7 @@ func atALimit(name, test, symptom, file, old, replacement string) breakage {
 
 const awaitsItsTicket = "TestAnAwaitGetsOnlyTheRecentOutputWithItsTicket"
 
-var moneyRules = append(tellerRules, retailRules...)
+var moneyRules = append(append(tellerRules, retailRules...), reachRules...)
 
 var tellerRules = []breakage{
 	// Route

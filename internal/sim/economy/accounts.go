@@ -156,6 +156,18 @@ func (j judge) bookedAtTeller() {
 	}
 }
 
+// metDesk follows a key's turning a credit down, or a bounce off it.
+func (j judge) metDesk(a *account) {
+	switch {
+	case !a.funded || a.holder.treasury == nil || j.isColleague(a.holder):
+	case !a.open:
+		a.foreign = true
+		j.suspendSwept(a)
+	case j.arrival.note.Stamp.IsBounce():
+		j.takeAll(a)
+	}
+}
+
 // suspendSwept takes what was swept out of the account of another treasury's desk.
 func (j judge) suspendSwept(a *account) {
 	for _, asset := range assets {
@@ -311,10 +323,15 @@ func (j judge) recall(r *slip.Recall) {
 	a := j.account(j.p, r.Payee)
 	c := a.credits[*r]
 	if r.Payer == r.Payee && from == a.holder && j.arrival.stamp != nil && from.treasury != nil && !j.isColleague(from) && a.open {
-		for _, asset := range slices.Sorted(maps.Keys(a.balances())) {
-			j.move(a, slip.TakenBack, asset, -a.balances()[asset])
-		}
+		j.takeAll(a)
 		return
+	}
+	if *r == (slip.Recall{Payer: from.address, Payee: from.address}) && j.arrival.stamp != nil && j.isColleague(from) {
+		j.paidToOwner(a)
+		return
+	}
+	if from == a.holder && j.arrival.stamp != nil {
+		defer j.metDesk(a)
 	}
 	if r.Payer == r.Payee && j.arrival.stamp != nil && j.isColleague(from) && a.holder.treasury != nil && !j.isColleague(a.holder) {
 		a.foreign = true
@@ -332,6 +349,11 @@ func (j judge) recall(r *slip.Recall) {
 		asker = j.p
 	}
 	turnedDown := from == a.holder && j.arrival.stamp != nil || j.arrival.note.Stamp.IsBounce()
+	if !turnedDown && c != nil && c.Payer != c.by.address && asker.keeps(c.Payer) && j.isColleague(asker) { // a wallet's home asks in place of the desk that passed it on
+		passedOnBy := c.by
+		defer func() { c.by = passedOnBy }()
+		c.by = asker
+	}
 	entitled := c != nil && (j.arrival.stamp != nil || r.Payer == from.address) && c.by == asker
 	allowed := c != nil && !c.undone && !a.open && (turnedDown || j.isDue(c) && entitled && !a.holder.usedAsWallet())
 	if turnedDown && c != nil && !c.undone && a.holder.treasury != nil && !j.isColleague(a.holder) { // it can give no order

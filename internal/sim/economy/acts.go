@@ -75,7 +75,7 @@ func (e *economy) skew() time.Duration {
 
 // receives reports whether a party consumes its notes. The forgers' stay, and bounce.
 func (e *economy) receives(p *party) bool {
-	return !p.closed && p.treasury != e.sham && (p != e.newcomer || p.treasury != nil)
+	return !p.closed && !p.rests && p.treasury != e.sham && (p != e.newcomer || p.treasury != nil)
 }
 
 func (e *economy) someoneReceives() {
@@ -212,7 +212,7 @@ func (e *economy) recall() {
 
 // sweep has a desk sweep some of its debts, or say that it has none.
 func (e *economy) sweep(desk *party, count int) {
-	if desk.treasury == nil || desk.closed || desk.heir != nil || desk.isTeller() {
+	if desk.treasury == nil || desk.rests || desk.closed || desk.heir != nil || desk.isTeller() {
 		return
 	}
 	keys := desk.keysOf(ledger.OwedPrefix)
@@ -282,7 +282,7 @@ func (e *economy) settle() {
 		e.join(e.newcomer, e.home)
 	}
 	for _, p := range e.parties {
-		p.full, p.clock = false, 0
+		p.full, p.rests, p.clock = false, false, 0
 	}
 	e.quiesce()
 	for _, in := range e.orders {

@@ -27,6 +27,8 @@ type Config struct {
 	OnProtocol bool
 	// Retail adds payment requests, refunds and controls.
 	Retail bool
+	// Roles adds keys that become desks or banks, and has the earlier release's keys upgrade one by one.
+	Roles bool
 	// Trace, if set, gets each transition that the rules make.
 	Trace io.Writer
 	// OnBook, if set, sees each note just before a draft books it.
@@ -67,6 +69,7 @@ type party struct {
 	clock     time.Duration // ahead of the true time
 	elder     bool
 	used      bool // it has left its signs of use
+	rests     bool // it consumes and sweeps nothing for now
 	forges    bool
 	recovered bool
 	full      bool
@@ -118,7 +121,7 @@ type economy struct {
 	agent              *party // a lone key that one of home's desks lists
 	newcomer           *party // that home lists, and that joins late
 	forger             *party
-	wallets            []*party
+	wallets, drifters  []*party
 
 	last     *transition // that was committed
 	orders   []*intent
@@ -147,8 +150,14 @@ func Run(config Config) (counts map[string]int, err error) {
 	}
 	e.found()
 	e.leaveEarlierMoney()
+	if config.Roles {
+		e.castRoles()
+	}
 	for range config.Steps {
 		e.act()
+		if config.Roles {
+			e.actInRoles()
+		}
 		if config.Retail {
 			e.actInRetail()
 		}
@@ -157,6 +166,8 @@ func Run(config Config) (counts map[string]int, err error) {
 	e.settle()
 	e.checkSales()
 	e.tendClose() // which ends any close that waits
+	e.tendClose()
+	e.cashOut()
 	e.tendClose()
 	return e.counts, nil
 }

@@ -57,10 +57,12 @@ func report(t *testing.T, total map[string]int, reached []string) {
 	}
 }
 
-func TestTheModelBreaksNoRule(t *testing.T) { report(t, runModel(t, *seeds, false), reached) }
+func TestTheModelBreaksNoRule(t *testing.T) {
+	report(t, runModel(t, *seeds, func(*Config) {}), reached)
+}
 
 func TestRetailBreaksNoRule(t *testing.T) {
-	report(t, runModel(t, max(*seeds/3, 1), true), []string{
+	report(t, runModel(t, max(*seeds/3, 1), func(c *Config) { c.Retail = true }), []string{
 		"transfer sent back: " + slip.AlreadyPaid.String(), "refund paid: ", "refund waits: ", "books closed",
 		"refund refused: " + slip.OverRefund.String(), "refund refused: " + slip.NoSuchSale.String(),
 		"order refused: " + slip.Frozen.String(), "order refused: " + slip.OverPaymentLimit.String(), "order refused: " + slip.OverDailyLimit.String(),
@@ -69,7 +71,7 @@ func TestRetailBreaksNoRule(t *testing.T) {
 }
 
 // runModel reports only the first seed that fails, so that a failure reads the same on any machine.
-func runModel(t *testing.T, seeds uint64, retail bool) map[string]int {
+func runModel(t *testing.T, seeds uint64, choose func(*Config)) map[string]int {
 	const atOnce = 8
 	total := map[string]int{}
 	for from, end := *first, *first+seeds; from < end; from += atOnce {
@@ -78,7 +80,7 @@ func runModel(t *testing.T, seeds uint64, retail bool) map[string]int {
 		var group sync.WaitGroup
 		for i := range min(atOnce, end-from) {
 			c := config(from+i, false)
-			c.Retail = retail
+			choose(&c)
 			group.Go(func() { counts[i], errs[i] = Run(c) })
 		}
 		group.Wait()

@@ -149,8 +149,11 @@ func (j judge) booked() {
 	default:
 		if j.p.isTeller() && !a.note.Stamp.IsBounce() {
 			j.bookedAtTeller()
-		} else if advice, is := s.(*slip.Advice); is && a.from == j.p && a.note.Stamp.IsBounce() && advice.Event == slip.Credited {
-			j.recall(&slip.Recall{Payer: advice.Party, Payee: a.to.address, Ref: advice.Ref})
+		} else if advice, is := s.(*slip.Advice); is && a.from == j.p && a.note.Stamp.IsBounce() {
+			if advice.Event == slip.Credited && !advice.Open {
+				j.recall(&slip.Recall{Payer: advice.Party, Payee: a.to.address, Ref: advice.Ref})
+			}
+			j.metDesk(j.account(j.p, a.to.address))
 		}
 	}
 	j.checkTurnedDown()

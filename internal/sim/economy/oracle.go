@@ -95,6 +95,8 @@ func (o *oracle) committed(p *party, t *transition) {
 		if s.arrival != nil {
 			o.e.counts[describe(s)]++
 			j.booked()
+		} else if s.vacated != nil {
+			j.vacatedAccount()
 		} else if s.verdict.Outcome == money.Paid {
 			j.began()
 		}

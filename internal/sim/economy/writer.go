@@ -25,6 +25,7 @@ type step struct {
 	arrival *arrival
 	batch   []money.Payment
 	settled *slip.Payment // out of suspense
+	vacated *party
 	verdict money.Verdict
 	outputs []*letter
 }
