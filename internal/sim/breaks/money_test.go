@@ -37,7 +37,7 @@ var tellerRules = []breakage{
 	inEconomy("a step that waits leaves its edits", "half a step", "draft.go", "if !verdict.Done() {", "if verdict.Outcome == NoRoom {"),
 
 	// One id
-	inEconomy("a paid order leaves no verdict", "not told", "teller.go", "d.put(key, &pastVerdict{this, reason, entry})\n\tif reason != slip.None {", "if reason != slip.None {\nd.put(key, &pastVerdict{this, reason, entry})"),
+	inEconomy("a paid order leaves no verdict", "an id paid twice", "teller.go", "d.put(key, &pastVerdict{this, reason, entry})\n\tif reason != slip.None {", "if reason != slip.None {\nd.put(key, &pastVerdict{this, reason, entry})"),
 	inEconomy("a repeat in time is paid again", "an id paid twice", "teller.go", "\t\t\treturn d.repeat(a, first, this, advice)\n",
 		"if first.reason != slip.None || first.order != this || d.facts.Now > o.Deadline || a.Balances.Of(o.Asset).Cmp64(o.Amount) < 0 {\nreturn d.repeat(a, first, this, advice)\n}\nkey += string(rune(a.Number))\n"),
 	inEconomy("a refusal leaves no verdict", "not told", "teller.go", "d.put(key, &pastVerdict{this, reason, entry})", "if reason == slip.None {\nd.put(key, &pastVerdict{this, reason, entry})\n}"),
@@ -64,7 +64,7 @@ var tellerRules = []breakage{
 
 	// Undo
 	inEconomy("a return goes to a full mailbox", "a note stops its recipient", "returns.go", "d.facts.Full(to) || ", ""),
-	inEconomy("a held return is sent and kept", "never quiet", "returns.go", "\t\td.set(key, nil)\n", ""),
+	inEconomy("a held return is sent and kept", "return dropped", "returns.go", "\t\td.set(key, nil)\n", ""),
 	inEconomy("a stranger's money turns good at a member", "forgery credited", "returns.go", "case r.Treasury != f.Treasury || r.By != f.Self && !f.inRoster(r.By):", "case f.Account == nil && r.By != f.Self:"),
 	inEconomy("an outsider returns more than it was paid", "forgery credited", "returns.go", "return speaks && d.take(key, amountOf(&r.Payment))", "return speaks && (key[:1] == ledger.PaidOutPrefix || d.take(key, amountOf(&r.Payment)))"),
 	inEconomy("anyone returns a bank's payout", "forgery credited", "returns.go", "speaks := from == r.Payee ||", "speaks := true ||"),
@@ -80,12 +80,12 @@ var tellerRules = []breakage{
 	inEconomy("a bounced return is dropped", "money made or lost", "returns.go", "return d.sendToHeir(note, s)", "return Verdict{}"),
 	inEconomy("money with no heir is dropped", "money made or lost", "returns.go", "case d.facts.Account != nil && r.Treasury == d.facts.Treasury:", "case false:"),
 	inEconomy("an heir does not wait for an estate", "return dropped", "returns.go", "if desk != d.facts.Self {", "if false {"),
-	inEconomy("an estate lacks the payouts", "return dropped", "estate.go", "sum := d.sum(key); !sum.IsZero()", "sum := d.sum(key); false"),
+	inEconomy("an estate lacks the payouts", "money made or lost", "estate.go", "sum := d.sum(key); !sum.IsZero()", "sum := d.sum(key); false"),
 	inEconomy("a stranger leaves an estate", "money made or lost", "estate.go", "if !d.facts.isColleague(stamp) {", "if false {"),
 	inEconomy("a thief's record stops a member", "draft spoilt", "draft.go", "if !d.facts.Recovered {", "if true {"),
 
 	// Recall
-	inEconomy("an open account is recalled from", "false answer", "recall.go", "if a.Holder != nil {", "if a.Holder != nil && false {"),
+	inEconomy("an open account is recalled from", "wrongly recalled", "recall.go", "if a.Holder != nil {", "if a.Holder != nil && false {"),
 	inEconomy("an order does not open the account", "false advice", "teller.go", "a.Holder, a.Latest = &from, max(a.Latest, o.Ref.Time())\n\t\td.enter(a, nil, advice)", "a.Latest = max(a.Latest, o.Ref.Time())\nd.enter(a, &from, advice)"),
 	inEconomy("a credit is recalled twice", "false verdict", "recall.go", "d.put(undoneKey, &back.Reason)", "_ = undoneKey"),
 	inEconomy("a recall waits for no period", "wrongly recalled", "recall.go", "case asker != nil && d.barToRecall(r.Payee, credit) != slip.None:", "case false:"),
@@ -104,7 +104,7 @@ var tellerRules = []breakage{
 	// Sweep
 	inEconomy("another treasury's desk ignores an earlier payment", "stuck", "foreign.go", "!d.facts.isForeign(r.Treasury) ||", "true ||"),
 	inEconomy("a home is not told of another treasury's desk", "stuck", "earlier.go", "d.reportForeign(note, r.Payee)", ""),
-	inEconomy("a foreign desk's unclaimed credits go to suspense too", "wrong account", "foreign.go", "range a.Swept {", "range append(a.Swept[:0:0], a.Balances...) {"),
+	inEconomy("a foreign desk's unclaimed credits go to suspense too", "false verdict", "foreign.go", "range a.Swept {", "range append(a.Swept[:0:0], a.Balances...) {"),
 	atALimit("an heir says whose an earlier debt was", "TestAnHeirCannotSayWhoseAnEarlierDebtWas", "want suspended", "earlier.go", "note.From != r.Payee && !note.Tagged", "false"),
 	atALimit("a member calls any wallet a foreign desk", "TestOnlyTheOperatorsSayThatAKeyIsAForeignDesk", "in suspense", "foreign.go", " || !d.facts.isForeign(d.ask(Need{Question: Heirs, Desk: desk}).Treasury)", ""),
 	inEconomy("a swept debt stays", "money made or lost", "sweep.go", "debt)\n\t\t\t}\n\t\t\td.set(key, nil)\n", "debt)\n}\n"),
