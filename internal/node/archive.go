@@ -73,7 +73,8 @@ func (cfg Config) tiers(d disk.Config) (host.Tiers, error) {
 	bucket, err := archive.Open(cfg.archivePlace())
 	return host.Tiers{
 		Bucket: bucket, Window: cmp.Or(cfg.HotWindow, tier.DefaultWindow), Boot: time.Now().Add(cfg.ClockShift),
-		Run: tier.Run, Pinned: tier.Pinned, BaseIDs: tier.BaseIDs, PackBytes: int(min(tier.PackBytes, cfg.ownMemory()/32)),
-		Room: cfg.roomForHistory(d),
+		Run: tier.Run, Pinned: tier.Pinned, BaseIDs: tier.BaseIDs, BaseOutputs: tier.BaseOutputs,
+		PackBytes: int(min(tier.PackBytes, cfg.ownMemory()/32)),
+		Room:      cfg.roomForHistory(d),
 	}, err
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io/fs"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/tier"
 )
 
 // dawn is the time of day at which a World begins.
@@ -114,6 +116,7 @@ func (n *Node) tiers() host.Tiers {
 	return host.Tiers{
 		Bucket: bucket{n}, Beside: n.beside, Room: n.roomForHistory, Window: n.w.HotWindow, Boot: dawn.Add(n.w.Now),
 		Run: uint64(1 + nth%2), Pinned: uint64(nth % 3), BaseIDs: int(nth % 4), PackBytes: [...]int{1 << 20, 4 << 10}[nth/2%2],
+		BaseOutputs: cmp.Or(n.w.BaseOutputs, tier.BaseOutputs),
 	}
 }
 

@@ -30,7 +30,9 @@ type Config struct {
 	Quota     uint64        // of a mailbox, in bytes; default mailbox.DefaultQuota
 	KeptLimit uint64        // of a chain's consumed notes, in bytes; default format.MaxKeptBytes
 	HotWindow time.Duration // after which history leaves for the archives; by default it never does
-	Trace     io.Writer     // gets a line for each step
+
+	BaseOutputs int       // as in host.Tiers; by default a real node's
+	Trace       io.Writer // gets a line for each step
 }
 
 // A World is a network of nodes and all that happens to it.

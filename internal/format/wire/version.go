@@ -8,7 +8,7 @@ const (
 	// ClientVersion rises when a client must understand something new, on the wire or inside a note.
 	ClientVersion = 3
 	// PeerVersion rises with every release that changes a message between nodes, gossip included.
-	PeerVersion = 4
+	PeerVersion = 5
 )
 
 const upgradeNode = "its operator must upgrade it"

@@ -15,9 +15,8 @@ import (
 // A replica that is far behind gets a late page, with a base in place of all before it. This is the sender's part, and skip.go the receiver's.
 
 const (
-	baseReads   = 64 << 20 // bytes of transitions that making a base may read
-	baseOutputs = 16 << 20 // and of outputs that it may hold
-	baseAgain   = 10 * time.Second
+	baseReads = 64 << 20 // bytes of transitions that making a base may read
+	baseAgain = 10 * time.Second
 )
 
 // baseFor returns a base for a replica that has committed up to after, and the number that the page then follows. It may be nil.
@@ -25,6 +24,9 @@ const (
 func (c *chain) baseFor(to wire.NodeID, after uint64, m *wire.AskChain) (*wire.Base, uint64) {
 	if c.h.Now < c.noBaseUntil || c.shard.Heir() != 0 { // an heir takes over with no debt
 		return nil, after
+	}
+	if island := c.nextIsland(after+1, c.Cold.Dropped, 0); island != nil {
+		return c.skipTo(island, after)
 	}
 	last := c.wholeAfter()
 	if worth := max(after, m.Last) + c.h.Tiers.Run; after >= c.Cold.Dropped && worth < c.committed() && c.needs(to) {
@@ -43,10 +45,14 @@ func (c *chain) baseFor(to wire.NodeID, after uint64, m *wire.AskChain) (*wire.B
 		c.noBaseUntil = c.h.Now + baseAgain
 		return nil, after
 	}
-	if number := wire.BindingBefore(c.loadBare(c.name, last+1)); number > 0 {
+	c.addBinding(base, c.loadBare(c.name, last+1))
+	return base, last
+}
+
+func (c *chain) addBinding(base *wire.Base, first *format.Transition) {
+	if number := wire.BindingBefore(first); number > 0 {
 		base.Binding = c.loadBare(c.name, number)
 	}
-	return base, last
 }
 
 // addOutputs reports whether those that wait, of the transitions up to last, fit in the base.
@@ -56,7 +62,7 @@ func (c *chain) addOutputs(base *wire.Base, last uint64) (fit bool) {
 	c.h.Disk.Scan(prefix.Uint(base.After+1), prefix.Uint(last+1), func(key, _ []byte) bool {
 		outputs := c.outputs.Load(c.name, host.LastUint(key))
 		base.Outputs, size = append(base.Outputs, outputs...), size+format.SizeOf(outputs)
-		fit = size <= baseOutputs && len(base.Outputs) <= wire.MaxBaseItems
+		fit = size <= c.h.Tiers.BaseOutputs && len(base.Outputs) <= wire.MaxBaseItems
 		return fit
 	})
 	return fit

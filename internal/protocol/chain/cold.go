@@ -20,7 +20,7 @@ type cold struct {
 	Horizon  pack.Rank
 	Searched uint64
 	Untidy   bool      // the store still has what was archived last
-	Remnant  uint64    // unless 0, it still has some from here to Dropped, which were there before a skip
+	Remnant  uint64    // unless 0, it still has some from here to Dropped, which are islands, or were there before a skip
 	Reach    pack.Rank // above every id that was consumed up to Dropped
 }
 
@@ -87,6 +87,11 @@ func (c *chain) withPage(to wire.NodeID, after uint64, m *wire.AskChain, send fu
 	base, after := c.baseFor(to, after, m)
 	if after >= c.wholeAfter() {
 		page, cost := c.page(after, m)
+		page.Base = base
+		return send(c, page, cost+base.Size())
+	}
+	if base != nil {
+		page, cost := c.pageOf(c.storedBlock(after + 1))
 		page.Base = base
 		return send(c, page, cost+base.Size())
 	}

@@ -41,7 +41,7 @@ func (c *chain) skip(m *wire.ChainState, from wire.NodeID) {
 	}
 	c.Tail.Number, c.Tail.Hash = last, m.Entries[0].Previous
 	c.Certificate, c.Waypoint, c.account = format.Certificate{Ballot: c.Tail}, 0, nil
-	if c.Kept.Last > 0 { // a base ends before the first transition whose notes are kept
+	if c.Kept.Last > 0 && base.Hot { // such a base ends before the first transition whose notes are kept
 		c.Kept.After = last
 	}
 	c.sweepSoon()
@@ -77,6 +77,11 @@ func (cs *Chains) remnant(name format.Address, from uint64) *pack.Block {
 	if k := cs.peek(name).Cold; from <= k.Dropped && (k.Remnant == 0 || from < k.Remnant) {
 		return nil
 	}
+	return cs.blockTo(name, from)
+}
+
+// blockTo returns the stored transitions that lead to the first certificate from a number on, as far back as that number.
+func (cs *Chains) blockTo(name format.Address, from uint64) *pack.Block {
 	cert := cs.certificateFrom(name, from)
 	return &pack.Block{Transitions: cs.leadingTo(name, from, cert.Number, cert.Hash), Certificate: *cert}
 }
@@ -128,22 +133,26 @@ func (cs *Chains) pastHole(name format.Address, number uint64) (next uint64) {
 	return next
 }
 
-// dropRemnant deletes a round's share of what skips have left, if nothing needs it any more.
-func (c *chain) dropRemnant() (cost int) {
+// dropRemnant deletes a round's share of what skips have left, and of the islands that nothing needs any more.
+func (c *chain) dropRemnant(t *tidying) (cost int) {
 	k := &c.Cold
-	if kept, _ := c.nextKept(1); k.Remnant == 0 || kept > 0 && kept <= k.Dropped || c.Forest(c.name).Owed(0) != nil {
+	if k.Remnant == 0 || c.Forest(c.name).Owed(0) != nil {
 		return 0
 	}
-	prefix, from := c.key(host.TableTransition, c.name), uint64(0)
-	c.h.Disk.Scan(prefix.Uint(k.Remnant), prefix.Uint(k.Dropped+1), func(key, _ []byte) bool {
-		from = host.LastUint(key)
-		return false
-	})
-	k.Remnant = 0
-	if from == 0 {
+	from := c.firstIn(host.TableTransition, max(k.Remnant, t.walked+1), k.Dropped)
+	if from > k.Dropped {
+		k.Remnant = t.spared
 		return 0
 	}
-	to, cost := c.drop(from, k.Dropped)
-	k.Remnant = to + 1
+	next := k.Dropped + 1
+	if island := c.nextIsland(from, k.Dropped, t.crowded); island != nil {
+		next = island.First()
+		if next == from {
+			t.spared, t.walked = cmp.Or(t.spared, from), min(island.Certificate.Number, k.Dropped)
+			return host.KeyCost + island.Size()
+		}
+	}
+	t.walked, cost = c.drop(from, next-1, next)
+	k.Remnant = cmp.Or(t.spared, t.walked+1)
 	return cost
 }

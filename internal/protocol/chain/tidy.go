@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"math"
 
 	"noterelay.example/noterelay/internal/format"
@@ -113,11 +114,14 @@ type tidying struct {
 	upTo         uint64
 	reach, below pack.Rank
 
-	begun  bool
-	drops  uint64                 // as far as nothing needs them
-	seen   uint64                 // the transitions from the forest's end up to here have been read,
-	recent map[format.NoteID]bool // and these are their ids below the rank
-	from   format.NoteID          // the first page that is left
+	begun   bool
+	drops   uint64                 // as far as nothing needs them
+	crowded uint64                 // as in nextIsland
+	walked  uint64                 // the remnant has been looked through up to here,
+	spared  uint64                 // and this is its first island, or 0
+	seen    uint64                 // the transitions from the forest's end up to here have been read,
+	recent  map[format.NoteID]bool // and these are their ids below the rank
+	from    format.NoteID          // the first page that is left
 }
 
 func (c *chain) tidy(t *tidying) (cost int, more bool) {
@@ -132,23 +136,62 @@ func (c *chain) tidy(t *tidying) (cost int, more bool) {
 			c.mergeSpent(c.committed())
 		}
 		t.begun, t.seen, t.below = true, c.Cold.Archived, min(t.below, c.oldestWaiting())
-		t.drops = min(t.upTo, c.firstNeeded(c.h.Tiers.Pinned)-1, c.Cold.Archived, c.Merged)
+		t.drops = min(t.upTo, c.firstHot(t.reach)-1, c.Cold.Archived, c.Merged)
+		t.crowded = c.firstCrowded(c.committed())
 	}
 	if c.Cold.Dropped < t.drops {
-		c.Cold.Dropped, cost = c.drop(c.Cold.Dropped+1, t.drops)
 		c.Cold.Reach = t.reach
-		return cost, true
+		return c.dropNext(t), true
 	}
 	if c.Cold.Dropped <= t.upTo {
-		if cost := c.dropRemnant(); cost > 0 {
+		if cost := c.dropRemnant(t); cost > 0 {
 			return cost, true
 		}
 	}
 	return c.prune(t)
 }
 
-// firstNeeded returns the first transition that is read by something which cannot wait for the archive. A start from the key may pin so many.
-func (c *chain) firstNeeded(pinned uint64) uint64 {
+// dropNext moves Dropped on by a round's share, or past an island. It never stops inside one.
+func (c *chain) dropNext(t *tidying) (cost int) {
+	k, upTo := &c.Cold, min(t.drops, c.Cold.Dropped+droppedAtOnce)
+	switch island := c.nextIsland(k.Dropped+1, upTo, t.crowded); {
+	case island == nil:
+	case island.First() > k.Dropped+1:
+		upTo = island.First() - 1
+	case island.Certificate.Number > t.drops:
+		t.drops = k.Dropped
+		return island.Size()
+	default:
+		k.Remnant, k.Dropped = cmp.Or(k.Remnant, island.First()), island.Certificate.Number
+		return island.Size()
+	}
+	k.Dropped, cost = c.drop(k.Dropped+1, upTo, upTo+1)
+	return cost
+}
+
+// firstHot returns the transition from which the store must have all. A standby reads on from the first with kept notes,
+// so a recent one counts. So does an old one, if no base could lead to its island.
+func (c *chain) firstHot(reach pack.Rank) uint64 {
+	pinned, from := c.h.Tiers.Pinned, uint64(1)
+	if c.isPast(reach) {
+		from = c.committed() - min(c.committed(), pinned)
+	}
+	return c.orKept(c.firstRead(pinned), from)
+}
+
+// firstNeeded returns the first transition that is read by something which cannot wait for the archive.
+func (c *chain) firstNeeded(pinned uint64) uint64 { return c.orKept(c.firstRead(pinned), 1) }
+
+// orKept returns a number, or that of an earlier transition with kept notes, from another on.
+func (c *chain) orKept(first, from uint64) uint64 {
+	if kept, _ := c.nextKept(from); kept > 0 {
+		first = min(first, kept)
+	}
+	return first
+}
+
+// firstRead returns the first transition that a start from the key reads. That may pin so many.
+func (c *chain) firstRead(pinned uint64) uint64 {
 	head := c.loadBare(c.name, c.committed())
 	if head.Amends() { // every desk reads its account's rosters
 		return 1
@@ -157,18 +200,16 @@ func (c *chain) firstNeeded(pinned uint64) uint64 {
 	if public := head.Public(); head.Account == (format.Hash{}) && public.Custody == (format.Custody{}) {
 		start = min(start, public.Snapshot)
 	}
-	first := max(start, head.Number-min(head.Number, pinned), 1)
-	if kept, _ := c.nextKept(1); kept > 0 {
-		first = min(first, kept)
-	}
-	return first
+	return max(start, head.Number-min(head.Number, pinned), 1)
 }
 
+const droppedAtOnce = host.RoundBudget / host.KeyCost
+
 // drop deletes a round's share of the transitions between two numbers, and their waypoints. It returns the last of them.
-// It spares the binding that the rest of the log begins with.
-func (c *chain) drop(from, upTo uint64) (to uint64, cost int) {
-	to = min(upTo, from-1+host.RoundBudget/host.KeyCost)
-	binding := wire.BindingBefore(c.loadBare(c.name, max(to, c.Cold.Dropped)+1))
+// It spares the binding of next, the first transition after those that stays.
+func (c *chain) drop(from, upTo, next uint64) (to uint64, cost int) {
+	to = min(upTo, from-1+droppedAtOnce)
+	binding := wire.BindingBefore(c.loadBare(c.name, next))
 	for number := from; number <= to; number++ {
 		if number != binding {
 			c.h.Disk.Delete(c.key(host.TableTransition, c.name).Uint(number))

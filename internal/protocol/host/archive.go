@@ -22,6 +22,8 @@ type Tiers struct {
 	Pinned    uint64 // the most transitions that stay in the store because a start from the key reads them
 	PackBytes int    // of memory, for the transitions of one pack
 	BaseIDs   int    // the newest spent ids, which a replica is given when it skips a chain's past
+
+	BaseOutputs int // bytes of waiting payments that it is given with one skip
 }
 
 // Room is how many bytes packs may take of the store's volume.

@@ -36,6 +36,7 @@ const (
 	Pinned        = 1024
 	PackBytes     = 32 << 20
 	BaseIDs       = 256
+	BaseOutputs   = 16 << 20
 )
 
 const leastPatience = 10 * time.Second

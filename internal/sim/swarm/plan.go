@@ -98,6 +98,7 @@ func newPlan(seed uint64) plan {
 	}
 	if seed%5 != 2 { // the others keep all their history in the stores
 		p.HotWindow = max(p.Storm/pick[time.Duration](r, 4, 10, 30), 50*ms)
+		p.BaseOutputs = int(seed % 3 * 4 << 10)
 	}
 	for _, f := range archiveFaults {
 		if p.HotWindow > 0 && r.IntN(5) < 2 {
