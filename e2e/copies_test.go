@@ -9,6 +9,7 @@ import (
 
 	"noterelay.example/noterelay/internal/node/admin"
 	"noterelay.example/noterelay/internal/node/nodeconf"
+	"noterelay.example/noterelay/internal/outlook"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -70,4 +71,15 @@ func TestCheckupFindsThatThereIsNoMajority(t *testing.T) {
 	n := newNetwork(t)
 	n.split(0, 1, 2, 3, 4)
 	n.run("checkup", "--network", n.networkFile(), "--token", "net/token").finds("There is no majority")
+}
+
+func TestAGuardLooksAtTheArchivesBeforeItCountsOnThem(t *testing.T) {
+	n := newNetwork(t)
+	for _, operator := range []int{3, 4} {
+		owner := filepath.Join(filepath.Dir(n.nodeConfig(operator, 0)), "data", "archive", "OWNER")
+		eventually(t, "the node has checked its archive", func() bool { return n.library().Status(t.Context()).Operators[operator].Copy == outlook.Whole })
+		try.OK(t, os.WriteFile(owner, []byte("another"), 0o600))
+	}
+	n.run("node", "may-restart", "--config", n.nodeConfig(2, 0)).exits(1)
+	n.run("node", "ready", "--config", n.nodeConfig(4, 0), "--timeout", "0").exits(1)
 }

@@ -14,6 +14,8 @@ The first plan went forwards from the first owed number. Two operators with diff
 
 **Who reads.** Only a replica that began empty or old, or has missed whole files. A laggard's debt cannot be in its archive, and in a shared bucket it would read all its siblings' packs for nothing.
 
+That was too narrow, as [testers found](bugs/packs-that-were-given-up-are-never-read-again.md). So a debt that nothing else pays, and a shard that returns, get a deep survey of all packs.
+
 **Where the findings are.** In memory, for the shards that the node holds, up to 500,000 extents. Further shards get another survey, as does a restart. A table in the store would spare those, but for a shared archive could itself fill the disk.
 
 | Script | Before | After |
@@ -21,4 +23,4 @@ The first plan went forwards from the first owed number. Two operators with diff
 | A damaged store, with the archive in the data folder | 46% of the disk to 91% | 47% to 47% |
 | A lost data disk, with the archive on its own volume | 60% to full | 60% to 60% |
 
-**Left.** A pack with one damaged byte gives nothing. Hot history is archived a second time. A shard that returns to a node which kept its store is copied again, unless the two nodes share an archive.
+**Left.** A pack with one damaged byte gives nothing. Hot history is archived a second time. A shard that moves away leaves its packs, so an added node frees none of an archive.

@@ -292,6 +292,9 @@ func (c *Core) Health() wire.Health {
 // Archive says how the node's archive stands.
 func (c *Core) Archive() tier.Figures { return c.keeper.Figures() }
 
+// GlanceAtArchive has the archive looked at, and reports whether Archive tells of a look in the last few seconds.
+func (c *Core) GlanceAtArchive() bool { return c.keeper.Glance() }
+
 // AccountMemory is about how many bytes the accounts in memory take.
 func (c *Core) AccountMemory() int { return c.accounts.Memory() }
 

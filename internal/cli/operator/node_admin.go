@@ -55,8 +55,9 @@ func (n *managedNode) own(operator int) error {
 }
 
 // view asks for the node's figures.
-func (n *managedNode) view(ctx context.Context) (web.View, error) {
-	view, err := n.View(ctx)
+func (n *managedNode) view(ctx context.Context) (web.View, error) { return n.checkView(n.View(ctx)) }
+
+func (n *managedNode) checkView(view web.View, err error) (web.View, error) {
 	err = cmp.Or(err, n.own(view.Operator))
 	if err == nil && view.Without == nil {
 		err = errEarlierRelease

@@ -67,7 +67,7 @@ func withoutSeat(seat int) func(*web.Without) absence {
 // steadyView is view, but while a stop would be refused it gives operators that have just started some time to fetch what they missed, and to check their archives.
 func (n *managedNode) steadyView(ctx context.Context, stop func(*web.Without) absence) (web.View, error) {
 	for began := time.Now(); ; {
-		view, err := n.view(ctx)
+		view, err := n.checkView(n.GuardedView(ctx))
 		if err == nil && view.Without.OperatorsScarce == nil {
 			err = errEarlierRelease
 		}
@@ -75,7 +75,7 @@ func (n *managedNode) steadyView(ctx context.Context, stop func(*web.Without) ab
 			return view, err
 		}
 		settling := slices.ContainsFunc(view.Operators, func(o web.Operator) bool {
-			return o.Writable == view.Shards && (o.Unsteady || o.Copy == outlook.Ailing && o.Owed == 0 && !o.ArchiveFailing)
+			return o.Unsteady && o.Writable == view.Shards || o.Copy == outlook.Ailing && o.Owed == 0 && !o.ArchiveFailing
 		})
 		if !settling || time.Since(began) > steadyPatience || !pause.For(ctx, adminPoll) {
 			return view, nil

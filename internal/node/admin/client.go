@@ -51,6 +51,11 @@ func (c Client) View(ctx context.Context) (web.View, error) {
 	return decode[web.View](c.do(ctx, http.MethodGet, "/live.json", nil))
 }
 
+// GuardedView is View, in which an archive counts only once it has been looked at. The first call begins that.
+func (c Client) GuardedView(ctx context.Context) (web.View, error) {
+	return decode[web.View](c.do(ctx, http.MethodGet, "/live.json?guard", nil))
+}
+
 // Waiting returns for whom the node waits before it can vote, or nil.
 func (c Client) Waiting(ctx context.Context) (*Wait, error) {
 	return decode[*Wait](c.do(ctx, http.MethodGet, "/waiting", nil))

@@ -18,6 +18,7 @@ import (
 	"noterelay.example/noterelay/internal/node/meter"
 	"noterelay.example/noterelay/internal/node/web"
 	"noterelay.example/noterelay/internal/outlook"
+	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/access"
 	"noterelay.example/noterelay/internal/protocol/tier"
@@ -64,7 +65,7 @@ func (p *Process) AdminRoutes(net *format.Network, secret string) http.Handler {
 }
 
 func (n *Node) serveAdminView(r *http.Request) (any, error) {
-	view, network := n.view(wish{fresh: true})
+	view, network := n.view(wish{fresh: true, guards: r.URL.Query().Has("guard")})
 	own, all := loop.Get(n.life, n.Loop, held), wire.ShardSet{}.Others(n.Network)
 	view.Without = &web.Without{Node: network.Without(view.Operator, own).Refusals(), NodeScarce: network.Scarce(view.Operator, own)}
 	if trouble := loop.Get(n.life, n.Loop, (*protocol.Core).Archive).Trouble; trouble != nil {
@@ -110,15 +111,30 @@ func (p *Process) route(serve func(*Node, *http.Request) (any, error)) http.Hand
 var errNotRunning = errors.New("the node is opening its disk, or waiting for room on it")
 
 func (n *Node) serveHolding(r *http.Request) (any, error) {
+	judged := n.judgeCopy(r.Context())
 	shards, safe := n.Cluster.Holding()
 	ctx, cancel := context.WithTimeout(r.Context(), majorityPatience) // the loop may be stuck
 	defer cancel()
-	holding := admin.Holding{Operator: int(n.Self.Operator), Shards: shards, SafeToStop: safe, Unchecked: true, Copy: outlook.Unknown}
+	holding := admin.Holding{Operator: int(n.Self.Operator), Shards: shards, SafeToStop: safe, Unchecked: true, Copy: judged}
 	if f := loop.Get(ctx, n.Loop, func(core *protocol.Core) *tier.Figures { return new(core.Archive()) }); f != nil {
 		holding.Owes, holding.Unchecked = f.Owed+f.Gone > 0, f.Unchecked
-		holding.Copy = outlook.CopyOf(n.Network, &n.operatorReport(n.life, wish{fresh: true}).Health, n.Network.Shards)
 	}
 	return holding, nil
+}
+
+// judgeCopy gives the operator's nodes a moment to look at their archives.
+func (n *Node) judgeCopy(ctx context.Context) outlook.Copy {
+	ctx, cancel := context.WithTimeout(ctx, majorityPatience)
+	defer cancel()
+	judged := outlook.Unknown
+	for going := n.Loop.Do(ctx, func(*protocol.Core) {}); going; going = pause.For(ctx, majorityPatience/100) {
+		r := n.operatorReport(n.life, wish{guards: true})
+		judged = outlook.CopyOf(n.Network, &r.Health, n.Network.Shards)
+		if judged != outlook.Ailing || r.storage.owed > 0 || r.storage.failing {
+			break
+		}
+	}
+	return judged
 }
 
 func (n *Node) serveRetire(r *http.Request) (any, error) {

@@ -28,16 +28,27 @@ func (l *depthList) Code(c *codec.Coder) {
 	})
 }
 
+// An inquiry is a question to a sibling.
+type inquiry struct {
+	wish
+	mailboxes *addressList
+}
+
+func (q *inquiry) Code(c *codec.Coder) {
+	q.wish.Code(c)
+	codec.Option(c, &q.mailboxes)
+}
+
 // answerSibling returns this node's report. If the question lists mailboxes, the report holds their depths and nothing else.
 func (n *Node) answerSibling(ctx context.Context, _ wire.NodeID, question []byte) codec.Value {
-	if len(question) == 0 {
-		return n.nodeReport(ctx)
-	}
-	var mailboxes addressList
-	if codec.Decode(question, &mailboxes) != nil {
+	var q inquiry
+	if codec.Decode(question, &q) != nil {
 		return nil
 	}
-	return &report{fullest: n.ownDepths(ctx, mailboxes)}
+	if q.mailboxes == nil {
+		return n.nodeReport(ctx, q.wish)
+	}
+	return &report{fullest: n.ownDepths(ctx, *q.mailboxes)}
 }
 
 func (n *Node) ownDepths(ctx context.Context, mailboxes []format.Address) []mailbox.Depth {
@@ -47,7 +58,7 @@ func (n *Node) ownDepths(ctx context.Context, mailboxes []format.Address) []mail
 // depths asks all of the operator's nodes after some mailboxes, and leaves out the empty ones. It is complete if all answered.
 func (n *Node) depths(ctx context.Context, mailboxes addressList) (depths map[format.Address]mailbox.Depth, complete bool) {
 	siblings := n.Cluster.Siblings()
-	reports := n.gather(ctx, siblings, peer.TopicNodeReport, &mailboxes, siblingPatience)
+	reports := n.gather(ctx, siblings, peer.TopicNodeReport, &inquiry{mailboxes: &mailboxes}, siblingPatience)
 	found := n.ownDepths(ctx, mailboxes)
 	for _, r := range reports {
 		found = append(found, r.fullest...)

@@ -53,10 +53,14 @@ type report struct {
 
 // A wish goes with a question for a report.
 type wish struct {
-	fresh bool // someone will act on the report, so none of it may be older than the question
+	fresh  bool // someone will act on the report, so none of it may be older than the question
+	guards bool // they may give up a disk, so an archive counts only if it has just been looked at
 }
 
-func (w *wish) Code(c *codec.Coder) { c.Bool(&w.fresh) }
+func (w *wish) Code(c *codec.Coder) {
+	c.Bool(&w.fresh)
+	c.Bool(&w.guards)
+}
 
 // answerWith answers the questions for a report. Build returns a new one, or nil.
 func answerWith(build func(context.Context, wish) *report) func(context.Context, wire.NodeID, []byte) codec.Value {
@@ -106,7 +110,7 @@ func (m *memo[T]) get(version uint64, w wish, build func() T) T {
 	asked := time.Now()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if version != m.version || asked.Sub(m.made) >= reportLife || w.fresh && asked.After(m.made) {
+	if version != m.version || asked.Sub(m.made) >= reportLife || w.guards || w.fresh && asked.After(m.made) {
 		m.made, m.version = time.Now(), version
 		m.value = build()
 	}
@@ -228,8 +232,13 @@ func addressesOf(depths []mailbox.Depth) (mailboxes []format.Address) {
 
 // nodeReport takes as few turns of the loop as it can. On a crowded machine
 // a node rests between turns, and its report must still come within siblingPatience.
-func (n *Node) nodeReport(ctx context.Context) *report {
-	r := cmp.Or(loop.Get(ctx, n.Loop, n.look), &report{Health: wire.Health{Stance: new(wire.Stance)}, storage: storage{spare: noEnd, hoursLeft: noEnd}})
+func (n *Node) nodeReport(ctx context.Context, w wish) *report {
+	look := func(core *protocol.Core) *report {
+		r := n.look(core)
+		r.ArchiveAiling = w.guards && !core.GlanceAtArchive() || r.ArchiveAiling
+		return r
+	}
+	r := cmp.Or(loop.Get(ctx, n.Loop, look), &report{Health: wire.Health{Stance: new(wire.Stance)}, storage: storage{spare: noEnd, hoursLeft: noEnd}})
 	if r.behind.Len() > 0 {
 		if wait := n.wait(ctx); wait != nil {
 			r.waitsFor = wait.Text
@@ -245,9 +254,9 @@ func (n *Node) nodeReport(ctx context.Context) *report {
 
 func (n *Node) operatorReport(ctx context.Context, w wish) *report {
 	siblings := n.siblings.get(n.Peers.Doubts()+n.Cluster.Arrivals(), w, func() map[wire.NodeID]*report {
-		return n.gather(ctx, n.Cluster.Siblings(), peer.TopicNodeReport, nil, siblingPatience)
+		return n.gather(ctx, n.Cluster.Siblings(), peer.TopicNodeReport, &inquiry{wish: w}, siblingPatience)
 	})
-	r := n.nodeReport(ctx)
+	r := n.nodeReport(ctx, w)
 	hung := uint32(r.Stance.Hung.Len())
 	r.partial = len(siblings) < len(n.Cluster.Siblings())
 	for _, sibling := range siblings {

@@ -103,12 +103,17 @@ func (k *Keeper) judge(id pack.ID, flaw error) {
 	}
 }
 
+// folderFrom returns the listed packs of the first folder, from one on, that has any.
+func (k *Keeper) folderFrom(first int) []pack.Pack {
+	if first > 0xff {
+		return nil
+	}
+	return k.listed(packKey(pack.ID{byte(first)}), func(before []pack.Pack, id pack.ID) bool { return len(before) == 0 || id[0] == before[0].ID[0] })
+}
+
 // checkFolders looks for the packs whose ids begin with a byte, or a later one.
 func (k *Keeper) checkFolders(first int, then func()) {
-	var packs []pack.Pack
-	if first <= 0xff {
-		packs = k.listed(packKey(pack.ID{byte(first)}), func(before []pack.Pack, id pack.ID) bool { return len(before) == 0 || id[0] == before[0].ID[0] })
-	}
+	packs := k.folderFrom(first)
 	if len(packs) == 0 {
 		then()
 		return

@@ -55,6 +55,8 @@ type question struct {
 	answered func(*wire.Past) // or nil
 }
 
+func (k *Keeper) mendDue() bool { return len(k.owed) > 0 && k.h.Now >= k.mendAt }
+
 func (k *Keeper) mend() {
 	k.noRoom = false
 	(&mending{Keeper: k, room: sync.OnceValue(k.h.Tiers.Room)}).fill()
@@ -76,7 +78,10 @@ func (m *mending) fill() {
 			m.mendWait = min(max(2*m.mendWait, time.Second), m.pause())
 			m.mendAt = m.h.Now + m.mendWait
 		}
-		m.busy = false
+		m.busy = m.survey != nil
+		if m.busy {
+			m.goOnSurveying()
+		}
 		return
 	}
 	m.store(&m.batch, func(err error) {
@@ -116,7 +121,7 @@ func (k *Keeper) sourcesOf(s *host.Replica, name format.Address) (sources []sour
 	if moving {
 		sources = append(sources, source{NodeID: lender, shared: true})
 	}
-	if k.seeksStrays(s, name) {
+	if k.strays[s.ID] != nil || k.seeksStrays(s, name) {
 		sources = append(sources, source{NodeID: k.h.Self, shared: true})
 	}
 	sources = append(sources, source{NodeID: k.h.Self})
@@ -149,6 +154,7 @@ func (d *debt) step() (cost int) {
 	case from.shared:
 		d.ask(from, d.name, d.next, d.share)
 	case d.lacksRoom():
+		d.lookDeeper(d.shard.ID)
 		d.skim(from)
 	default:
 		d.fetch(from, d.next, d.take)
@@ -198,6 +204,9 @@ func (d *debt) take(block *pack.Block) {
 	}
 	if block == nil || d.shard.Erased() {
 		d.sources = d.sources[1:]
+		if len(d.sources) == 0 {
+			d.lookDeeper(d.shard.ID)
+		}
 		return
 	}
 	if d.part < 0 {

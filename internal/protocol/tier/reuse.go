@@ -13,7 +13,7 @@ import (
 func (d *debt) reuse() {
 	found := d.strays[d.shard.ID]
 	if found == nil {
-		d.surveyFor(d.shard.ID)
+		d.surveyFor(d.shard.ID, false)
 		d.putOff()
 		return
 	}
@@ -65,17 +65,18 @@ func (d *debt) link(found *strays, series pack.Series, hash format.Hash) {
 		packs, err = r.Find(ids)
 		return err
 	}, func(_ *pack.Reading, err error) {
-		defer d.putOff()
 		var useless pack.ID
 		if fault, ok := errors.AsType[*pack.Fault](err); ok {
 			useless, linked = fault.Pack, nil
 		} else if err != nil {
+			d.take(nil)
 			return
 		} else if len(linked) < len(series) {
 			useless = series[len(linked)].Pack
 		}
 		found.chains[d.name] = slices.DeleteFunc(found.chains[d.name], func(e pack.Extent) bool { return e.Pack == useless })
 		d.settle(d.forest.Filled(linked), packs)
+		d.putOff()
 	})
 }
 

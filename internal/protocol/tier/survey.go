@@ -3,6 +3,7 @@ package tier
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -12,27 +13,50 @@ import (
 
 // An archive outlives the store that listed its packs. So a replica that began empty or old, or has missed packs,
 // first reads those that its store did not write. Nothing is ever deleted, so no last copy can be.
+// A deep survey reads all packs. That is for a shard that has been here before, and for history that can be had nowhere else.
 
 // packBytesPerStray bounds the memory of the strays by a few packs'.
 const packBytesPerStray = 64
 
 // strays are the extents that a survey has found in one shard, by chain.
 type strays struct {
-	chains map[format.Address][]pack.Extent
-	count  int
+	chains  map[format.Address][]pack.Extent
+	count   int
+	deep    bool
+	staleAt time.Duration // files may have been restored by then, or an outage have ended
 }
 
 // A survey is one reading of those packs.
 type survey struct {
-	asker format.Shard
-	found map[format.Shard]*strays
-	left  []pack.Pack
-	begun bool
-	room  int // for more extents
+	asker   format.Shard
+	found   map[format.Shard]*strays
+	left    []pack.Pack
+	deep    bool
+	planned time.Duration
+	begun   bool
+	room    int // for more extents
 }
 
 // reusedKey marks a listed pack that this store did not write, and so may use only a part of.
 func reusedKey(id pack.ID) host.Key { return keyIn(2, id) }
+
+// leftKey marks a shard that was erased here, and so may have extents in any pack.
+func leftKey(shard format.Shard) host.Key { return host.TablePack.Key(3).Uint(uint64(shard)) }
+
+func (k *Keeper) onErase(s *host.Replica) {
+	delete(k.owed, s.ID)
+	delete(k.strays, s.ID)
+	if k.record.Packs > 0 {
+		k.h.Disk.Save(leftKey(s.ID), new(host.Count))
+	}
+}
+
+// lookDeeper plans a deep survey for a debt that cannot be paid otherwise. It goes on between mendings, so nothing waits for it.
+func (k *Keeper) lookDeeper(shard format.Shard) {
+	if known := k.strays[shard]; known == nil || !known.deep || k.h.Now >= known.staleAt {
+		k.surveyFor(shard, true)
+	}
+}
 
 // seekStrays notes that the archive may hold what a chain is owed.
 func (k *Keeper) seekStrays(s *host.Replica, name format.Address) {
@@ -47,21 +71,22 @@ func (k *Keeper) seeksStrays(s *host.Replica, name format.Address) bool {
 }
 
 // surveyFor plans a survey of a shard, and of the others that may come to need one.
-func (k *Keeper) surveyFor(asker format.Shard) {
+func (k *Keeper) surveyFor(asker format.Shard, deep bool) {
 	if k.survey != nil {
 		return
 	}
-	k.survey = &survey{asker: asker, found: map[format.Shard]*strays{}, room: k.h.Tiers.PackBytes / packBytesPerStray}
+	deep = deep || k.h.Disk.Get(leftKey(asker)) != nil
+	k.survey = &survey{asker: asker, deep: deep, planned: k.h.Now, found: map[format.Shard]*strays{}, room: k.h.Tiers.PackBytes / packBytesPerStray}
 	for s := range k.h.Shards {
-		if known := k.strays[s.ID]; known != nil {
+		if known := k.strays[s.ID]; known != nil && (!deep || k.owed[s.ID] == 0) {
 			k.survey.room -= known.count
-		} else if k.owed[s.ID] > 0 || s.Kind() == wire.Bad {
-			k.survey.found[s.ID] = &strays{chains: map[format.Address][]pack.Extent{}}
+		} else if (k.owed[s.ID] > 0 || s.Kind() == wire.Bad) && (deep || k.h.Disk.Get(leftKey(s.ID)) == nil) {
+			k.survey.found[s.ID] = &strays{deep: deep, chains: map[format.Address][]pack.Extent{}}
 		}
 	}
 }
 
-// goOnSurveying lists the archive, or reads its next pack. It makes way for a pass.
+// goOnSurveying lists the archive, or reads its next pack. It makes way for other work.
 func (k *Keeper) goOnSurveying() {
 	v, nonce := k.survey, k.h.Session
 	step := func(work func(*pack.Reading) error, then func()) {
@@ -71,7 +96,7 @@ func (k *Keeper) goOnSurveying() {
 				return
 			}
 			then()
-			if k.passDue() || k.h.Stopping {
+			if k.passDue() || k.mendDue() || k.h.Stopping {
 				k.end()
 			} else {
 				k.goOnSurveying()
@@ -86,7 +111,7 @@ func (k *Keeper) goOnSurveying() {
 			all, err = r.Packs()
 			return err
 		}, func() {
-			v.begun, v.left = true, slices.DeleteFunc(all, func(p pack.Pack) bool { return k.lists(p.ID) && k.h.Disk.Get(reusedKey(p.ID)) == nil })
+			v.begun, v.left = true, slices.DeleteFunc(all, func(p pack.Pack) bool { return !v.deep && k.lists(p.ID) && k.h.Disk.Get(reusedKey(p.ID)) == nil })
 		})
 	case len(v.left) > 0:
 		next := v.left[0]
@@ -99,7 +124,9 @@ func (k *Keeper) goOnSurveying() {
 			v.add(k.h.Net, extents)
 		})
 	default:
-		maps.Copy(k.strays, v.found)
+		for shard, found := range v.found {
+			found.staleAt, k.strays[shard] = k.h.Now+10*max(k.pause(), k.h.Now-v.planned), found
+		}
 		k.survey, k.trouble, k.mendAt, k.mendWait = nil, nil, 0, 0
 		k.mend()
 	}
@@ -121,8 +148,11 @@ func (v *survey) add(net *format.Network, extents map[format.Address]pack.Extent
 	}
 }
 
-// forgetStrays frees those of the shards that have no more use for them.
+// forgetStrays frees those of the shards that have no more use for them, and ends a survey that nothing needs.
 func (k *Keeper) forgetStrays() {
+	if len(k.owed) == 0 && k.survey != nil {
+		k.survey, k.checked = nil, k.checked && k.trouble == nil
+	}
 	maps.DeleteFunc(k.strays, func(id format.Shard, _ *strays) bool {
 		s := k.h.Shard(id)
 		return s == nil || s.Current() && k.owed[id] == 0

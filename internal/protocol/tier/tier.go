@@ -7,6 +7,7 @@
 //	tier.go   what is next, and the list of packs
 //	pass.go   archiving and dropping
 //	check.go  finding packs that are gone, and the history that is owed for them
+//	glance.go noticing between checks that all of it is gone
 //	mend.go   getting that back
 //	share.go  finding it in the archive that a sibling shares
 //	survey.go finding it in the packs that an earlier store wrote
@@ -58,6 +59,7 @@ type Keeper struct {
 
 	unwritten error // why the last pack could not be stored, while that is still to do
 
+	glance     glance
 	verifyFrom host.Key
 	suspects   map[pack.ID]suspect
 	examineAt  time.Duration // them again
@@ -124,7 +126,7 @@ func New(h *host.Host, chains *chain.Chains, lanes *lane.Lanes) *Keeper {
 		k.owed[h.Net.ShardOf(name)]++
 		k.refillSoon(name)
 	}
-	h.OnErase = append(h.OnErase, func(s *host.Replica) { delete(k.owed, s.ID) })
+	h.OnErase = append(h.OnErase, k.onErase)
 	h.OnArchiveError, chains.OnSkip = k.onError, k.onSkip
 	h.Owes = func(shard format.Shard) bool { return k.owed[shard] > 0 }
 	h.MayOwe = func(shard format.Shard) bool { return h.Owes(shard) || len(k.gone) > 0 || k.unchecked() }
@@ -140,13 +142,17 @@ func (k *Keeper) pause() time.Duration {
 	return max(k.h.Tiers.Window/60, min(k.h.Tiers.Window, time.Second))
 }
 
+func (k *Keeper) patience() time.Duration { return max(2*k.pause(), leastPatience) }
+
 func (k *Keeper) tick() (again bool) {
+	k.glanceAfter(k.pause())
 	if k.busy || k.h.Stopping || k.h.Now < k.retryAt {
 		return true
 	}
 	k.forgetStrays()
 	switch {
-	case !k.checked:
+	case !k.checked || k.glance.alarms:
+		k.checked, k.glance.alarms = false, false
 		k.begin(func() { k.check(0, k.end) })
 	case len(k.gone) > 0:
 		k.begin(func() { k.check(0, k.markOwed) }) // another operator's archive lacks every pack, and nothing is owed for that
@@ -156,10 +162,10 @@ func (k *Keeper) tick() (again bool) {
 		k.begin(func() { k.check(0, k.pass) })
 	case k.passDue():
 		k.begin(func() { k.check(verifiedInPass, k.pass) })
+	case k.mendDue():
+		k.begin(k.mend)
 	case k.survey != nil:
 		k.begin(k.goOnSurveying)
-	case len(k.owed) > 0 && k.h.Now >= k.mendAt:
-		k.begin(k.mend)
 	}
 	return true
 }
@@ -194,7 +200,7 @@ func (k *Keeper) onError(err error) {
 
 // errand is the host's, and notes when it began. A folder on a dead mount returns nothing, not even an error.
 func (k *Keeper) errand(work func(*pack.Reading) error, done func(*pack.Reading, error)) {
-	k.hungAt = k.h.Now + max(2*k.pause(), leastPatience)
+	k.hungAt = k.h.Now + k.patience()
 	k.h.Errand(work, func(r *pack.Reading, err error) {
 		k.hungAt = 0
 		done(r, err)
@@ -321,7 +327,7 @@ type Figures struct {
 func (f Figures) Whole() bool { return f.Gone+f.Owed == 0 && !f.Unchecked }
 
 func (k *Keeper) failure() error {
-	if k.hungAt != 0 && k.h.Now >= k.hungAt {
+	if k.hungAt != 0 && k.h.Now >= k.hungAt || k.glance.open && k.h.Now-k.glance.began >= k.patience() {
 		return host.ErrArchiveHung
 	}
 	if err := cmp.Or(k.trouble, k.unwritten); err != nil || len(k.suspects) == 0 {
@@ -331,7 +337,7 @@ func (k *Keeper) failure() error {
 }
 
 func (k *Keeper) unchecked() bool {
-	return k.h.Tiers.Window > 0 && !k.checked || len(k.suspects) > 0 || k.failure() != nil
+	return k.h.Tiers.Window > 0 && !k.checked || len(k.suspects) > 0 || k.glance.alarms || k.failure() != nil
 }
 
 // Figures returns them.

@@ -35,3 +35,23 @@ func TestAReadThatFailsOnceLosesNoPack(t *testing.T) {
 	p.Run(ages)
 	p.want(whole(n[0]) && len(files) == before, "it stores nothing again")
 }
+
+func TestPacksThatFailedEverywhereAreTakenBackOnceTheyRead(t *testing.T) {
+	p, n := withPast(t, sim.Config{})
+	p.grow(p.owner, 30)
+	p.Run(ages)
+	for _, node := range n {
+		node.Archive.Rotten, node.Archive.Cramped = map[string]bool{}, true
+		for _, name := range node.Archive.Files.Packs()[2:] {
+			node.Archive.Rotten[name] = true
+		}
+	}
+	p.Run(3 * ages)
+	p.untilOwing(true, n...)
+	for _, node := range n {
+		node.Archive.Rotten = nil
+	}
+	p.Run(6 * ages)
+	p.untilOwing(false, n...)
+	each(p.remembers, n...)
+}

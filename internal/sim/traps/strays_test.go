@@ -124,3 +124,19 @@ func TestOneSearchJudgesManyNotesOfASkippedDrain(t *testing.T) {
 	s.Run(4 * time.Second)
 	s.want(!slices.ContainsFunc(ids(notes), n[4].Durable.Holds), "it has deleted them all")
 }
+
+func TestAShardThatReturnsFindsItsHistoryWhereItLeftIt(t *testing.T) {
+	p, n := withPast(t, sim.Config{Nodes: 2})
+	p.grow(p.owner, 20)
+	p.Run(ages)
+	other, before := p.Node(0, 1), bytesOf(n[0].Archive.Files)
+	for _, way := range [][2]*sim.Node{{n[0], other}, {other, n[0]}} {
+		move(way[0], way[1])
+		p.untilVoting(way[1])
+		way[0].Erase(0)
+		p.Run(ages)
+		restart(way[0])
+	}
+	p.want(bytesOf(n[0].Archive.Files) < before*5/4, "it has stored only the hot history again")
+	p.remembers(n[0])
+}
