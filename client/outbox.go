@@ -239,8 +239,8 @@ func (o *Outbox) forget(id string, cause error) Result {
 // post sends a letter's note. Again says that it may have been sent before, from anywhere.
 func (o *Outbox) post(ctx context.Context, l *letter, again bool) Result {
 	result := o.client.sendNotes(ctx, []Note{l.note}, again)[0]
-	if result.Outcome == InDoubt && !passing(result.Err) && o.client.missedALeaver(ctx, &l.note) {
-		return refused(l.note.ID, errRecipientLeft)
+	if result.Outcome == InDoubt && !passing(result.Err) {
+		return o.client.settleAtLeaver(ctx, &l.note, result)
 	}
 	return result
 }

@@ -7,10 +7,16 @@ import (
 
 var errRecipientLeft = errors.New("the recipient is a desk that has left its account, and never had this note")
 
-// missedALeaver reports a note that can never take effect, whoever else has sent it: its recipient's chain has closed without it.
-func (c *Client) missedALeaver(ctx context.Context, note *Note) bool {
+// settleAtLeaver ends a doubt if the note's recipient has left. Its mailbox then has the note or never will, whoever else has sent it.
+func (c *Client) settleAtLeaver(ctx context.Context, note *Note, doubt Result) Result {
 	if left, _ := c.HasLeft(ctx, note.To); !left { // without an answer, it stays in doubt
-		return false
+		return doubt
 	}
-	return errors.Is(c.confirm(ctx, note.To, note.ID), errNotHeld)
+	switch err := c.confirm(ctx, note.To, note.ID); {
+	case err == nil:
+		return Result{Outcome: Saved, NoteID: note.ID}
+	case errors.Is(err, errNotHeld):
+		return refused(note.ID, errRecipientLeft)
+	}
+	return doubt
 }

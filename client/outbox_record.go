@@ -60,7 +60,7 @@ func (o *Outbox) checkBarred(ctx context.Context, id string, l *letter) Result {
 	if consumed {
 		return o.conclude(id, l, Result{Outcome: Saved, NoteID: l.note.ID})
 	}
-	if err == nil && o.client.missedALeaver(ctx, &l.note) {
+	if err == nil && o.client.settleAtLeaver(ctx, &l.note, Result{Outcome: InDoubt}).Outcome == Refused {
 		return l.result()
 	}
 	return inDoubt(l.note.ID, errors.Join(fmt.Errorf("%s; this state folder will not send it, and another may have", l.reason), err))

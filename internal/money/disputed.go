@@ -58,9 +58,25 @@ func (f *Facts) hasRemoved(note *Note, r *slip.Return) bool {
 }
 
 func (d *Draft) suspendDisputed(r *slip.Return) Verdict {
-	owner, _ := d.ownerOf(r)
+	owner, settled := d.ownerOf(r)
+	if !settled && d.facts.keeps(owner) {
+		d.tellDisputed(r)
+	}
 	d.addDisputes(DisputedKey(SuspenseKey(owner, r.Asset)), dispute{r.Payee, amountOf(&r.Payment)})
 	return d.suspend(owner, r.Asset, amountOf(&r.Payment), slip.RemovedKey)
+}
+
+// tellDisputed passes the money through the wallet's account, so that the wallet learns both of its return and of where it is.
+func (d *Draft) tellDisputed(r *slip.Return) {
+	why := slip.Why{Reason: slip.RemovedKey, Words: "a bank that was removed has sent it back, so it waits in the teller's suspense"}
+	advice := slip.Advice{Event: slip.Returned, Ref: r.Ref, Party: r.Payee, Asset: r.Asset, Amount: ledger.Sum{Lo: r.Amount}, Why: why}
+	if !d.creditAccount(slip.WalletOf(r.Payer), &r.Payer, advice) {
+		return
+	}
+	a := d.account(slip.WalletOf(r.Payer))
+	d.debitAccount(a, r.Asset, amountOf(&r.Payment))
+	advice.Event, advice.Ref, advice.Party = slip.TakenBack, slip.Ref{}, d.facts.Self
+	d.enter(a, &r.Payer, advice)
 }
 
 func (d *Draft) addDisputes(key string, more ...dispute) {

@@ -93,6 +93,9 @@ func (d *Draft) creditOf(r *slip.Recall) (credit unclaimed, _ slip.Reason) {
 	if !found || !d.facts.inRoster(credit.by) {
 		return credit, d.unrecorded(r, a)
 	}
+	if a.Latest > 0 { // the account has gone to suspense
+		return credit, slip.Claimed
+	}
 	return credit, slip.None
 }
 

@@ -32,7 +32,10 @@ func TestARemovedBanksReturnWaitsForAPerson(t *testing.T) {
 	c.book(t, Credited, wages(alice, "USD", 300))
 	cashOut := only[*slip.Transfer](t, c.book(t, Paid, purchase(alice, 1, bank, "USD", 300)))
 	c.removeBank(bank)
-	c.book(t, Suspended, returnOf(cashOut, teller, bank))
+	told := c.book(t, Suspended, returnOf(cashOut, teller, bank))
+	if len(told) != 2 || told[0].Slip.(*slip.Advice).Event != slip.Returned || len(told[1].Slip.(*slip.Advice).Balances) > 0 {
+		t.Errorf("the wallet is told %+v", told)
+	}
 	c.book(t, Refused, purchase(alice, 2, shop, "USD", 1))
 
 	key := SuspenseKey(slip.WalletOf(alice), "USD")

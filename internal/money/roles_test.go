@@ -35,6 +35,13 @@ func TestAFormerBanksAccountGoesToSuspense(t *testing.T) {
 	}
 	c.expectSuspended(t, alice, c.do(t, Suspended, func(d *Draft) Verdict { return d.Vacate(alice) }))
 	c.do(t, Read, func(d *Draft) Verdict { return d.Vacate(alice) })
+
+	c.book(t, Credited, wages(bob, "USD", 5))
+	c.do(t, Suspended, func(d *Draft) Verdict { return d.suspendAccount(bob, slip.FromBank) })
+	question := &Note{From: desk, Slip: &slip.Question{Recall: slip.Recall{Payer: desk, Payee: bob}}}
+	if answer := only[*slip.Denial](t, c.book(t, Read, question)); answer.Reason != slip.Claimed {
+		t.Errorf("of a credit that has gone to suspense, its payer is told %q", answer.Reason)
+	}
 }
 
 func TestTheAccountOfAnotherTreasurysDeskGoesToSuspense(t *testing.T) {
@@ -65,4 +72,13 @@ func TestAnotherTreasurysDeskTurnsDownACreditThoughItsInquiryCameFirst(t *testin
 	c := opened(t, alice)
 	c.book(t, SentBack, turnDown)
 	c.book(t, Read, turnDown)
+
+	giveUp := from(alice, &slip.Recall{Payer: alice, Payee: alice})
+	giveUp.Stamp = turnDown.Stamp
+	for outcome, takesIt := range map[Outcome]*Note{Paid: purchase(alice, 1, shop, "USD", 500), Suspended: giveUp} {
+		c = opened(t, alice)
+		c.book(t, outcome, takesIt)
+		c.book(t, Credited, from(shop, &slip.Transfer{Payment: slip.Payment{Payer: shop, Payee: alice, Asset: "USD", Amount: 500}}))
+		c.book(t, Read, turnDown) // or the shop's money would go to the desk
+	}
 }

@@ -52,7 +52,7 @@ func (d *Draft) Vacate(key format.Address) Verdict {
 // suspendAccount moves all of an account to suspense, under its owner's name. The outcome is Read if it has nothing.
 func (d *Draft) suspendAccount(key format.Address, reason slip.Reason) (verdict Verdict) {
 	a := d.account(slip.WalletOf(key))
-	a.Swept = nil
+	a.Swept, a.Latest = nil, max(a.Latest, 1) // as after an order
 	why := slip.Why{Reason: reason, Words: "this key is a wallet's no more, so the money is in its teller's suspense"}
 	for _, b := range slices.Clone(a.Balances) {
 		if !d.debitAccount(a, b.Asset, b.Amount) {
@@ -71,9 +71,10 @@ func (d *Draft) givesUpAccount(note *Note, r *slip.Recall) bool {
 }
 
 // creditToTurnDown returns a credit from before such a desk's account was open, which can still go back to its payer.
+// That holds only while nothing has left the account, or another payer's money would go in its place.
 func (d *Draft) creditToTurnDown(r *slip.Recall) (credit unclaimed, _ slip.Reason) {
 	key, _ := creditKeys(r)
-	if codec.Decode(d.get(key), &credit) != nil || !d.facts.inRoster(credit.by) {
+	if d.account(slip.WalletOf(r.Payee)).Latest > 0 || codec.Decode(d.get(key), &credit) != nil || !d.facts.inRoster(credit.by) {
 		return unclaimed{}, slip.Claimed
 	}
 	return credit, slip.None

@@ -5,6 +5,7 @@ import { hexToBytes } from "@noble/hashes/utils.js";
 import { beginSide, sideKey } from "./keyed.js";
 import { Key } from "./keys.js";
 import type { Network } from "./network.js";
+import type { Verdict } from "./outcome.js";
 import type { Pool } from "./pool.js";
 import { Unanswered } from "./request.js";
 
@@ -28,10 +29,11 @@ export class Use {
     await Promise.all(this.#signs.values());
   }
 
-  /** Shows the use once a write is saved. An order has opened its own account. */
-  async after<T extends { outcome: string; treasury?: string | undefined }>(write: T | Promise<T>): Promise<T> {
+  /** Shows the use once the operators have answered a write. An order that is paid has opened its own account. */
+  async after<T extends Verdict & { treasury?: string | undefined }>(write: T | Promise<T>): Promise<T> {
     const ended = await write;
     if (ended.outcome === "saved") await this.show([ended.treasury]);
+    else if (ended.obstacle !== "no_answer" && ended.obstacle !== "busy") await this.show();
     return ended;
   }
 

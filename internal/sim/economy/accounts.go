@@ -23,6 +23,7 @@ type account struct {
 	open     bool
 	funded   bool
 	foreign  bool
+	givenUp  bool // its money has gone to suspense
 	swept    sums
 	history  []sums // its balances at each number, from 0
 	latest   slip.Time
@@ -195,7 +196,7 @@ func (j judge) question(q *slip.Question) {
 		allowed = []slip.Reason{slip.NoSuchCredit, slip.Claimed}
 	case c.undone:
 		allowed = []slip.Reason{slip.Recalled, slip.PayeeIsDesk}
-	case a.open, a.holder.usedAsWallet():
+	case a.open, a.givenUp, a.holder.usedAsWallet():
 		allowed = []slip.Reason{slip.Claimed}
 	case !j.isDue(c):
 		allowed = []slip.Reason{slip.TooSoon}
@@ -357,7 +358,7 @@ func (j judge) recall(r *slip.Recall) {
 	entitled := c != nil && (j.arrival.stamp != nil || r.Payer == from.address) && c.by == asker
 	allowed := c != nil && !c.undone && !a.open && (turnedDown || j.isDue(c) && entitled && !a.holder.usedAsWallet())
 	if turnedDown && c != nil && !c.undone && a.holder.treasury != nil && !j.isColleague(a.holder) { // it can give no order
-		allowed = a.balances()[c.Asset] >= int64(c.Amount)
+		allowed = len(a.verdicts) == 0 && !a.givenUp
 	}
 	if entitled && !a.open && j.verdict.Reason == slip.Claimed {
 		j.e.counts["a sign of use stops a recall"]++

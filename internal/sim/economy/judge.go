@@ -217,6 +217,9 @@ func (j judge) cameBack(r *slip.Return, sender *party) {
 		fail("suspense kept", "%v takes %+v as its own", j.p, r)
 	case j.verdict.Outcome == money.Credited:
 		j.refund(r.Payment)
+	case removed && !settled && j.p.keeps(r.Payer):
+		j.refund(r.Payment)
+		j.move(j.account(j.p, r.Payer), slip.TakenBack, r.Asset, -int64(r.Amount))
 	case !unproved && !settled && !removed:
 		fail("needless suspense", "%v could have credited %+v", j.p, r)
 	}

@@ -102,6 +102,7 @@ func (j judge) vacatedAccount() {
 func (j judge) takeAll(a *account) {
 	for _, asset := range slices.Sorted(maps.Keys(a.balances())) {
 		j.move(a, slip.TakenBack, asset, -a.balances()[asset])
+		a.givenUp = true
 	}
 	a.swept = sums{}
 }
