@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"maps"
 
 	"noterelay.example/noterelay/internal/format/wire"
@@ -22,22 +21,9 @@ func (w *Writer) clear(ctx context.Context, fetched *wire.Page) {
 		taken[m] = taken[m] || clears
 		return clears
 	}
-	receive := w.receiveOnly
-	if errors.Is(w.Err(), ErrFenced) {
-		receive = w.receiveAsNewDevice
-	}
-	if receive(ctx, selection{keep, fetched}) == nil { // or else they wait for the next time
+	if w.receiveOnly(ctx, selection{keep, fetched}) == nil { // or else they wait for the next time
 		w.wallet.with(func(p *purse) { maps.DeleteFunc(p.seen, func(m mark, _ gist) bool { return taken[m] }) })
 	}
-}
-
-// receiveAsNewDevice serves a wallet that another device has fenced. It goes on paying and collecting, so it must go on clearing.
-func (w *Writer) receiveAsNewDevice(ctx context.Context, some selection) error {
-	device, err := w.client.OpenWriter(ctx, w.key, WriterOptions{})
-	if err != nil {
-		return err
-	}
-	return errors.Join(device.receiveOnly(ctx, some), device.Close())
 }
 
 func (w *Writer) isClearingDue() (due bool) {
@@ -45,10 +31,7 @@ func (w *Writer) isClearingDue() (due bool) {
 	return due
 }
 
-func (w *Writer) mayClear() bool {
-	err := w.Err()
-	return (err == nil || errors.Is(err, ErrFenced)) && !w.turns.following.Load()
-}
+func (w *Writer) mayClear() bool { return w.Err() == nil && !w.turns.following.Load() }
 
 // clearIfDue is clear for a wallet that has not looked lately. Another device may have consumed its advices, and must not be fenced for nothing.
 // One that may not clear looks now and then too, since only a look shows which advices it can forget.

@@ -184,23 +184,14 @@ func (w *wallet) lookAndInquire(ctx context.Context, limit int, atLeast uint64) 
 	if err != nil || len(unsure) == 0 {
 		return state, g, err
 	}
-	var inquiries sync.WaitGroup
-	answered := make([]bool, len(unsure))
-	for i, treasury := range unsure {
-		inquiries.Go(func() { answered[i] = w.inquire(ctx, treasury, state.Dues) })
-	}
-	inquiries.Wait()
-	if g.partial && slices.Contains(answered, false) { // so only the mailbox can tell the rest
+	silent, wasHeldBack := w.inquireAll(ctx, unsure, state.Dues, inquiryPatience), g.heldBack
+	if g.partial && len(silent) > 0 { // so only the mailbox can tell the rest
 		g, err = w.look(ctx, 0, atLeast)
 		if err != nil {
 			return State{}, g, err
 		}
 	}
-	for i, treasury := range unsure {
-		if !answered[i] {
-			g.silent = append(g.silent, treasury)
-		}
-	}
+	g.silent, g.heldBack = silent, wasHeldBack
 	p = w.copy()
 	state, err = p.state(ctx, w.client, w.key)
 	state.MayBeOld = len(g.silent) > 0 && (g.mayLackAdvices() || slices.ContainsFunc(state.Accounts, func(h Holding) bool { return h.stale }))
@@ -223,10 +214,26 @@ func (w *wallet) unsure(p *purse, state *State, g *glance) []Hash {
 	})
 }
 
+// inquireAll returns the treasuries whose tellers have not answered.
+func (w *wallet) inquireAll(ctx context.Context, treasuries []Hash, dues []Due, patience time.Duration) (silent []Hash) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var inquiries sync.WaitGroup
+	answered := make([]bool, len(treasuries))
+	for i, treasury := range treasuries {
+		inquiries.Go(func() { answered[i] = w.inquire(ctx, treasury, dues) })
+	}
+	inquiries.Wait()
+	for i, treasury := range treasuries {
+		if !answered[i] {
+			silent = append(silent, treasury)
+		}
+	}
+	return silent
+}
+
 // inquire opens an account, and learns its balances. It reports whether its teller has answered.
 func (w *wallet) inquire(ctx context.Context, treasury Hash, dues []Due) bool {
-	ctx, cancel := context.WithTimeout(ctx, inquiryPatience)
-	defer cancel()
 	q := &slip.Inquiry{Ref: keyed.NewSource(treasury, w.client.now()).Ref}
 	for _, due := range dues {
 		if !slices.Contains(q.Desks, due.Desk) {
@@ -264,6 +271,7 @@ type Collected struct {
 
 // Collect reads a wallet's advices, and opens its accounts, which makes their credits final. Money can be spent without it.
 // It makes a transition only once ClearAt advices wait, and then consumes only those. Receive consumes every note at once.
+// A fenced writer goes on collecting, and leaves that to its successor. If none runs, open the writer again.
 func (w *Writer) Collect(ctx context.Context) (Collected, error) {
 	w.wallet.reading.Lock()
 	defer w.wallet.reading.Unlock()

@@ -11,7 +11,7 @@ import (
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-func TestAFencedWalletGivesEachPaymentOnceAndGoesOnClearing(t *testing.T) {
+func TestAFencedWalletGivesEachPaymentOnceAndCommitsNothing(t *testing.T) {
 	tr := newTreasury(newWorld(t), 1)
 	wallet, tea := tr.paidWallet(100), usd(tr.desks[0], 1)
 	phone, told := tr.device(wallet), map[string]int{}
@@ -30,9 +30,10 @@ func TestAFencedWalletGivesEachPaymentOnceAndGoesOnClearing(t *testing.T) {
 	}
 	tr.pay(tr.desks[0], withMemo(usd(wallet, 500), "invoice"))
 	tr.awaitUSD(wallet, 600)
+	before := tr.head(wallet)
 	trade(client.ClearAt + 2)
-	if waiting := len(tr.inbox(wallet, 0)); told["invoice"] != 1 || waiting >= client.ClearAt {
-		t.Errorf("it gave %v, and %d notes wait", told, waiting)
+	if made := tr.head(wallet) - before; told["invoice"] != 1 || made > 0 {
+		t.Errorf("it gave %v, and made %d transitions", told, made)
 	}
 }
 

@@ -172,9 +172,18 @@ func (w *Writer) newSource(ctx context.Context, p *Payment, asked time.Time) (ke
 	if err != nil {
 		return keyed.Source{}, err
 	}
-	known = w.wallet.copy()
-	treasury = choose()
-	if treasury != (Hash{}) && !known.covers(c, w.key, p, treasury) {
+	fallsShort := func() bool {
+		known = w.wallet.copy()
+		treasury = choose()
+		return treasury != Hash{} && !known.covers(c, w.key, p, treasury)
+	}
+	short := fallsShort()
+	if short && len(usable) > 1 { // a credit may wait for a teller that the survey had no cause to ask
+		unasked := slices.DeleteFunc(slices.Clone(usable), func(other Hash) bool { return slices.Contains(silent, other) })
+		silent = slices.Concat(silent, w.wallet.inquireAll(ctx, unasked, nil, min(2*inquiryPatience, c.pool.Timeout)))
+		short = fallsShort()
+	}
+	if short {
 		for _, other := range silent {
 			if other != treasury && slices.Contains(usable, other) {
 				return keyed.Source{}, errTellerSilent(c.homeOf(other, w.key.Address()))

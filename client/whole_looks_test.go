@@ -100,3 +100,19 @@ func TestTypeScriptAsksTheTellersBeforeItBindsAnID(t *testing.T) {
 	tr.eventually("an outcome", func() bool { return phone.ask("pay", wallet, "rent", rent).Outcome != "in_doubt" })
 	phone.call("pay", wallet, "rent", rent)
 }
+
+func TestNoIDIsBoundWhileWagesWaitForASilentTeller(t *testing.T) {
+	w, rent := newWorld(t, withWeb), usd(client.GenerateKey(), 200)
+	second, first := found(w, 1, 1), found(w, 1, 1)
+	w.Network.Trusted = append(w.Network.Trusted, second.account.ID(w.Network))
+	wallet := first.paidWallet(10)
+	try.OK(t, second.tellerWriters[0].Close())
+	w.pay(second.desks[0], usd(wallet, 500))
+	expect(t, result(first.device(wallet).Pay(t.Context(), "rent", rent)), client.InDoubt, client.ErrTellerSilent)
+	if answer := w.newDevice().ask("pay", wallet, "rent", rent); answer.Outcome != "in_doubt" {
+		t.Errorf("TypeScript says %+v", answer)
+	}
+	second.runTeller(second.tellers[0], client.WriterOptions{})
+	w.awaitUSD(wallet, 510)
+	expect(t, result(first.device(wallet).Pay(t.Context(), "rent", rent)), client.Saved)
+}

@@ -5,7 +5,7 @@ import type { Chain } from "./chain.js";
 import { post } from "./direct.js";
 import { takeOutShares } from "./earlier/recount.js";
 import { duesIn, followDues } from "./earlier/shares.js";
-import { unlessRejected } from "./errors.js";
+import { check, unlessRejected } from "./errors.js";
 import { isOfAccount, zeroHash } from "./format.js";
 import { isBankAt, lineOf, standingsAt } from "./heirs.js";
 import type { Order } from "./keyed.js";
@@ -18,13 +18,15 @@ import { TellerSilent, Unanswered } from "./request.js";
 import { Books, factsOf } from "./slips/book.js";
 import { sealSlip } from "./slips/sealing.js";
 import { events, type Slip } from "./slips/slip.js";
-import { newRef } from "./slips/source.js";
+import { newRef, otherTreasury } from "./slips/source.js";
 import { earlyMs, type Tellers } from "./teller.js";
 import { checkListed, hasTellers, isUnlisted, lacksTellers, mayMissAccounts, predates } from "./unlisted.js";
 import type { Writer } from "./writer.js";
 
 /** How long a balance waits for the answer to an inquiry. */
 const inquiryMs = 1500;
+/** And how long the choice of a payment's source does. */
+const choiceMs = 5000;
 /** Nothing is asked again this soon. An inquiry waits for a teller that is down, and a later sweep is advised unasked. */
 const askAgainMs = 60_000;
 
@@ -174,9 +176,22 @@ export class Accounts {
     const known = look.whole && pick(await this.#booksAt(look));
     if (known && known.covers) return known.treasury;
     const stated = await this.#statedAt(look, await this.#areHeldBack());
-    const { treasury, covers } = pick(stated);
+    let { treasury, covers } = pick(stated);
+    if (treasury === zeroHash || covers || usable.length < 2) return treasury;
+    // A credit may wait for a teller that there was no cause to ask.
+    const silent = [...stated.silent];
+    const ask = async (other: string) => {
+      const answer = await this.#state(hexToBytes(other), [], Math.min(choiceMs, this.pool.timeoutMs)).catch((error: unknown) => {
+        if (!(error instanceof Unanswered)) throw error;
+        return undefined;
+      });
+      if (answer) stated.books.book(answer);
+      else silent.push(other);
+    };
+    await Promise.all(usable.filter((other) => !silent.includes(other)).map(ask));
+    ({ treasury, covers } = pick(stated));
     const mayHaveIt = (other: string) => other !== bytesToHex(treasury) && usable.includes(other);
-    if (treasury !== zeroHash && !covers && stated.silent.some(mayHaveIt)) throw new TellerSilent();
+    if (treasury !== zeroHash && !covers && silent.some(mayHaveIt)) throw new TellerSilent();
     return treasury;
   }
 
@@ -254,15 +269,7 @@ export class Accounts {
     const isRecent = inquiry?.question === question && performance.now() - inquiry.at <= (whole ? askAgainMs : earlyMs);
     // Where later advices may be missing, an earlier answer says nothing of now.
     if (!inquiry || !isRecent || ((!whole || mayOmit) && (await inquiry.answer))) {
-      const ref = newRef();
-      const isAnswer = (slip: Slip) => slip.type === "advice" && slip.event === events.stated;
-      const asking = this.tellers.ask({
-        teller,
-        slip: { type: "inquiry", ref, desks },
-        ref,
-        isAnswer,
-        patienceMs: inquiryMs,
-      });
+      const asking = this.#state(treasury, desks, inquiryMs);
       const answer = asking.catch((error: unknown) => {
         if (!(error instanceof Unanswered)) throw error;
         if (!error.doubt) this.#inquiries.delete(name);
@@ -273,5 +280,14 @@ export class Accounts {
     const answer = await inquiry.answer;
     if (answer) books.book(answer);
     return answer !== undefined;
+  }
+
+  /** Has the wallet's teller state its account. */
+  #state(treasury: Uint8Array, desks: Uint8Array[], patienceMs: number): Promise<Waiting> {
+    const [{ network, key }, ref] = [this.pool.login, newRef()];
+    const teller = network.homeOf(key.address, treasury);
+    check(teller, "other_treasury", otherTreasury);
+    const isAnswer = (slip: Slip) => slip.type === "advice" && slip.event === events.stated;
+    return this.tellers.ask({ teller, slip: { type: "inquiry", ref, desks }, ref, isAnswer, patienceMs });
   }
 }
