@@ -27,6 +27,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [crediting-notes](crediting-notes.md): Whose notes a desk believes
 - [retail-money](retail-money.md): Money that a wallet can spend at any desk
 - [tellers](tellers.md): The tellers' rules, and what attacked them
+- [sign-of-use](sign-of-use.md): How a teller learns that a wallet is in use
 - [tellers-review](tellers-review.md): A model's review of those rules
 - [withdrawing](withdrawing.md): What the page does with a payment that nobody waits for
 - [dating](dating.md): Which period a row belongs to, under a wrong clock
