@@ -31,4 +31,4 @@ before a byte has crossed. Nothing then holds the transition. Copying takes time
 
 Those three have the same bytes in both, so they act alike. A durable counter exists to resume in the first. So it resumes in the second, without the payment. Only waiting for a fourth operator is safe from such a restore, and nodes with no durable counter do wait.
 
-**Not closed.** Three restored images of one clean stop answer for each other's marks at once. A running fourth outranks them with its first answer, but they need not wait for that. A peer whose own disk is known to be old is not merged either.
+**Not closed.** Three restored images of one clean stop answer for each other's marks at once. A running fourth outranks them with its first answer, but they need not wait for that. A peer whose own disk is known to be old is not merged either, and a full disk merges nothing.

@@ -15,17 +15,17 @@ const (
 	Unknown Copy = "unknown" // it did not answer
 	Ailing  Copy = "ailing"  // history is owed, or an archive fails or is unchecked
 	Partial Copy = "partial" // in some shard, no node answers that votes with a majority
-	Behind  Copy = "behind"  // a node lacks some of what it missed, or is stopping
+	Behind  Copy = "behind"  // a node lacks some of what it missed, has no room to store notes, or is stopping
 )
 
-// CopyOf judges by its own word one that should hold so many shards. Its health is nil if it did not answer.
-func CopyOf(net *format.Network, h *wire.Health, shards int) Copy {
+// CopyOf judges by its own word an operator, or a node of it, that should hold so many shards. Its health is nil if it did not answer.
+func CopyOf(net *format.Network, operator int, h *wire.Health, shards int) Copy {
 	switch {
 	case h == nil:
 		return Unknown
 	case h.ArchiveAiling:
 		return Ailing
-	case wholeShards(net, h).Len() >= shards:
+	case wholeShards(net, operator, h).Len() >= shards:
 		return Whole
 	case Of(net, h.Stance).Majority.Len() < shards:
 		return Partial
@@ -33,18 +33,18 @@ func CopyOf(net *format.Network, h *wire.Health, shards int) Copy {
 	return Behind
 }
 
-func wholeShards(net *format.Network, h *wire.Health) wire.ShardSet {
+func wholeShards(net *format.Network, operator int, h *wire.Health) wire.ShardSet {
 	if h == nil || h.Stance == nil || h.ArchiveAiling {
 		return nil
 	}
-	return Of(net, h.Stance).Majority.Intersection(h.Stance.Shaky.Others(net))
+	return Of(net, h.Stance).Majority.Intersection(h.Stance.From(operator).Stores).Intersection(h.Stance.Shaky.Others(net))
 }
 
 // Scarce counts those of some shards in which, without one operator, no majority has a whole copy.
 func (n Network) Scarce(leaver int, shards wire.ShardSet) (scarce int) {
 	copies := make([]int, n.net.Shards)
 	for operator, h := range n.health {
-		whole := wholeShards(n.net, h)
+		whole := wholeShards(n.net, operator, h)
 		for shard := range copies {
 			if operator != leaver && whole.Has(format.Shard(shard)) {
 				copies[shard]++

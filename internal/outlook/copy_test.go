@@ -7,6 +7,13 @@ import (
 	"noterelay.example/noterelay/internal/outlook"
 )
 
+func TestADiskThatStoresNoNotesIsNoWholeCopy(t *testing.T) {
+	network, net := scene{full: []int{3, 4}}.judge()
+	if got := network.Operator(4).Copy; got != outlook.Behind || network.Scarce(0, wire.ShardSet{}.Others(net)) != shards {
+		t.Errorf("it is %s, or is counted", got)
+	}
+}
+
 func TestOnlyAnOperatorThatKnowsItHasAllCountsAsACopy(t *testing.T) {
 	_, net := scene{}.judge()
 	for want, s := range map[outlook.Copy]scene{

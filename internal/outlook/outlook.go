@@ -85,7 +85,7 @@ func (n Network) Operator(operator int) Standing {
 	s := n.stances[operator]
 	a := Of(n.net, s)
 	return Standing{Writable: a.Majority.Len(), NoRoom: a.Majority.Len() - a.Notes.Len(), DiskHung: s != nil && s.Hung.Len() > 0,
-		Unsteady: s != nil && s.Shaky.Len() > 0, Copy: CopyOf(n.net, n.health[operator], n.net.Shards)}
+		Unsteady: s != nil && s.Shaky.Len() > 0, Copy: CopyOf(n.net, operator, n.health[operator], n.net.Shards)}
 }
 
 // Refusals judges the network as it is. A client may use any operator.

@@ -234,7 +234,12 @@ func (c *Core) Synced() {
 func (c *Core) Access() *access.Access { return c.access }
 
 // SetSpace says how much room the disk has left.
-func (c *Core) SetSpace(space lane.Space) { c.lanes.SetSpace(space) }
+func (c *Core) SetSpace(space lane.Space) {
+	if c.lanes.Space >= lane.Critical && space < lane.Critical {
+		c.catchUp.RoomAgain()
+	}
+	c.lanes.SetSpace(space)
+}
 
 // SetHomes gives the node that holds each of an operator's shards. Until then it is node 0.
 func (c *Core) SetHomes(operator uint8, homes []uint32) { c.h.SetHomes(operator, homes) }

@@ -6,6 +6,8 @@
 
 **Fix.** Where more than a bare majority answers, it first merges what each sound peer holds.
 
-**Test.** `TestAMachineRestoredWithItsCounterMergesAllThatRunningPeersHold`.
+**What failed.** A model that tested this filled two disks. They could not merge, so four operators did not resume where three would have. A full disk now votes as before.
+
+**Tests.** `TestAMachineRestoredWithItsCounterMergesAllThatRunningPeersHold` and `TestFourDurableCountersResumeThoughTwoDisksAreFull`.
 
 **Cost.** In that case writes resume only once three have caught up with all the others, so a slow fourth delays them.

@@ -13,3 +13,4 @@ Wrong or missing bytes then count at once. Any other failure counts after two mi
 **Tests.** `TestAPackThatKeepsFailingIsFetchedAgain`, `TestAReadThatFailsOnceLosesNoPack` and `TestOnlyTheBucketItselfSaysThatAFileIsMissing`.
 
 **Cost.** One file of 24 bytes for each start that meets such a pack. After an outage, up to 16 packs are read whole.
+If old objects fail for over two minutes while new ones work, their history is stored again. Nothing tells that from rot.

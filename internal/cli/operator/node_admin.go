@@ -116,7 +116,7 @@ func lack(h admin.Holding) error {
 	case h.Copy == "":
 		return errEarlierRelease
 	default:
-		why = "another node of this operator is down, cut off or catching up"
+		why = "another node of this operator is down, cut off, full or catching up"
 	}
 	return fmt.Errorf("it votes, but %s. Until that is over, the operator counts as one that has lost a disk", why)
 }

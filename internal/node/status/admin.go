@@ -129,7 +129,7 @@ func (n *Node) judgeCopy(ctx context.Context) outlook.Copy {
 	judged := outlook.Unknown
 	for going := n.Loop.Do(ctx, func(*protocol.Core) {}); going; going = pause.For(ctx, majorityPatience/100) {
 		r := n.operatorReport(n.life, wish{guards: true})
-		judged = outlook.CopyOf(n.Network, &r.Health, n.Network.Shards)
+		judged = outlook.CopyOf(n.Network, int(n.Self.Operator), &r.Health, n.Network.Shards)
 		if judged != outlook.Ailing || r.storage.owed > 0 || r.storage.failing {
 			break
 		}

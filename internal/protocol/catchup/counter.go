@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/lane"
 	"noterelay.example/noterelay/internal/protocol/replica"
 )
 
@@ -28,9 +29,10 @@ func (u *CatchUp) confirm(r *shard) {
 // hasAllInReach reports whether a counted replica has merged what every sound peer that answers holds. Otherwise it asks for more.
 //
 // If its counter was restored too, a write may be on just one of them, and a majority could form without that one. A bare majority has no such choice.
+// A full disk cannot merge, and its vote may be needed to free it.
 func (u *CatchUp) hasAllInReach(r *shard) bool {
 	peers := r.recorders(func(v *peerState) bool { return v.kind != wire.Bad && !u.h.Silent(v.node) })
-	if peers.Len() < u.h.Net.Majority() {
+	if peers.Len() < u.h.Net.Majority() || u.lanes.Space >= lane.Critical {
 		return true
 	}
 	all := true

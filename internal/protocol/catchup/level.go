@@ -37,6 +37,9 @@ func (u *CatchUp) compare() {
 	u.h.After(checkEvery, u.checkLevel)
 }
 
+// RoomAgain is for a disk that is full no more, and has yet to fetch what it left out.
+func (u *CatchUp) RoomAgain() { u.compare() }
+
 // compareAgain is for a replica that has got its vote back with no catch-up, and has yet to fetch what it missed.
 func (u *CatchUp) compareAgain(r *shard) {
 	r.listed, r.level = host.Tally[*peerState]{}, false

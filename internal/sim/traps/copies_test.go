@@ -12,6 +12,7 @@ import (
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/catchup"
 	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/lane"
 	"noterelay.example/noterelay/internal/sim"
 )
 
@@ -103,6 +104,21 @@ func (s stage) giveUp(n, heir *sim.Node, keepsArchive bool) *sim.Node {
 		viewer.SetHome(0, heir.ID)
 	}
 	return heir
+}
+
+func TestFourDurableCountersResumeThoughTwoDisksAreFull(t *testing.T) {
+	s, n := durable(t)
+	n[3].SetSpace(lane.Exhausted)
+	n[4].SetSpace(lane.Exhausted)
+	note := s.Save(n[0], s.Writer().Address)
+	each(powerCut, n...)
+	each(start, n[0], n[1], n[3], n[4])
+	s.untilVoting(n[0], n[3], n[4])
+	s.Run(ages)
+
+	n[4].SetSpace(lane.Roomy)
+	s.want(!n[4].Core.HasAll(), "with room again, it is not level until it has what it left out")
+	s.Until("it is level", func() bool { return n[4].Core.HasAll() && n[4].Durable.Holds(note.ID) })
 }
 
 // The fourth runs and has the note. It cannot tell that the first disk is old, since it saves a peer's stamp only now and then.
