@@ -22,3 +22,16 @@ func TestACashOutComesFromTheTreasuryThatItsBankServes(t *testing.T) {
 	w.newDevice().call("pay", wallet, "rest", usd(bank, 100))
 	w.expectBalance(served.tellers[0], 0)
 }
+
+func TestARemovedBankIsNotPaidFromAnotherTreasury(t *testing.T) {
+	w, bank := newWorld(t, withWeb), client.GenerateKey()
+	served, richer := found(w, 2, 1), found(w, 1, 1)
+	served.nameBank(bank)
+	served.amend(func(r *client.Roster) { r.RemoveBank(bank.Address()) }, served.desks...)
+	w.Network.Trusted = append(w.Network.Trusted, served.account.ID(w.Network))
+	wallet := richer.paidWallet(500)
+	expect(t, result(richer.device(wallet).Pay(t.Context(), "cash", usd(bank, 200))), client.Refused)
+	if answer := w.newDevice().ask("pay", wallet, "more", usd(bank, 100)); answer.Outcome != "refused" {
+		t.Errorf("TypeScript says %+v", answer)
+	}
+}

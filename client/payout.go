@@ -84,7 +84,7 @@ func (w *Writer) PayRows(ctx context.Context, rows []Row, begin func() error, pr
 			return Payout{Open: len(rows)}, err
 		}
 	}
-	err = run.pay(ctx, progress)
+	err = cmp.Or(run.pay(ctx, progress), run.lost)
 	run.Open = len(rows) - run.Paid - run.Earlier - len(run.Refused)
 	slices.SortFunc(run.Refused, func(a, b RefusedRow) int { return a.Line - b.Line })
 	return run.Payout, err
@@ -156,9 +156,11 @@ type need struct {
 
 // A payoutRun is one call of PayRows.
 type payoutRun struct {
-	writer *Writer
-	left   []*Row
-	needs  map[string]need // of each asset, for the rows that no transition has
+	writer  *Writer
+	left    []*Row
+	earlier map[uint64][]paidRow // by transition
+	lost    error                // names a row whose note the operators have lost
+	needs   map[string]need      // of each asset, for the rows that no transition has
 
 	ended atomic.Uint64
 	mu    sync.Mutex
@@ -176,7 +178,7 @@ func (r *payoutRun) plan(ctx context.Context, rows []Row, account *Account) erro
 	if err := w.await(ctx, func() bool { return w.State().Number >= min(tip, w.tip().Number) }); err != nil {
 		return err
 	}
-	r.needs = map[string]need{}
+	r.needs, r.earlier = map[string]need{}, map[uint64][]paidRow{}
 	for part := range slices.Chunk(rows, rowsAtOnce) {
 		past, err := w.outcomesOf(ctx, part)
 		if err != nil {
@@ -190,7 +192,37 @@ func (r *payoutRun) plan(ctx context.Context, rows []Row, account *Account) erro
 			return ErrClosed
 		}
 	}
-	return w.checkNotAstray(ctx, 0)
+	if err := w.checkNotAstray(ctx, 0); err != nil {
+		return err
+	}
+	return forEach(ctx, slices.Collect(maps.Keys(r.earlier)), func(ctx context.Context, _ int, number uint64) error {
+		return r.confirm(ctx, number, r.earlier[number])
+	})
+}
+
+type paidRow struct {
+	*Row
+	note NoteID
+}
+
+// confirm counts the rows that a transition has paid, and leaves open those whose notes are lost.
+func (r *payoutRun) confirm(ctx context.Context, number uint64, rows []paidRow) error {
+	paid, batch := Settlement{Result: r.writer.resultOf(writer.Result{Outcome: writer.Saved, Number: number})}, make([]Outgoing, len(rows))
+	for i, row := range rows {
+		batch[i].To, paid.NoteIDs = row.To, append(paid.NoteIDs, row.note)
+	}
+	err := r.writer.confirmPaid(ctx, "", paid, batch)
+	if errors.Is(err, errLostNote) && len(rows) > 1 {
+		return cmp.Or(r.confirm(ctx, number, rows[:len(rows)/2]), r.confirm(ctx, number, rows[len(rows)/2:]))
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if errors.Is(err, errLostNote) {
+		r.lost = cmp.Or(r.lost, fmt.Errorf("%w: line %d: %w", ErrInDoubt, rows[0].Line, err))
+		return nil
+	}
+	r.Earlier += len(rows)
+	return err
 }
 
 // sort runs in the loop.
@@ -206,7 +238,7 @@ func (r *payoutRun) sort(row *Row, past *writer.Result, account *Account) {
 	case errors.Is(past.Cause, ErrKeyReused):
 		row.Flaw = fmt.Errorf("the id %q was used with another payee, amount or memo: restore the row, or delete it", row.ID)
 	case past.Outcome == writer.Saved:
-		r.Earlier++
+		r.earlier[past.Number] = append(r.earlier[past.Number], paidRow{row, past.NoteID})
 	case past.Outcome == writer.Refused:
 		r.Refused = append(r.Refused, RefusedRow{row.Line, row.ID, past.Cause.Error()})
 	default:

@@ -194,6 +194,7 @@ func (w *Writer) newSource(ctx context.Context, p *Payment, asked time.Time) (ke
 }
 
 // treasuriesOf returns the trusted ones of which a payee is a desk or a bank. It takes no other's money.
+// Failing those, it returns the ones that have removed that bank, and will refuse to pay it.
 func (c *Client) treasuriesOf(ctx context.Context, payer, payee Address) (found []Hash, _ error) {
 	standing, err := c.standing(ctx, payee, true)
 	if err != nil {
@@ -201,6 +202,7 @@ func (c *Client) treasuriesOf(ctx context.Context, payer, payee Address) (found 
 	} else if slices.Contains(c.treasuries(), standing.Account) {
 		return []Hash{standing.Account}, nil
 	}
+	var former []Hash
 	for _, treasury := range c.treasuries() {
 		question := &wire.AskStanding{Mailbox: c.homeOf(treasury, payer), Fresh: true, Start: true, Towards: &payee}
 		answer, _, err := link.Do[*wire.Standing](ctx, c.pool, link.Call{Body: question}, nil)
@@ -208,7 +210,12 @@ func (c *Client) treasuriesOf(ctx context.Context, payer, payee Address) (found 
 			return nil, err
 		} else if answer.Bank {
 			found = append(found, treasury)
+		} else if answer.WasBank {
+			former = append(former, treasury)
 		}
+	}
+	if found == nil {
+		return former, nil
 	}
 	return found, nil
 }

@@ -8,6 +8,8 @@
 
 **Fix.** `AskStanding` tells whether a payee is a bank of a teller's treasury. The question uses a pair of flags that earlier nodes accept and ignore, so it needs no new version. With several treasuries, `NewID` leaves the choice to `Pay`.
 
-**Tests.** `TestACashOutComesFromTheTreasuryThatItsBankServes`.
+**A gap in the first fix.** A model testing it had a removed bank paid from the other treasury. Nodes now tell of former banks too.
+
+**Tests.** `TestARemovedBankIsNotPaidFromAnotherTreasury` and `TestACashOutComesFromTheTreasuryThatItsBankServes`.
 
 **Cost.** Only with several treasuries: a read for each, and a write for an id from `NewID`. Anyone can test whether an address is a treasury's bank.

@@ -8,7 +8,9 @@
 
 **Fix.** Each searches for the note too, in both languages, and is in doubt if it is gone. A batch searches for its last note to each mailbox. A mark of the last recovery would spare the searches, but it needs new fields on disk and on the wire.
 
-**Tests.** `TestNothingSaysSavedOfAPaymentWhoseNoteIsLost`.
+**A gap in the first fix.** A model testing it found that a payout file still counted such rows as paid. They now stay open.
+
+**Tests.** `TestAPayoutLeavesOpenTheRowsWhoseNotesAreLost` and `TestNothingSaysSavedOfAPaymentWhoseNoteIsLost`.
 
 **Cost.** A search for each repeat, at up to half the token's rate. An old id's repeat may need an archive.
 

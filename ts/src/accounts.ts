@@ -202,7 +202,8 @@ export class Accounts {
     if (trusted.length < 2 || trusted.includes(bytesToHex(account))) return desks;
     const homes = trusted.map((treasury) => network.homeOf(key.address, hexToBytes(treasury)));
     const serves = await Promise.all(homes.map(async (home) => home && isBankAt(this.pool, home, payee)));
-    return serves.some(Boolean) ? trusted.filter((_, i) => serves[i]) : desks;
+    const [present, former] = [trusted.filter((_, i) => serves[i]?.bank), trusted.filter((_, i) => serves[i]?.wasBank)];
+    return [present, former].find(({ length }) => length > 0) ?? desks; // one that has removed the bank refuses to pay it
   }
 
   /** A teller omits its advices while the mailbox is full. Once there is room, this has it state the account, and does not wait for that. */

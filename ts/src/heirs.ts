@@ -14,13 +14,13 @@ export const standingsAt =
   (mailbox) =>
     ask(pool, { type: "askStanding", mailbox, question: { flags: standingFlags.fresh } }, "standing", (reply) => reply);
 
-/** Asks whether a payee is a bank of the treasury that a teller or a desk is in. */
-export const isBankAt = (pool: Pool, member: Uint8Array, payee: Uint8Array): Promise<boolean> =>
+/** Asks whether a payee is a bank, or was one, of the treasury that a teller or a desk is in. */
+export const isBankAt = (pool: Pool, member: Uint8Array, payee: Uint8Array): Promise<ReplyOf<"standing">> =>
   ask(
     pool,
     { type: "askStanding", mailbox: member, question: { flags: standingFlags.isBank, about: payee } },
     "standing",
-    ({ bank = false }) => bank,
+    (reply) => reply,
   );
 
 /** The heirs that follow from a desk, and whether they end in one that is open, which may be that desk itself. */

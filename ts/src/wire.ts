@@ -34,9 +34,13 @@ const Standing = mapped(
     ...standing,
     closed: (flags & 1) > 0,
     ...((flags & 16) > 0 && { bank: true }),
+    ...((flags & 128) > 0 && { wasBank: true }),
     ...((flags & 32) > 0 && { blocked: true }),
   }),
-  ({ closed, bank, blocked, ...standing }) => ({ ...standing, flags: Number(closed) + (bank ? 16 : 0) + (blocked ? 32 : 0) }),
+  ({ closed, bank, wasBank, blocked, ...standing }) => ({
+    ...standing,
+    flags: Number(closed) + (bank ? 16 : 0) + (wasBank ? 128 : 0) + (blocked ? 32 : 0),
+  }),
 );
 
 const Request = union({

@@ -16,6 +16,7 @@ type Standing struct {
 	Young    bool            // as its first transition states, if AskStanding.Start asks
 	Bank     bool            // AskStanding.Towards is a bank of its account, if AskStanding.Start asks
 	Blocked  bool            // an output of it waits for room in that mailbox, likewise
+	WasBank  bool            // AskStanding.Towards is a bank that its account has removed, likewise
 	Leaving  *format.Leaving // as its last transition states
 	Signer   *format.Address // that acts for it, if AskStanding.Signer asks and its key was replaced
 }
@@ -24,7 +25,7 @@ type Standing struct {
 func (m *Standing) Code(c *codec.Coder) {
 	m.Account.Code(c)
 	signer := m.Signer != nil
-	codeFlags(c, &m.Closed, &m.Sending, &m.Bouncing, &m.Young, &m.Bank, &m.Blocked, &signer)
+	codeFlags(c, &m.Closed, &m.Sending, &m.Bouncing, &m.Young, &m.Bank, &m.Blocked, &signer, &m.WasBank)
 	codec.Option(c, &m.Leaving)
 	codeFlagged(c, signer, &m.Signer)
 }

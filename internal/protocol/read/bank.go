@@ -20,7 +20,8 @@ func (rs *Reads) StandingWithBank(s *host.Replica, caller host.Caller, token for
 				rs.h.ReplyNow(caller, answer.Problem)
 				return
 			}
-			standing.Bank = account.Newer(answer.Account).IsBank(payee)
+			latest := account.Newer(answer.Account)
+			standing.Bank, standing.WasBank = latest.IsBank(payee), latest.IsFormerBank(payee)
 			rs.h.Reply(caller, standing)
 		})
 	})))
