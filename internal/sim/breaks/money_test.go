@@ -104,7 +104,7 @@ var tellerRules = []breakage{
 	// Sweep
 	inEconomy("another treasury's desk ignores an earlier payment", "stuck", "foreign.go", "!d.facts.isForeign(r.Treasury) ||", "true ||"),
 	inEconomy("a home is not told of another treasury's desk", "stuck", "earlier.go", "d.reportForeign(note, r.Payee)", ""),
-	inEconomy("a foreign desk's unclaimed credits go to suspense too", "false verdict", "foreign.go", "range a.Swept {", "range append(a.Swept[:0:0], a.Balances...) {"),
+	inEconomy("a foreign desk's unclaimed credits go to suspense too", "wrong account", "foreign.go", "range a.Swept {", "range append(a.Swept[:0:0], a.Balances...) {"),
 	atALimit("an heir says whose an earlier debt was", "TestAnHeirCannotSayWhoseAnEarlierDebtWas", "want suspended", "earlier.go", "note.From != r.Payee && !note.Tagged", "false"),
 	atALimit("a member calls any wallet a foreign desk", "TestOnlyTheOperatorsSayThatAKeyIsAForeignDesk", "in suspense", "foreign.go", " || !d.facts.isForeign(d.ask(Need{Question: Heirs, Desk: desk}).Treasury)", ""),
 	inEconomy("a swept debt stays", "money made or lost", "sweep.go", "debt)\n\t\t\t}\n\t\t\td.set(key, nil)\n", "debt)\n}\n"),

@@ -201,7 +201,8 @@ func (e *economy) judgeClose(k *closing) {
 			unmatched.add(p.name+" to "+e.byAddress[n.Party].name, int64(n.Paid))
 			unmatched.add(e.byAddress[n.Party].name+" to "+p.name, -int64(n.Got))
 		}
-		if fixed, found := e.closes.openings[p]; found && !maps.Equal(opening, fixed) || !p.elder && !p.heirOfEarlier && len(opening) > 0 {
+		unexplained := slices.ContainsFunc(assets, func(asset string) bool { return opening[asset] < 0 || opening[asset] > p.inherited[asset] })
+		if fixed, found := e.closes.openings[p]; found && !maps.Equal(opening, fixed) || !p.elder && unexplained {
 			fail("wrong close", "%v has the opening position %v, after %v", p, opening, fixed)
 		}
 		e.closes.openings[p] = opening

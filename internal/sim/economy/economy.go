@@ -76,8 +76,8 @@ type party struct {
 	heir      *party
 	closed    bool
 
-	generation    byte // of its key
-	heirOfEarlier bool // an earlier release's note has bounced to it, whose money no flow has counted
+	generation byte // of its key
+	inherited  sums // in an earlier release's notes that have bounced to it, which no flow has counted
 }
 
 type register map[string][]byte
@@ -203,7 +203,7 @@ func (e *economy) where(holds func(*party) bool) []*party {
 func (e *economy) newParty(name string) *party {
 	var seed [32]byte
 	e.fill(seed[:])
-	p := &party{name: name, key: format.KeyFromSeed(seed), register: register{}, archive: map[string][]byte{}, answers: map[money.Need]money.Answer{}}
+	p := &party{name: name, key: format.KeyFromSeed(seed), register: register{}, inherited: sums{}, archive: map[string][]byte{}, answers: map[money.Need]money.Answer{}}
 	p.address = p.key.Address()
 	e.parties, e.byAddress[p.address] = append(e.parties, p), p
 	return p

@@ -239,7 +239,9 @@ func (j judge) refund(p slip.Payment) {
 // plain judges a deposit, or an output of an earlier release. The sum of all money shows most faults with those.
 func (j judge) plain(c *seal.Content) {
 	a, credited := j.arrival, j.verdict.Outcome == money.Credited
-	j.p.heirOfEarlier = j.p.heirOfEarlier || a.note.Stamp.Inherited()
+	if a.note.Stamp.Inherited() {
+		j.p.inherited.add(c.Asset, int64(c.Amount))
+	}
 	returned := slip.Payment{Payer: a.from.address, Payee: a.to.address, Asset: c.Asset, Amount: c.Amount}
 	if c.Route.Returns != nil {
 		returned.Payer, returned.Payee = c.Route.Returns.Partition, a.from.address
