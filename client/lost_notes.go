@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -16,9 +15,6 @@ import (
 // earlier payment is saved. One whose note is gone is in doubt for good: its debit stands, and some old disk may have it.
 
 var errLostNote = errors.New(`the operators have lost its note, and the chain still has its debit: see "Too many old disks" in docs/runbook.md`)
-
-// longestSearchQueue is how long a repeat may wait for its share of the token's rate.
-const longestSearchQueue = time.Minute
 
 // A delivery is a payment's note, and the mailboxes that it may have gone to, the likelier first.
 type delivery struct {
@@ -44,18 +40,14 @@ func deliveriesOf(account *Account, paid []Outgoing) (all []delivery) {
 	return all
 }
 
-// confirmDeliveries returns nil if the operators have each note, or its recipient has consumed it.
-func (c *Client) confirmDeliveries(ctx context.Context, from payer, deliveries []delivery) error {
-	for _, d := range deliveries {
-		fate, err := Unknown, error(nil)
-		for i := 0; i < len(d.mailboxes) && fate == Unknown && err == nil; i++ {
-			fate, err = c.search(ctx, d.mailboxes[i], d.note, from)
-		}
-		if fate == Unknown {
-			return cmp.Or(err, errLostNote)
+// findDelivery returns errLostNote unless the operators have the note, or its recipient has consumed it.
+func (c *Client) findDelivery(ctx context.Context, from payer, d delivery) (Fate, error) {
+	for _, mailbox := range d.mailboxes {
+		if fate, err := c.search(ctx, mailbox, d.note, from); fate != Unknown || err != nil {
+			return fate, err
 		}
 	}
-	return nil
+	return Unknown, errLostNote
 }
 
 // recordedPayments returns those that a transition made under an id. An earlier release recorded no payees, so it has none.
@@ -95,7 +87,12 @@ func (c *Client) confirmRecorded(ctx context.Context, key Key, sent Sent) error 
 	if err != nil {
 		return err
 	}
-	return c.confirmDeliveries(ctx, sent.payer, deliveriesOf(account, paid))
+	for _, d := range deliveriesOf(account, paid) {
+		if _, err := c.findDelivery(ctx, sent.payer, d); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func doubted(saved Result, cause error) Result {
@@ -130,7 +127,7 @@ func (w *Writer) settleUnlessLost(id string, s Settlement, batch []Outgoing) Set
 }
 
 func (w *Writer) confirmPaid(ctx context.Context, id string, s Settlement, batch []Outgoing) error {
-	c, account := w.client, w.account.Load()
+	c, account, asked := w.client, w.account.Load(), time.Now()
 	paid, err := w.paymentsOf(ctx, id, s, batch)
 	if err != nil {
 		return err
@@ -141,15 +138,13 @@ func (w *Writer) confirmPaid(ctx context.Context, id string, s Settlement, batch
 			return err
 		}
 	}
-	deliveries := deliveriesOf(account, paid)
-	queue, cancel := context.WithTimeout(ctx, longestSearchQueue)
-	defer cancel()
-	for range deliveries {
-		if w.repeats.searches.Wait(queue) != nil {
-			return cmp.Or(context.Cause(ctx), fmt.Errorf("%w: too many repeats wait for their notes to be found", ErrBusy))
+	var lost error
+	for _, d := range deliveriesOf(account, paid) {
+		lost = w.repeats.searches.confirm(ctx, c, s.payer, d, asked)
+		if lost != nil {
+			break
 		}
 	}
-	lost := c.confirmDeliveries(ctx, s.payer, deliveries)
 	if errors.Is(lost, errLostNote) && account == nil {
 		// Under an earlier release a wallet paid through desks, and did not record which.
 		if past, err := c.changeAt(ctx, w.key, s.Number); err != nil || len(past.Movements) == 0 {

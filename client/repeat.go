@@ -27,7 +27,7 @@ type repeats struct {
 	waiting []repeat
 	pace    *rate.Limiter
 
-	searches  *rate.Limiter // for the notes of those that were saved, outside the loop
+	searches  *searchQueue // for the notes of those that were saved, outside the loop
 	searching *atomic.Int64
 }
 
@@ -35,8 +35,7 @@ type repeats struct {
 const repeatShare = 8
 
 func newRepeats(tokenRate uint32) repeats {
-	half := max(int(tokenRate/2), 1) // each takes a search of its own, and a payout file that is run again has very many
-	return repeats{pace: rate.NewLimiter(max(rate.Limit(tokenRate)/repeatShare, 1), 1), searches: rate.NewLimiter(rate.Limit(half), half), searching: new(atomic.Int64)}
+	return repeats{pace: rate.NewLimiter(max(rate.Limit(tokenRate)/repeatShare, 1), 1), searches: newSearchQueue(tokenRate), searching: new(atomic.Int64)}
 }
 
 // A privateRefusal is the cause of a refusal that no transition holds, so no loss can undo it.

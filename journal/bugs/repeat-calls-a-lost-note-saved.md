@@ -10,8 +10,10 @@
 
 **A gap in the first fix.** A model testing it found that a payout file still counted such rows as paid. They now stay open.
 
-**Tests.** `TestAPayoutLeavesOpenTheRowsWhoseNotesAreLost` and `TestNothingSaysSavedOfAPaymentWhoseNoteIsLost`.
+**A bug that it caused.** The same model had a desk repeat 3,000 ids whose notes still waited. Their searches used up what its token may have a node read: 1,735 ended in doubt, and a new payment was refused. Repeats now share a search for each transition and mailbox, and those that read a mailbox are paced.
 
-**Cost.** A search for each repeat, at up to half the token's rate. An old id's repeat may need an archive.
+**Tests.** `TestRepeatsThatComeAtOnceShareTheirSearches`, `TestAPayoutLeavesOpenTheRowsWhoseNotesAreLost` and `TestNothingSaysSavedOfAPaymentWhoseNoteIsLost`.
+
+**Cost.** Up to a search for each repeat, at half the token's rate, or 80 a second while the notes wait. An old id's repeat may need an archive.
 
 **What is left.** A wallet's order still says `saved`, since only its teller knows the note. [Other halves of a payment](../half-recovered-payments.md) can be lost too.

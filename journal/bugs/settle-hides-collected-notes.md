@@ -6,7 +6,9 @@
 
 **Cause.** Each caller kept the consumed notes in a list of its own, and `settle` dropped its list.
 
-**Fix.** Filing a committed batch stores it as untold, whoever files it. Only `collect` takes from there. It still reads the single notes that earlier releases kept.
+**Fix.** Filing a committed batch stores it as untold, whoever files it. Only `collect` takes from there.
+
+**A bug that it caused.** A model testing the fix had a tab of the last release misread those batches. They now have a place of their own, and cleared notes are stored as before.
 
 **Tests.** The first two of `ts/test/collector.test.ts`.
 

@@ -40,8 +40,10 @@ interface Batch {
 }
 
 const doubtful = "collecting";
-/** Where each committed batch is, until `collect` returns its notes. Earlier releases kept single notes there. */
-const untold = "untold";
+/** Where each committed batch is, until `collect` returns its notes. */
+const untold = "unreturned";
+/** Those that `clear` consumes are here instead, one by one, so that a tab of an earlier release can collect them too. */
+const untoldNotes = "untold";
 
 /** So many advices share one transition, which then costs each payment little. */
 export const clearAt = 16;
@@ -137,13 +139,14 @@ export class Collector {
   }
 
   #untoldName(kept: Batch | Incoming): string {
-    return `${untold}/${"header" in kept ? this.#hashOf(kept.header) : kept.noteID}`;
+    return "header" in kept ? `${untold}/${this.#hashOf(kept.header)}` : `${untoldNotes}/${kept.noteID}`;
   }
 
   /** It leaves a batch whose filing was cut short, since that is filed again. */
   async #takeUntold(): Promise<Incoming[]> {
-    const unfiled = new Set((await this.#doubtful()).map((batch) => this.#untoldName(batch)));
-    const taken = ((await this.store.list(untold)) as (Batch | Incoming)[]).filter((kept) => !unfiled.has(this.#untoldName(kept)));
+    const unfiled = new Set((await this.#doubtful()).flatMap((batch) => [batch, ...batch.notes].map((kept) => this.#untoldName(kept))));
+    const all = [...(await this.store.list(untoldNotes)), ...(await this.store.list(untold))] as (Batch | Incoming)[];
+    const taken = all.filter((kept) => !unfiled.has(this.#untoldName(kept)));
     await Promise.all(taken.map((kept) => this.store.delete(this.#untoldName(kept))));
     const numberOf = (kept: Batch | Incoming) => ("header" in kept ? kept.header.number : 0n);
     return taken.sort((a, b) => Number(numberOf(a) - numberOf(b))).flatMap((kept) => ("header" in kept ? kept.notes : kept));
@@ -192,7 +195,7 @@ export class Collector {
       const verdict = await this.writer.submit(signed, (problem) => limits.learn(problem, signed.transition));
       if (verdict.outcome === "refused") await this.store.delete(batch.name);
       if (verdict.outcome !== "saved") return verdict;
-      await this.#file(batch);
+      await this.#file(batch, onlyAdvices);
       limits.maxReturns -= outputs.length;
       head = signed.next;
       draft = await this.writer.draft(head, limits);
@@ -256,8 +259,9 @@ export class Collector {
     return (await this.store.list(doubtful)) as Batch[];
   }
 
-  async #file(batch: Batch): Promise<void> {
-    if (batch.notes.length > 0) await this.store.put(this.#untoldName(batch), batch);
+  async #file(batch: Batch, cleared = false): Promise<void> {
+    const untoldParts = cleared || batch.notes.length === 0 ? batch.notes : [batch];
+    await Promise.all(untoldParts.map((kept) => this.store.put(this.#untoldName(kept), kept)));
     await this.store.put(`collected/${this.#hashOf(batch.header)}`, batch);
     await this.store.delete(batch.name ?? doubtful);
   }
