@@ -4,9 +4,9 @@ import "testing"
 
 func TestARunWithNoIDDoesNotRepeatWhatADeskLeftInDoubt(t *testing.T) {
 	n := newNetwork(t)
-	shop, desk := n.shop(), n.desk(0)
+	shop, desk := n.newWallet("listed.key"), n.desk(0) // a payment to a bank is not signed in an outage
 	n.fund(desk, 100)
-	n.startDesk(desk, "--state", "running", "--timeout", "2s")
+	n.startDesk(desk, "--state", "running", "--timeout", "2s", "--credit-from", n.address(shop))
 	pay := func(flags ...string) *process {
 		return n.startTransfer("pay", desk, shop, 5, append(flags, "--state", "running")...)
 	}

@@ -9,4 +9,4 @@
 | `TestAFormerBankIsNotCreditedOrPaidButCanReturnAPayout` | It had a removed bank's return credited at once. | The return waits in suspense. A part is settled to the wallet, and the rest dismissed. |
 | The economy's "wrongly recalled" | Another treasury's desk may turn a credit down though its inquiry opened the account first. | Only if that account has had no order, and has not gone to suspense. |
 | `TestCommandsGoThroughADeskAndAStandbyPaysNothingTwice` | It waited for `unclaimed` at a wallet that had run `send`. | It waits for `arrived`. |
-| `TestABatchPaysOnceAcrossRestartsAndTakeovers` | It needs a batch that is signed in an outage, and a payment to a bank now waits for the roster. | The same, with a listed key as payee. |
+| `TestABatchPaysOnceAcrossRestartsAndTakeovers`, `TestARunWithNoIDDoesNotRepeatWhatADeskLeftInDoubt` | Each needs a payment that is signed in an outage, and a payment to a bank now waits for the roster. | The same, with a listed key as payee. |
