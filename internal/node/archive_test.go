@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node"
+	"noterelay.example/noterelay/internal/node/web"
 	"noterelay.example/noterelay/internal/outlook"
 	"noterelay.example/noterelay/internal/protocol/tier"
 )
@@ -130,6 +132,29 @@ func tiersItself(t *testing.T, place func() string) {
 
 	r.first(4).restartWith(func(c *node.Config) { r.ok(os.RemoveAll(c.Data)) })
 	c.remembered(4)
+
+	r.loseAllArchives(place)
+	r.first(0).awaitReady()
+	r.await("a voter that owes history is no copy, though its archive works", func() bool {
+		view := r.first(0).view()
+		holding, err := r.first(0).admin().Holding(r.Context())
+		counted := func(o web.Operator) bool {
+			return o.Writable < view.Shards || o.Unsteady || o.Owed == 0 || o.ArchiveFailing || o.Copy != outlook.Ailing
+		}
+		return !slices.ContainsFunc(view.Operators, counted) && view.Without.NodeScarce == view.Shards &&
+			err == nil && holding.Owes && !holding.Unchecked && holding.Copy == outlook.Ailing
+	})
+}
+
+// loseAllArchives leaves debts that nobody can pay.
+func (r *rig) loseAllArchives(place func() string) {
+	for operator := range oneEach {
+		r.first(operator).Stop()
+	}
+	for operator := range oneEach {
+		r.first(operator).Archive = place()
+		r.first(operator).Start()
+	}
 }
 
 func TestAShortChainIsArchivedBehindItsSnapshot(t *testing.T) {

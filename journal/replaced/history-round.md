@@ -2,7 +2,7 @@
 
 | Test | Why it was wrong | In its place |
 | --- | --- | --- |
-| `TestARestartDoesNotCountOnOperatorsThatOweHistory` | It gave the command a made-up view, and the node now does the counting. | `TestNoToolCountsAFailingArchiveAsACopy` has one and then two such operators on real nodes. `TestOnlyAnOperatorThatKnowsItHasAllCountsAsACopy` has each reason. |
+| `TestARestartDoesNotCountOnOperatorsThatOweHistory` | It gave the command a made-up view, and the node now does the counting. | `TestNoToolCountsAFailingArchiveAsACopy` has one and then two such operators on real nodes. `TestOnlyAnOperatorThatKnowsItHasAllCountsAsACopy` has each reason. A model that checked this found no real debt in those, so `TestAStoreTiersItselfIntoAFolder` now ends with voters that owe. |
 | `TestKnownAForgottenSiblingCountsAsALostDisk` | It ran seed 90350, which any change of timing draws anew. | `TestANodeClaimsNoShardOfASiblingThatOnlyItsPeersRemember`, a fixed scene. |
 | `TestACrampedNodeSharesTiersAndMendsItsArchive` | It demanded that a voter fetch history into its disk's reserve. | `TestACrampedNodeSharesAndTiersButFetchesOnlyWhatFits` demands that it waits and says so, and then gets all back once there is room. |
 | The helper `wipeAndSkip` of the simulator's traps | It left the archive, from which a wiped node now pays its debt with no peer. | It empties the archive too, so its tests still meet a node that owes. |

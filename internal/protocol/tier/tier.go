@@ -151,7 +151,7 @@ func (k *Keeper) tick() (again bool) {
 	}
 	k.forgetStrays()
 	switch {
-	case !k.checked || k.glance.alarms:
+	case !k.checked || k.glance.alarms && len(k.gone) == 0: // a glance alarms again until those have left the list
 		k.checked, k.glance.alarms = false, false
 		k.begin(func() { k.check(0, k.end) })
 	case len(k.gone) > 0:

@@ -2,6 +2,7 @@ package traps
 
 import (
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/internal/sim"
 )
@@ -23,6 +24,17 @@ func TestAPackThatKeepsFailingIsFetchedAgain(t *testing.T) {
 	archivesDown(false, n[1:]...)
 	p.Until("it is whole", func() bool { return whole(n[0]) })
 	p.remembers(n[0])
+}
+
+// With this window a glance comes at every tick of the keeper.
+func TestGlancesAtALostArchiveDoNotHoldUpItsRepair(t *testing.T) {
+	s, n := fiveWith(t, sim.Config{HotWindow: 4 * time.Second})
+	s.grow(s.Writer(), 2)
+	s.Run(ages)
+	s.want(n[0].Core.Archive().Packs > 0, "it has archived the chain")
+	n[0].Archive.Files = sim.Files{}
+	s.Run(ages)
+	s.want(whole(n[0]) && n[0].Durable.Owes() == nil, "it has all back")
 }
 
 func TestAReadThatFailsOnceLosesNoPack(t *testing.T) {
