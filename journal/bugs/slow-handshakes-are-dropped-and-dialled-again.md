@@ -6,9 +6,11 @@
 
 **Fix.** Among any three operators one is up. So while three dials have reached their machines, none gives way. A dial that has reached nothing still does, since the client itself may be cut off from it.
 
-**Test.** `TestANewcomerDropsNoHandshakeWhenAllAreSlow`.
+That premise was too strong, as a model testing the fix showed: with frozen proxies before three operators that all voted, one send in ten was refused. So after 1 s the other operators are dialled too, on sockets of their own. Only a client that is short of files then drops a handshake.
 
-**Cost.** A client whose three dials all meet frozen nodes waits for those dials to time out, which is about 2 s where an operator lists another seed.
+**Tests.** `TestANewcomerDropsNoHandshakeWhenAllAreSlow`, `TestANewcomerGetsPastAllButOneDoorHanging`.
+
+**Cost.** Getting past three frozen addresses takes about a second longer. Handshakes of over a second take five sockets for a while, and not three.
 
 **It does not end the surge.** `visits-surge` ran three times on 32 quiet cores, in turn with 31ef0d4c, with five cores for the nodes. One run of 31ef0d4c did not end within 200 s.
 

@@ -46,7 +46,8 @@ func NewServer(handler http.Handler, log *slog.Logger) *http.Server {
 		Handler: handler, ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
-	admin.BoundStrangers(server)
+	// A program with one thread may open thousands of connections before it writes to any.
+	admin.BoundStrangers(server, admin.OpenFiles()/2, server.ReadHeaderTimeout)
 	return server
 }
 

@@ -33,11 +33,22 @@ func TestANewcomerDialsOnceForASlowHandshake(t *testing.T) {
 }
 
 func TestANewcomerDropsNoHandshakeWhenAllAreSlow(t *testing.T) {
-	for _, slow := range []time.Duration{500 * time.Millisecond, 2 * time.Second, 4 * time.Second} {
+	for slow, dials := range map[time.Duration]int{500 * time.Millisecond: 3, 2 * time.Second: 5, 4 * time.Second: 5} {
 		r := newRig(t, 5, 5*time.Second)
 		r.frozen, r.slower = 0b11, map[int]time.Duration{2: slow, 3: slow, 4: slow}
-		if v := r.send(); v.Err != nil || len(r.sockets) > 3 {
-			t.Errorf("with handshakes of %v: %v after %d dials", slow, v.Err, len(r.sockets))
+		began := r.Now
+		if v := r.send(); v.Err != nil || len(r.sockets) > dials || r.since(began) > slow+200*time.Millisecond {
+			t.Errorf("with handshakes of %v: %v after %d dials and %v", slow, v.Err, len(r.sockets), r.since(began))
+		}
+	}
+}
+
+func TestANewcomerGetsPastAllButOneDoorHanging(t *testing.T) {
+	for _, sockets := range []int{0, 3} {
+		r := newRig(t, 5, 5*time.Second)
+		r.frozen, r.Sockets = 0b1111, sockets
+		if v := r.send(); v.Err != nil {
+			t.Errorf("with a limit of %d sockets: %v", sockets, v.Err)
 		}
 	}
 }

@@ -15,7 +15,10 @@ var errEvicted = errors.New("it did not answer, and its socket was needed for an
 // mostSockets bounds the connections and dials. Among a minority and one more operators,
 // some one is up. A process with many clients may allow each fewer.
 func (p *Pool) mostSockets() int {
-	enough := max(p.minority()+1, 2) // even one operator's connection may need a replacement
+	enough := max(p.minority()+1, 2)        // even one operator's connection may need a replacement
+	if p.manyHandshakesLast(replaceAfter) { // all may be at frozen proxies, so the rest are tried beside them
+		enough = max(enough, len(p.operators))
+	}
 	return min(enough, cmp.Or(p.Sockets, enough))
 }
 
@@ -65,15 +68,20 @@ func (c *Conn) cutOff() bool {
 func (c *Conn) hangs() bool { return c.owner.dialing == c && c.waited() >= c.grace() }
 
 // hangsInVain reports a dial that another could do better than. Once dials have reached more operators than may be down,
-// one of them is only slow. To close any might waste its place in that node's queue, and the node's work.
+// one of them is most likely only slow. To close any might waste its place in that node's queue, and the node's work.
 func (c *Conn) hangsInVain() bool {
-	reached := 0
-	for _, o := range c.pool.operators {
-		if o.dialing != nil && o.dialing.roundTrip != 0 {
-			reached++
+	return c.hangs() && (!c.pool.manyHandshakesLast(0) || c.pool.manyHandshakesLast(replaceAfter))
+}
+
+// manyHandshakesLast reports whether dials that began this long ago have reached more operators than may be down.
+func (p *Pool) manyHandshakesLast(d time.Duration) bool {
+	count := 0
+	for _, c := range p.conns {
+		if c.owner.dialing == c && c.roundTrip != 0 && p.since(c.began) >= d {
+			count++
 		}
 	}
-	return c.hangs() && reached <= c.pool.minority()
+	return count > p.minority()
 }
 
 // waited returns how long a dial has taken. A newcomer does not count what its own process took.

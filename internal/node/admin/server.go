@@ -42,7 +42,7 @@ func Listen(address string, routes http.Handler) (*Server, error) {
 		Handler: sameSiteOnly(host, routes), MaxHeaderBytes: 8 << 10,
 		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute,
 	}}
-	BoundStrangers(&s.http)
+	BoundStrangers(&s.http, MostStrangers(OpenFiles()), leastStay)
 	return s, nil
 }
 

@@ -11,28 +11,30 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 )
 
-// leastStay is how long a connection is safe from newer ones, so that a flood cannot push a probe out before its answer.
+// leastStay is how long a connection to an admin port is safe from newer ones, so that a flood cannot push a probe out before its answer.
 const leastStay = 100 * time.Millisecond
 
-// MostStrangers is how many connections that have shown no secret one port holds, in a process that may open this many files.
+// MostStrangers is how many connections that have shown no secret an admin port holds, in a process that may open this many files.
 func MostStrangers(files int) int { return min(files/16, 1024) }
+
+// OpenFiles is how many this process may have.
+func OpenFiles() int {
+	var files syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // fails only for bad arguments
+	return int(min(files.Cur, math.MaxInt32))
+}
 
 type vouchKey struct{}
 
-// BoundStrangers keeps a server's connections from using up the process's files.
-// Of those that nothing has vouched for, the one that has been quiet longest gives way to a new one.
-func BoundStrangers(server *http.Server) {
-	var files syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // fails only for bad arguments
-	boundStrangers(server, max(1, MostStrangers(int(min(files.Cur, math.MaxInt32)))))
-}
-
-func boundStrangers(server *http.Server, most int) {
+// BoundStrangers keeps a server's connections from using up the process's files. Of those that nothing has
+// vouched for, the one that has been quiet longest gives way to a new one, once it has had its stay.
+func BoundStrangers(server *http.Server, most int, stay time.Duration) {
+	most = max(most, 1)
 	heard, _ := lru.New[net.Conn, time.Time](most) // fails only for a size below 1
 	// Only the accepting goroutine adds, so the cache never drops a connection that is open.
 	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
 		for heard.Len() >= most {
-			if oldest, came, found := heard.GetOldest(); found && time.Since(came) >= leastStay && heard.Remove(oldest) {
+			if oldest, came, found := heard.GetOldest(); found && time.Since(came) >= stay && heard.Remove(oldest) {
 				_ = oldest.Close()
 			} else {
 				time.Sleep(time.Millisecond)

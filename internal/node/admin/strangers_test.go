@@ -14,7 +14,7 @@ import (
 func TestIdleStrangersGiveWayAndHoldersOfTheSecretDoNot(t *testing.T) {
 	const most, crowd = 8, 40
 	server := httptest.NewUnstartedServer(Require("secret", http.NotFoundHandler()))
-	boundStrangers(server.Config, most)
+	BoundStrangers(server.Config, most, leastStay)
 	server.Start()
 	defer server.Close()
 	answers := func(c net.Conn, secret string) bool {
