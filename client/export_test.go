@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -29,6 +30,10 @@ func (c *Client) Submit(ctx context.Context, key Key, all ...*format.Transition)
 		}
 	})
 	_, _, err := link.Do[*Stretch](ctx, c.pool, link.Call{Body: &wire.Submit{Claim: claim, Transition: t}, Key: &key}, nil)
+	if problem, declined := errors.AsType[*wire.Problem](err); declined && problem.Reason == wire.Gap && len(all) > 1 {
+		// An earlier one was told to wait, and those behind it overtook its retry. A writer would send them again too.
+		return cmp.Or(c.Submit(ctx, key, all[:len(all)/2]...), c.Submit(ctx, key, all[len(all)/2:]...))
+	}
 	return err
 }
 

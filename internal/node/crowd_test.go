@@ -26,6 +26,15 @@ func TestConnectionsWithNoRightToAPlaceTakeNone(t *testing.T) {
 	as[*wire.Receipts](r, m.open().send(r.note(holder, 8)))
 }
 
+func TestASeatsKeyCannotGreetAsAClient(t *testing.T) {
+	r := newRig(t, oneEach, alone)
+	for _, token := range []*format.Token{r.token(1000), r.signUp(format.GenerateKey(), format.GenerateKey())} {
+		hello := r.hello(token, nil)
+		hello.Version = wire.PeerVersion
+		r.refused(r.first(0).greet(tlsKey(r.Keys[1]), hello).next(), wire.Denied, "no certificate")
+	}
+}
+
 func TestUnreadPongsCountAsUnreadReplies(t *testing.T) {
 	const memory, clients, each = 160 << 20, 2, 28 << 20 // a tenth of the memory is for unread replies
 	r := newSoleRig(t, oneEach, alone)

@@ -9,4 +9,6 @@ A full node still refuses at the handshake, before any request can have been sen
 
 **Rejected.** Letting a newcomer take a silent connection's place: on a node with one place left, honest newcomers would throw each other out after sending their requests.
 
-**Test.** `TestConnectionsWithNoRightToAPlaceTakeNone`. `TestFullServerRefusesClientsButNotNodes` now has its first client exchange a frame, since a dial alone takes no place.
+**A crash that the fix caused.** A model testing it greeted as a client over TLS with a key that had once held a seat. Such a connection has no lobby, so the node panicked. It is now denied.
+
+**Tests.** `TestConnectionsWithNoRightToAPlaceTakeNone`, `TestASeatsKeyCannotGreetAsAClient`. `TestFullServerRefusesClientsButNotNodes` now has its first client exchange a frame, since a dial alone takes no place.

@@ -85,6 +85,9 @@ func (g *Greeting) Client() *Caller {
 	if problem == nil && g.Token == nil {
 		problem = wire.Problemf(wire.Denied, "a client needs an access token")
 	}
+	if problem == nil && g.conn.PeerKey() != nil { // it has a peer's place, and can have no client's
+		problem = wire.Problemf(wire.Denied, "a client shows no certificate")
+	}
 	if problem != nil {
 		g.Dismiss(problem)
 		return nil
