@@ -28,16 +28,15 @@ func TestADesksLimitsBindEveryWriterUntilOneSetsOthers(t *testing.T) {
 	expect(t, pay(60), client.Saved)
 }
 
-func TestAChangeOfLimitsThatLosesToAThawFreezesNothing(t *testing.T) {
+func TestAFreezeTakesBackAThawThatItHasNotSeen(t *testing.T) {
 	tr, ctx := newTreasury(newWorld(t), 1), t.Context()
 	key := tr.paidWallet(100)
 	home, wallet := tr.home(key), key.Address()
 	try.OK(t, tr.client.SetControls(ctx, home, wallet, client.Controls{Frozen: true}))
 	frozen := try.Value(tr.client.Controls(ctx, home, wallet))
 	try.OK(t, tr.client.SetControls(ctx, home, wallet, client.Controls{Version: frozen.Version}))
-	frozen.Limits = []client.Limit{{Asset: "USD", Payment: 10, Day: 10}}
 	err := tr.client.SetControls(ctx, home, wallet, frozen)
-	if now := try.Value(tr.client.Controls(ctx, home, wallet)); !errors.Is(err, slip.ControlsChanged) || now.Frozen {
+	if now := try.Value(tr.client.Controls(ctx, home, wallet)); !errors.Is(err, slip.ControlsChanged) || !now.Frozen {
 		t.Errorf("it says %v, and leaves %+v", err, now)
 	}
 }

@@ -108,14 +108,6 @@ func ControlTag(key [32]byte, from format.Address, c slip.Control) format.Hash {
 	return format.Hash(mac.Sum(nil))
 }
 
-func thawKey(w slip.Wallet) string { return "Dt" + string(w[:]) }
-
-// lastThaw returns the version of a wallet's controls that last ended a freeze, or 0.
-func (d *Draft) lastThaw(w slip.Wallet) uint64 {
-	version, _ := load[ledger.Sum](d, thawKey(w))
-	return version.Lo
-}
-
 // control sets a wallet's controls. Notes come in any order, so each names the version that it makes: a late thaw cannot undo a freeze.
 func (d *Draft) control(from format.Address, c *slip.Control) Verdict {
 	tag := ControlTag(d.facts.SignerKey, from, *c)
@@ -125,12 +117,8 @@ func (d *Draft) control(from format.Address, c *slip.Control) Verdict {
 	a, answer := d.account(slip.WalletOf(c.Wallet)), slip.ControlsSet
 	switch now := a.Controls; {
 	case c.Version == now.Version+1:
-		if now.Frozen && !c.Frozen {
-			d.put(thawKey(a.wallet), &ledger.Sum{Lo: c.Version})
-		}
 		a.Controls = c.Controls
 		d.put(AccountKey(a.wallet), &a.Account)
-	case c.Version == d.lastThaw(a.wallet): // it began from the frozen account, so it only repeats the freeze that its rival has ended
 	case c.Version == now.Version && c.Frozen && !now.Frozen: // a freeze stands beside its rival, whose limits it has not seen
 		a.Controls.Frozen = true
 		a.Controls.Version++ // or a change by someone who had seen only the rival would thaw it

@@ -4,9 +4,9 @@
 
 **Cause.** A change of a frozen wallet's limits repeats its freeze. If a thaw came first, the teller took that for a new freeze, which stands beside its rival.
 
-**Fix.** The teller records, under `"Dt"` and the wallet, which version last ended a freeze. A rival of that version changes nothing. `--freeze` still wins, since the command makes it again.
-A new field in the slip was rejected, since tellers of the last release could not have read it.
+**Still open.** A first fix had the teller ignore every rival of a thaw. A model that tested it showed that this drops a real `--freeze` too, if both end in doubt, so a stolen wallet pays.
+The wrong guess was that the command always makes its freeze again. The old fault only leaves a wallet frozen, so the fix was undone.
 
-**Test.** `TestAChangeOfLimitsThatLosesToAThawFreezesNothing`.
+The slip must say whether its freeze is new. Tellers of the last release could not read such a field.
 
-**Cost.** One record for each wallet that was ever thawed.
+**Test.** `TestAFreezeTakesBackAThawThatItHasNotSeen` guards against that first fix.

@@ -20,7 +20,6 @@ type allowance struct {
 	slip.Controls
 	day   time.Time
 	spent sums
-	thaws bool // its last change ended a freeze
 }
 
 // take reports whether a payment is allowed, and counts it if it was made.
@@ -59,8 +58,8 @@ func (j judge) control(c *slip.Control) {
 	switch {
 	case c.Tag != money.ControlTag(j.facts.OutputKey, j.arrival.from.address, *c):
 	case c.Version == a.Version+1:
-		a.thaws, a.Controls = a.Frozen && !c.Frozen, c.Controls
-	case c.Version == a.Version && c.Frozen && !a.Frozen && !a.thaws:
+		a.Controls = c.Controls
+	case c.Version == a.Version && c.Frozen && !a.Frozen:
 		a.Frozen, a.Version = true, a.Version+1
 	}
 }
