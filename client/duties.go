@@ -27,6 +27,7 @@ const (
 type duties struct {
 	limits       []Limit // in force
 	limitsStated bool    // by this writer, and not only by the chain
+	limitsWaived bool    // those of the chain do not bind this writer
 	limitsDue    bool    // they are not in the chain or the pipeline
 
 	chosen       bool

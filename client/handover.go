@@ -45,6 +45,7 @@ func (l *leaving) due() bool { return l.restates || l.last != nil }
 // The heir must consume what this sends before the desk can do so. After an error, call it again.
 // If Follow is running, that pauses meanwhile, and then consumes only those notes too.
 func (w *Writer) HandOver(ctx context.Context, heir Address) error {
+	w.inLoop(w.waiveRecordedLimits) // a closed writer fails below
 	return w.turns.take(ctx, func() error { return w.handOver(ctx, heir) })
 }
 

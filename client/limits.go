@@ -32,11 +32,19 @@ func (w *Writer) reviewLimits() error {
 	if codec.Decode(value, &recorded) != nil { // there is no record, or a thief's
 		recorded = nil
 	}
-	if !w.duties.limitsStated {
+	if !w.duties.limitsStated && !w.duties.limitsWaived {
 		w.duties.limits = recorded
 	}
-	w.duties.limitsDue = !slices.Equal(w.duties.limits, recorded)
+	w.duties.limitsDue = w.duties.limitsStated && !slices.Equal(w.duties.limits, recorded)
 	return err
+}
+
+// waiveRecordedLimits is for a desk that leaves, which must pay its heir all that it has.
+func (w *Writer) waiveRecordedLimits() {
+	w.duties.limitsWaived = true
+	if !w.duties.limitsStated {
+		w.duties.limits = nil
+	}
 }
 
 func (w *Writer) draftLimits(d *draft) {

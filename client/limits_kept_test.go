@@ -40,3 +40,11 @@ func TestAFreezeTakesBackAThawThatItHasNotSeen(t *testing.T) {
 		t.Errorf("it says %v, and leaves %+v", err, now)
 	}
 }
+
+func TestRecordedLimitsKeepNoDeskFromHandingOver(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	desk := tr.device(tr.desks[0])
+	try.OK(t, errors.Join(desk.SetLimits([]client.Limit{{Asset: "USD", Payment: 1, Day: 1}}), desk.Claim(t.Context()), desk.Close()))
+	try.OK(t, tr.device(tr.desks[0]).HandOver(t.Context(), tr.desks[1].Address()))
+	tr.expectBalance(tr.desks[0], 0)
+}

@@ -31,6 +31,7 @@ func TestADailyLimitIsRightAgainOnceTheClockIs(t *testing.T) {
 		{0, 30, client.Saved},
 		{30, 60, client.Saved}, // by a fast clock
 		{0, 11, client.Refused},
+		{0, 10, client.Saved},
 		{1, 99, client.Saved},
 		{-8, 2, client.Refused}, // by a slow one
 		{-8, 1, client.Saved},

@@ -12,7 +12,7 @@ A day's end must be the same place whenever it is asked for.
 | The operators' clocks | Needs a new field in the protocol, and mends no chain that exists. |
 | **The shorter stretch is the wrong one** | Chosen. |
 
-Rows after a drop keep the highest date until they have lasted as long as the stretch ahead of them. Then all of them move to the time of the row that decided it, and not to their own times.
+Rows after a drop keep the highest date until they have lasted longer than the stretch ahead of them. (A tie at first went to them, and a tester lost a payroll to one slow payment.) Then all of them move to the time of the row that decided it, and not to their own times.
 So a right clock never moves a row into a period that has ended. `internal/clientcore/dating` has the rule, for desks and for wallets' accounts.
 
 ## What cannot be fixed

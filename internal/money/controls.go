@@ -35,7 +35,7 @@ func (s *spending) Code(c *codec.Coder) {
 }
 
 // turnDay moves a payer's spending to the clock's day. The clock may be wrong, or have been, so the day that it leaves
-// is kept, and goes on if the clock comes back to it. A clock that goes back that far also takes the later day's sums along.
+// is kept, and goes on if the clock comes back to it. A clock that goes back also takes the later day's sums along.
 func (d *Draft) turnDay(s *spending, payer slip.Wallet) {
 	now := uint64(d.facts.Now)
 	today := now / msPerDay
@@ -44,7 +44,7 @@ func (d *Draft) turnDay(s *spending, payer slip.Wallet) {
 	}
 	turned, key := spending{day: today}, spendingKey+string(payer[:])
 	left, _ := load[spending](d, key)
-	if today < s.day && today <= left.day {
+	if today < s.day {
 		turned.sums = slices.Clone(s.sums)
 	}
 	if today == left.day {

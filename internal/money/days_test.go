@@ -19,6 +19,7 @@ func TestASlowClockBeginsNoDayAgain(t *testing.T) {
 	}
 	payAt(midnight+1000, Paid)
 	payAt(midnight-1000, Refused)
+	payAt(midnight-msPerDay, Refused)
 	payAt(midnight+2000, Refused)
 	payAt(midnight+msPerDay, Paid)
 }

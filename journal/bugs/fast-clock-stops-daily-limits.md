@@ -7,8 +7,10 @@
 **Fix.** The day follows the clock, unless that is less than an hour behind it. Simply beginning afresh would give a whole new allowance at each jump.
 So the day that was left is kept under a key of its own, and goes on if the clock returns to it. Accounts keep their encoding.
 
-The first version always took the fast day's sums along. But a refusal stores nothing, so a payer who had reached the limit on that day was refused until it came.
+A clock that goes back always takes the sums along. Leaving them behind for a day with no payments was tried, and a tester doubled a limit with a slow clock.
+
+**Still open.** A refusal stores nothing. So the day turns back only with a payment that fits beside what was paid under the fast clock.
 
 **Test.** `TestADailyLimitIsRightAgainOnceTheClockIs`.
 
-**Cost.** One more record for each limited payer, written once a day. A clock that is over an hour slow, and lands on a day after the payer's previous one, gives that day's unused allowance.
+**Cost.** One more record for each limited payer, written once a day.

@@ -7,6 +7,7 @@
 **Cause.** Only the running desk knew its limits.
 
 **Fix.** The chain records them, under `"Dl"`, before the desk is ready. A writer that states none obeys those.
+A tester found that this kept a desk from handing over, so `HandOver` waives them (`TestRecordedLimitsKeepNoDeskFromHandingOver`).
 
 **Test.** `TestADesksLimitsBindEveryWriterUntilOneSetsOthers`.
 

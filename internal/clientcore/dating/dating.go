@@ -9,7 +9,7 @@ import (
 // InOrder returns dates that never go back, for steps whose clock said these times. A zero time takes the date before it.
 //
 // Where the clock goes back, it was either fast before or is slow now, and the shorter stretch counts as the wrong one.
-// So later steps keep the highest date until they have gone on for as long as those that are ahead of them. Then all take the
+// So later steps keep the highest date until they have gone on for longer than those that are ahead of them. Then all take the
 // present step's time. No date ever moves to before the time of the step that moves it, so a right clock changes no period that has ended.
 func InOrder(times []time.Time) []time.Time {
 	dates := make([]time.Time, len(times))
@@ -30,7 +30,7 @@ func InOrder(times []time.Time) []time.Time {
 		if ahead > 0 && dates[ahead-1].After(since) {
 			since = dates[ahead-1]
 		}
-		if t.Sub(since) >= dates[i].Sub(dates[ahead]) {
+		if t.Sub(since) > dates[i].Sub(dates[ahead]) {
 			for j := ahead; j <= i; j++ {
 				dates[j] = t
 			}
