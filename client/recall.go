@@ -30,10 +30,7 @@ var (
 func (w *Writer) Recall(ctx context.Context, id string) (Result, error) {
 	legs, err := w.client.legsOf(ctx, w.key, id)
 	if err == nil && legs[0].Ref == (Ref{}) && !legs[0].Direct() {
-		legs, err = w.passedOnLegs(ctx, id)
-		if err == nil && len(legs) == 0 {
-			return refused(NoteID{}, errEarlierPayment).pair()
-		}
+		return refused(NoteID{}, errEarlierPayment).pair()
 	}
 	if errors.Is(err, ErrUnknownKey) || errors.Is(err, ErrInvalid) {
 		return refused(NoteID{}, err).pair()

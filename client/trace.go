@@ -77,9 +77,6 @@ func (c *Client) Trace(ctx context.Context, key Key, after uint64, legs []Leg) e
 		}
 		if leg.Fate == Consumed && leg.Via != leg.To {
 			leg.Fate = Arrived
-			if err := c.tracePassedOn(ctx, key, via.Account, leg); err != nil {
-				return err
-			}
 		}
 		if leg.Fate != Waiting {
 			taken = append(taken, leg)

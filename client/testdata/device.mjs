@@ -18,7 +18,8 @@ const calls = {
   async recallPart(wallet, { id, to, amount }) {
     const [via, noteID] = id.split(" ");
     const sent = { to, noteID, parts: [{ via, noteID, amount: BigInt(amount) }] };
-    return { fates: [(await wallet.fate(sent)).state], ...(await wallet.recall(sent)) };
+    const fates = [(await wallet.fate(sent)).state];
+    return { fates, ...(await wallet.recall(sent).catch((error) => ({ rejected: error.message }))) };
   },
   abandoned: async (wallet) => ({ usd: (await wallet.balance()).abandoned?.[0].amount }),
   async balance(wallet) {

@@ -10,3 +10,5 @@ Only the store that paid knows the parts, since earlier chains list just the fir
 **Test.** `TestAWalletRecallsWhatADeskPassedOnAfterTheUpgrade`.
 
 **Cost.** The `fate` of such a payment to a wallet now needs that wallet's teller, as any other's does.
+
+**Withdrawn** from the clients, with its test, since [it took money from wallets in use](used-wallet-loses-a-passed-on-payment.md).

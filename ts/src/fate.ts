@@ -12,7 +12,7 @@ import { parseAddress } from "./keys.js";
 import type { Sent } from "./outbox.js";
 import type { Part } from "./payer.js";
 import type { Pool } from "./pool.js";
-import { asOrder, undone } from "./recall.js";
+import { undone } from "./recall.js";
 import { CameBack, Edits, records } from "./register.js";
 import { reasons, reasonText, wordsOf } from "./slips/reasons.js";
 import type { Store } from "./store.js";
@@ -95,8 +95,7 @@ export class Tracer {
         if (!placed) return { ...part, state: "unknown" };
         const { closed } = await standingsAt(this.pool)(parseAddress(part.via)); // first, since such a desk consumes no more
         const found = await search(this.pool, ...placeOf(part), sent.number);
-        if (found === "consumed")
-          return { ...part, ...(part.via === sent.to ? { state: "consumed" } : await this.#ofPassedOn(sent, part)) };
+        if (found === "consumed") return { ...part, state: part.via === sent.to ? "consumed" : "arrived" };
         if (!found) return { ...part, state: "unknown" };
         return closed ? { ...part, state: "returned", reason: reasonText(reasons.payeeLeft) } : { ...part, state: "waiting" };
       }),
@@ -107,24 +106,16 @@ export class Tracer {
 
   /** The statement has the verdict and any return. Only the payee's teller knows whether the payee has claimed the money. */
   async #ofOrder({ to, asset, amount, ref = "" }: Sent, treasury: string): Promise<Omit<Leg, keyof Part>> {
+    const { network } = this.pool.login;
     const entries = (await this.history.statement()).entries.filter((entry) => entry.treasury === treasury && entry.ref === ref);
     const refunds = entries.filter((entry) => entry.kind === "refunded" && entry.asset === asset);
     const [back] = refunds;
     const state = refunds.reduce((sum, each) => sum + each.amount, 0n) < amount ? "partly_returned" : "returned";
     if (back) return { state, reason: wordsOf({ reason: back.reason ?? reasons.none, words: back.memo ?? new Uint8Array() }) };
-    return entries.some(({ kind }) => kind === "paid") ? this.#ofCredit({ to, treasury, ref }) : { state: "unknown" };
-  }
-
-  /** No teller knows of a part that its desk passed on before the upgrade, and that is final. */
-  async #ofPassedOn({ to }: Sent, part: Part): Promise<Omit<Leg, keyof Part>> {
-    const found = await this.#ofCredit(await asOrder(this.pool, to, part));
-    return found.state === "unknown" || found.state === "waiting" ? { state: "arrived" } : found;
-  }
-
-  async #ofCredit({ to, treasury, ref }: { to: string; treasury: string; ref: string }): Promise<Omit<Leg, keyof Part>> {
     const payee = parseAddress(to);
-    const teller = this.pool.login.network.homeOf(payee, hexToBytes(treasury));
-    if (!teller) return { state: "unknown" };
+    const teller = network.homeOf(payee, hexToBytes(treasury));
+    if (!teller || !entries.some(({ kind }) => kind === "paid")) return { state: "unknown" };
+
     if (bytesToHex((await standingsAt(this.pool)(payee)).account) === treasury) return { state: "arrived" }; // a desk has no account
     const arrival = `arrived/${treasury}/${ref}`; // only a return undoes that, and the statement has those
     if (await this.store.get(arrival)) return { state: "arrived" };
@@ -174,5 +165,5 @@ export class Tracer {
 
 function summarize(states: LegState[]): Fate["state"] {
   if (states.includes("returned")) return states.every((state) => state === "returned") ? "returned" : "partly_returned";
-  return (["partly_returned", "unknown", "waiting", "unclaimed", "arrived"] as const).find((state) => states.includes(state)) ?? "consumed";
+  return (["partly_returned", "unknown", "waiting", "arrived"] as const).find((state) => states.includes(state)) ?? "consumed";
 }

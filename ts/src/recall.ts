@@ -3,13 +3,11 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { isConsumed, post } from "./direct.js";
 import { check } from "./errors.js";
-import { standingsAt } from "./heirs.js";
 import type { History } from "./history.js";
 import { RecordChain, recordKey } from "./keyed.js";
 import { formatAddress, parseAddress } from "./keys.js";
 import type { Sent } from "./outbox.js";
 import { failed, saved, unsent, type Obstacle, type Verdict } from "./outcome.js";
-import type { Part } from "./payer.js";
 import type { Pool } from "./pool.js";
 import { TellerSilent, Unanswered } from "./request.js";
 import { reasons, reasonText } from "./slips/reasons.js";
@@ -20,12 +18,7 @@ import { checkID } from "./spelling.js";
 import type { Tellers } from "./teller.js";
 
 /** A payment from an account, as `pay` or `statement` gives it. */
-export type Recallable = Pick<Sent, "to" | "treasury" | "ref" | "parts">;
-
-/** Under an earlier release, a wallet paid through desks. If one passed a part on after the upgrade, the tellers know that part so. */
-export async function asOrder(pool: Pool, to: string, { via, noteID }: Part): Promise<{ to: string; treasury: string; ref: string }> {
-  return { to, treasury: bytesToHex((await standingsAt(pool)(parseAddress(via))).account), ref: noteID.slice(0, 32) };
-}
+export type Recallable = Pick<Sent, "to" | "treasury" | "ref">;
 
 /** These say that the credit is undone, and its money is back or on its way. */
 export const undone: number[] = [reasons.recalled, reasons.payeeIsDesk];
@@ -38,24 +31,13 @@ export class Recaller {
     private readonly pool: Pool,
     private readonly tellers: Tellers,
     private readonly history: History,
-    private readonly stored: () => Promise<Sent[]>,
   ) {}
 
-  /** Of a payment in parts it takes back what it can, and is saved if that is anything. */
   async recall(payment: string | Recallable): Promise<Verdict> {
-    const isGiven = typeof payment === "object" && payment !== null;
-    const { to = "", ref, parts = [] } = (isGiven ? payment : (await this.stored()).find(({ id }) => id === payment)) ?? {};
-    const verdicts = [];
-    for (const part of parts) if (!ref && part.via !== to) verdicts.push(await this.#recall(() => asOrder(this.pool, to, part)));
-    const telling = verdicts.find(({ outcome }) => outcome === "in_doubt") ?? verdicts.find(({ outcome }) => outcome === "saved");
-    return telling ?? verdicts[0] ?? this.#recall(async () => (isGiven ? payment : this.#find(payment)));
-  }
-
-  async #recall(find: () => Promise<Recallable>): Promise<Verdict> {
     const { network, key } = this.pool.login;
     let hasLeft = false;
     try {
-      const { to, treasury, ref } = await find();
+      const { to, treasury, ref } = typeof payment === "object" && payment !== null ? payment : await this.#find(payment);
       check(/^[0-9a-f]{64}$/.test(treasury ?? "") && /^[0-9a-f]{32}$/.test(ref ?? ""), "unknown_id", notFromAccount);
       const teller = network.homeOf(key.address, hexToBytes(treasury ?? ""));
       check(teller, "other_treasury", otherTreasury);

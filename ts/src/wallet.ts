@@ -98,7 +98,7 @@ export class Wallet {
     this.#accounts = new Accounts(pool, chain, writer, tellers);
     this.#history = new History(network, key, chain, this.#accounts);
     this.#tracer = new Tracer(pool, chain, writer, this.#collector, own, tellers, this.#history);
-    this.#recaller = new Recaller(pool, tellers, this.#history, () => this.sent());
+    this.#recaller = new Recaller(pool, tellers, this.#history);
     const orders = new Orders(pool, chain, payer, tellers, this.#accounts, this.#collector, this.#history);
     this.#outbox = new Outbox(pool, new Sender(pool, chain), payer, orders, within(own, "sent/"), withhold);
   }
