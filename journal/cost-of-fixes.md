@@ -63,3 +63,15 @@ Every note was acknowledged, with no violation. Beside a hot desk, the p99 is ab
 
 The CPU is the same, and the disk about an eighth larger. The first set's host was busier. In the second the tail is worse in every pair, by 4 to 19 ms in the worst window.
 Four more pairs, of 2a796183 and 9702fc4b, were meant to show whether the cheaper visit causes that. The host was starved, and both builds had windows of over a second, so they show nothing.
+
+## The fixes after 31ef0d4c
+
+`wallets-two-lost` was cut to 20,000 wallets, 8,000 notes a second and 25 s, since the whole one outlasted the time that it was given, for both commits. It ran three times on 32 quiet cores, in turn, with ten cores for the nodes.
+Every note was acknowledged, with no violation. The fixes were not timed apart, and `peak-two-lost` was not run.
+
+| | nodes' CPU a note, µs | verdicts' p50, ms | verdicts' p99, ms | purchases' p50, ms | purchases' p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 31ef0d4c | 596, 580, 615 | 57, 56, 59 | 321, 290, 294 | 122, 120, 127 | 1,071, 1,199, 1,302 |
+| d91218ff | 631, 649, 639 | 71, 71, 72 | 350, 384, 344 | 123, 124, 125 | 1,365, 1,465, 1,130 |
+
+So a note costs the nodes 7% more, and a verdict comes 14 ms later. The likely cause is that a verdict now waits until a majority has it.

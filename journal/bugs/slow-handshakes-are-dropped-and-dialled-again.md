@@ -10,9 +10,9 @@ That premise was too strong, as a model testing the fix showed: with frozen prox
 
 **Tests.** `TestANewcomerDropsNoHandshakeWhenAllAreSlow`, `TestANewcomerGetsPastAllButOneDoorHanging`.
 
-**Cost.** Getting past three frozen addresses takes about a second longer. Handshakes of over a second take five sockets for a while, and not three.
+**Cost.** Getting past three frozen addresses takes about a second longer. Handshakes of over a second take five sockets for a while, and not three. So the first test now allows five dials there, and checks that the first live handshake is the one that ends. At 2 s, 20 visits cost 100 handshakes.
 
-**It does not end the surge.** `visits-surge` ran three times on 32 quiet cores, in turn with 31ef0d4c, with five cores for the nodes. One run of 31ef0d4c did not end within 200 s.
+**It does not end the surge.** `visits-surge` ran three times on 32 quiet cores, in turn with 31ef0d4c, with five cores for the nodes. One run of 31ef0d4c did not end within 200 s. The fix did not yet dial the other operators after 1 s.
 
 | | dials a visit | ack p99 at second 78 | purchases' p99 | "busy" replies |
 | --- | --- | --- | --- | --- |
