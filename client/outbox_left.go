@@ -7,15 +7,13 @@ import (
 
 var errRecipientLeft = errors.New("the recipient is a desk that has left its account, and never had this note")
 
-// settleAtLeaver ends a doubt if the note's recipient has left. Its mailbox then has the note or never will, whoever else has sent it.
+// settleAtLeaver refuses a note whose recipient has left without it, whoever else has sent it.
+// One that its mailbox holds stays in doubt: it may have reached a majority only once nobody could credit it.
 func (c *Client) settleAtLeaver(ctx context.Context, note *Note, doubt Result) Result {
 	if left, _ := c.HasLeft(ctx, note.To); !left { // without an answer, it stays in doubt
 		return doubt
 	}
-	switch err := c.confirm(ctx, note.To, note.ID); {
-	case err == nil:
-		return Result{Outcome: Saved, NoteID: note.ID}
-	case errors.Is(err, errNotHeld):
+	if errors.Is(c.confirm(ctx, note.To, note.ID), errNotHeld) {
 		return refused(note.ID, errRecipientLeft)
 	}
 	return doubt

@@ -57,6 +57,9 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [movements](movements.md): What a chain records of each movement, and what that costs
 - [spelling-of-ids](spelling-of-ids.md): Why invisible characters in an id are rejected
 - [only-operators-say-saved](only-operators-say-saved.md): Asking the operators for a note by its id
+- [admitted-losses](admitted-losses.md): Three losses that the manual admits
+- [never-recorded](never-recorded.md): What earlier releases never recorded
+- [cashing-out](cashing-out.md): Ending each simulated run with a cash-out
 - [half-recovered-payments](half-recovered-payments.md): A recovery that keeps half of a payment
 - [stolen-keys](stolen-keys.md): What a stolen desk key can still sign
 - [one-customer](one-customer.md): What one customer, or one outage, could do to a desk
@@ -117,6 +120,10 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [the-hour](the-hour.md): A share of the real day, for an hour
 - [catalog](catalog.md): Notes that wait by the million
 - [skipping](skipping.md): Voting without a chain's past, with its argument and model
+- [whole-copies](whole-copies.md): Who holds a whole copy
+- [limits-of-copies](limits-of-copies.md): What no protocol can save
+- [reusing-packs](reusing-packs.md): A new store takes over the old one's packs
+- [islands](islands.md): Keeping only the blocks that still wait in the store
 - [tiers](tiers.md): Moving old history to an archive, small files and dead lanes
 
 ## Measurements and checks

@@ -149,7 +149,8 @@ export class Collector {
     const taken = all.filter((kept) => !unfiled.has(this.#untoldName(kept)));
     await Promise.all(taken.map((kept) => this.store.delete(this.#untoldName(kept))));
     const numberOf = (kept: Batch | Incoming) => ("header" in kept ? kept.header.number : 0n);
-    return taken.sort((a, b) => Number(numberOf(a) - numberOf(b))).flatMap((kept) => ("header" in kept ? kept.notes : kept));
+    const notes = taken.sort((a, b) => Number(numberOf(a) - numberOf(b))).flatMap((kept) => ("header" in kept ? kept.notes : kept));
+    return [...new Map(notes.map((note) => [note.noteID, note])).values()]; // a clearing that was cut short is filed in both ways
   }
 
   /** Runs a collection in its turn, and again whenever the operators have taught it a limit. Each round ends with `then`. */

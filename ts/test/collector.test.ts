@@ -65,6 +65,16 @@ test("a collection returns the notes that an earlier release has cleared", async
   assert.deepEqual([(await collector.collect()).notes, (await collector.collect()).notes], [[note], []]);
 });
 
+test("a note whose clearing was cut short, and filed again, is returned once", async (t) => {
+  const store = memoryStore();
+  const { pool, collector } = await collectorOf(1, true, store);
+  t.after(() => pool.close());
+  await collector.collect();
+  for (const note of await collector.received()) await store.put(`untold/${note.noteID}`, note);
+  await collector.settle();
+  assert.equal((await collector.collect()).notes.length, 1);
+});
+
 test("a collection that leaves a deposit for want of an answer is not saved", async () => {
   const { outcome, notes } = await collectUnanswered(1);
   assert.deepEqual([outcome, notes], ["refused", []]);

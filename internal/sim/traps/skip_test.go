@@ -370,6 +370,7 @@ func TestAWipedReplicaNeedsNoArchiveForARecentNote(t *testing.T) {
 	late := p.NewNote(p.owner.Address, 0)
 	p.Run(time.Second)
 	p.consumeSome()
+	p.Run(time.Second) // or their senders' clocks could put all those ids in the future
 	p.wipeAndSkip(n[2])
 	p.saved(p.Offer(n[0], late))
 	p.waiting(n[2], p.owner, late)
