@@ -114,8 +114,8 @@ func TestAReturnOfAnArchivedPaymentIsCreditedOnce(t *testing.T) {
 
 // The chain is long enough for the writer to archive it unasked. It sets, replaces and deletes records on both sides of that.
 func TestADeskArchivesItsLongChainAndAStandbyEndsWithTheSameRecords(t *testing.T) {
-	const transitions, each = 100, 2000
-	w, key := newWorld(t), client.GenerateKey()
+	const transitions, each = 100, 2000 // 120 MB, which would starve the tests beside it
+	w, key := newSoleWorld(t), client.GenerateKey()
 	commitChanges(t, w.client, key, transitions, func(number uint64) ledger.Change {
 		change := payroll(number, 10)
 		for i := range uint64(each) {

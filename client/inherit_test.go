@@ -54,7 +54,8 @@ func commitChanges(tb testing.TB, c *client.Client, key client.Key, transitions 
 		ledger.Record(net, key, t, nil, change, format.MaxChange)
 		t.Sign(net, key)
 		last, batch = t.Header, append(batch, t)
-		if len(batch) == 32 || i == transitions-1 {
+		// A writer has a window too. Past a node's room, these calls would scatter over operators that then contend for the chain.
+		if len(batch) == 32 || len(batch)*t.Size() > 1<<20 || i == transitions-1 {
 			try.OK(tb, c.Submit(tb.Context(), key, batch...))
 			batch = nil
 		}

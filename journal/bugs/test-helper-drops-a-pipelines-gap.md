@@ -5,3 +5,6 @@
 **Cause,** by reading. The tests' `Submit` sends 32 transitions as separate calls. If a node tells one to wait, those behind it meet a gap. A real writer sends them again, and this helper did not.
 
 **Fix.** After a gap it sends them again in halves. Any other failure, and a gap at a single transition, still fails the test.
+
+That was not enough: the next run ended with "another operator is taking over the chain". The test's 32 transitions are 38 MB, more than a node's queue holds, so the calls most likely scattered over operators.
+The helper now keeps about 1 MiB in flight, and the test runs with no other beside it. Its chain and its checks are unchanged.
