@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"slices"
+	"strings"
 
+	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/money"
 )
 
@@ -26,6 +28,28 @@ func (c *Client) withoutShares(ctx context.Context, key Key, draft *money.Draft,
 		return verdict
 	})
 	return dues, err
+}
+
+// LastWithDues returns, for each asset, the last transition after which a wallet's own balance still counted its Dues, as releases without tellers had it.
+// The next one takes them out, which shows in its Posting as Adjusted.
+func (c *Client) LastWithDues(ctx context.Context, key Key) (map[string]uint64, error) {
+	last, counts := map[string]uint64{}, map[string]bool{}
+	for past, err := range c.changes(ctx, key, 1, 0) {
+		if err != nil {
+			return nil, err
+		}
+		for name, value := range editsOf(past.Change) {
+			if asset, is := strings.CutPrefix(name, ledger.BackingKey("")); is {
+				counts[asset] = value != nil
+			}
+		}
+		for asset, still := range counts {
+			if still {
+				last[asset] = past.header.Number
+			}
+		}
+	}
+	return last, nil
 }
 
 // stepInTrial takes one step in such a draft, and finds the facts that it needs.

@@ -32,9 +32,19 @@ func datesOf(entries []entry) []time.Time {
 	return dates
 }
 
+func (e entry) isSweep() bool { return e.Kind == kindRaised && e.advice > 0 }
+
+// transition returns the one that has an entry, or for a waiting one the next.
+func (e entry) transition() uint64 {
+	if e.Waiting {
+		return e.Number + 1
+	}
+	return e.Number
+}
+
 // pairSweeps has money leave a wallet's own balance no later than a sweep puts it into its account.
-// The chain takes it out only in its next transition, so a period that ends in between would have it twice.
-func pairSweeps(entries []entry) (paired []entry) {
+// The chain takes it out later, even after it has booked the sweep, so a period that ends in between would have it twice.
+func pairSweeps(entries []entry, lastWithDues map[string]uint64) (paired []entry) {
 	withAmount := func(e entry, amount uint64) entry {
 		e.Note = new(*e.Note)
 		e.Amount = amount
@@ -42,12 +52,12 @@ func pairSweeps(entries []entry) (paired []entry) {
 	}
 	shares := map[int]entry{} // by their sweeps' places
 	for at, swept := range entries {
-		if swept.Kind != kindRaised || swept.advice == 0 {
+		if !swept.isSweep() {
 			continue
 		}
 		i := slices.IndexFunc(entries, func(e entry) bool {
-			isBookedFirst := e.Number <= swept.Number && (swept.Waiting || !e.Waiting)
-			return e.Kind == kindLowered && e.Asset == swept.Asset && e.Amount > 0 && isBookedFirst && e.Time.After(swept.Time)
+			isItsDebit := e.transition() <= swept.transition() || e.transition() == lastWithDues[e.Asset]+1
+			return e.Kind == kindLowered && e.Asset == swept.Asset && e.Amount > 0 && isItsDebit && e.Time.After(swept.Time)
 		})
 		if i >= 0 {
 			share := withAmount(entries[i], min(entries[i].Amount, swept.Amount))

@@ -187,7 +187,13 @@ func (l *ledger) addUp(q *query) (*period, error) {
 		entries = append(entries, e)
 		return nil
 	})
-	entries = pairSweeps(entries)
+	if err == nil && slices.ContainsFunc(entries, entry.isSweep) {
+		lastWithDues, err := l.LastWithDues(l.ctx, l.key)
+		if err != nil {
+			return nil, err
+		}
+		entries = pairSweeps(entries, lastWithDues)
+	}
 	for i, date := range datesOf(entries) {
 		e := entries[i]
 		switch {
