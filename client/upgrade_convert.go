@@ -75,6 +75,9 @@ func (w *Writer) survey(ctx context.Context, account *Account, head uint64) (pla
 		}
 	}
 	asked, reviews := false, w.mustReview()
+	if reviews && len(s.Departed) == 0 && !w.hadToSweep() {
+		return s.Review(w.chainRecord), err
+	}
 	ask := func(needed bool) (err error) {
 		if needed && !asked {
 			s.Newcomers, s.Joined, err = w.client.newcomers(ctx, s.Account)
@@ -85,9 +88,15 @@ func (w *Writer) survey(ctx context.Context, account *Account, head uint64) (pla
 	add := func(h *Header, sealed []byte, committed bool) (err error) {
 		change, _ := ledger.OpenChange(net, w.key, h, sealed) // a thief's may make no sense
 		t := upgrade.Transition{Number: h.Number, Pays: h.PaidHash != format.PaidHash(net, nil) && len(change.Movements) == 0, Listed: len(h.Marks), Edits: editsOf(change)}
-		if reviews && t.Edits[upgrade.VersionKey] != nil {
+		if reviews && s.Conversion.Number == 0 && t.Edits[upgrade.VersionKey] != nil {
 			s.Conversion = t
-			return errConverted
+			plan = s.Review(w.chainRecord)
+		}
+		if s.Conversion.Number > 0 {
+			if s.DropEntered(&plan, t.Edits); w.mayHaveInherited(&plan) {
+				return nil
+			}
+			return errReviewed
 		}
 		t.Used = func(id string) bool {
 			key := payoutKey(net, id)
@@ -111,8 +120,8 @@ func (w *Writer) survey(ctx context.Context, account *Account, head uint64) (pla
 	if err == nil {
 		err = w.eachTransition(ctx, head, add)
 	}
-	if reviews && (err == nil || errors.Is(err, errConverted)) {
-		return s.Review(w.chainRecord), nil
+	if reviews && (err == nil || errors.Is(err, errReviewed)) {
+		return plan, nil
 	}
 	return s.Plan(), err
 }
@@ -202,14 +211,14 @@ func (c *Client) newcomers(ctx context.Context, account *Account) (all, joined [
 }
 
 // departedToHere returns the desks that have left, and whose last heir this one is.
-func (w *Writer) departedToHere(account *Account) (desks []Address, _ error) {
+func (w *Writer) departedToHere(account *Account) (desks []upgrade.Leaver, _ error) {
 	for _, desk := range account.Roster().Left {
 		line, err := w.standings().heirsOf(w.life, w.client, desk)
 		if err != nil {
 			return nil, err
 		}
-		if line.Yes && slices.Contains(line.Heirs, w.key.Address()) {
-			desks = append(desks, desk)
+		if i := slices.Index(line.Heirs, w.key.Address()); line.Yes && i >= 0 {
+			desks = append(desks, upgrade.Leaver{Desk: desk, Via: append([]Address{desk}, line.Heirs...)[i]})
 		}
 	}
 	return desks, nil
@@ -220,7 +229,7 @@ func (w *Writer) reviewConversion() error {
 	c := &w.duties.conversion
 	version, err := w.recorded(upgrade.VersionKey)
 	goal, goalErr := w.recorded(c.plan.Goal())
-	c.due, c.step = goal == nil && !w.options.Opaque && w.account.Load() != nil, 0
+	c.due, c.step = goal == nil && !c.plan.FoundNothing() && !w.options.Opaque && w.account.Load() != nil, 0
 	err = cmp.Or(err, goalErr, w.reviewMoves())
 	if err != nil || wasRecovered(w.key) { // a thief could have stopped it for good
 		return err

@@ -122,6 +122,7 @@ func (w *Writer) draftLast(d *draft) {
 	}
 	w.draftVacating(d)
 	if d.account != nil && !d.opaque {
+		w.duties.conversion.markReviewed(d)
 		upgrade.Summarize(d.Draft, func(key string) []byte {
 			value, err := w.recorded(key)
 			d.err = cmp.Or(d.err, err)

@@ -28,7 +28,12 @@ func (s *Survey) Review(get func(key string) []byte) Plan {
 			missing = append(missing, e)
 		}
 	}
-	missing = append(missing, slices.DeleteFunc(s.Plan().suspense, func(e Entry) bool { return named[e.Party] })...)
+	missing = append(missing, slices.DeleteFunc(s.Plan().suspense, func(e Entry) bool { return named[e.Party] || e.Desk != s.Key.Address() })...)
+	for _, leaver := range s.Departed {
+		key := unknownKey(leaver.Desk, format.Address{})
+		counted := s.written[key] != nil || s.Conversion.Edits[key] != nil // it had left by the conversion
+		missing = append(missing, slices.DeleteFunc(s.mayHavePaid(leaver.Desk), func(e Entry) bool { return counted && named[e.Party] })...)
+	}
 	plan := Plan{reviews: true}
 	for _, e := range missing {
 		// A key that was listed only after the conversion has been a wallet, whose balance a carry-over brings.
@@ -38,3 +43,6 @@ func (s *Survey) Review(get func(key string) []byte) Plan {
 	}
 	return plan
 }
+
+// FoundNothing reports a review that makes no entry.
+func (p *Plan) FoundNothing() bool { return p != nil && p.reviews && p.Idle() }

@@ -61,11 +61,12 @@ type Survey struct {
 	Newcomers []format.Address
 	Joined    []format.Address // those of them that have
 	// Departed lists the desks that have left to this one. They may have done so unconverted.
-	Departed []format.Address
+	Departed []Leaver
 	// Conversion is the transition that converted the chain. Only a Review needs it.
 	Conversion Transition
 
 	records  records
+	written  records            // the sums that conversions write, as the chain has them
 	open     map[string]payment // by the key that is set once one has come back
 	dropped  map[string]Entry   // likewise
 	carried  map[purse]bool     // has each payee of the first release, and whether its debt is carried over
@@ -103,6 +104,7 @@ func (s *Survey) Add(t Transition) {
 		s.records, s.open, s.dropped, s.carried = records{}, map[string]payment{}, map[string]Entry{}, map[purse]bool{}
 	}
 	s.followEdits(t.Edits)
+	s.followSums(t.Edits)
 	s.followCarries(&t)
 	for _, r := range t.Dropped {
 		s.addDropped(r)
@@ -274,10 +276,8 @@ func (s *Survey) Plan() Plan {
 		s.records[s.allBanks[i]] = encodeSum(uint128.From64(1))
 	}
 	for _, departed := range s.Departed {
-		s.paidUnknown(departed, 1)
-		for _, payee := range s.Newcomers { // only that desk's folder says whether it paid them
-			plan.suspense = append(plan.suspense, Entry{Cause: NoDebt, Party: payee, Count: 1, Desk: departed})
-		}
+		s.paidUnknown(departed.Desk, 1)
+		plan.suspense = append(plan.suspense, s.mayHavePaid(departed.Desk)...)
 	}
 	plan.suspense = slices.DeleteFunc(plan.suspense, s.isRuledOut)
 	for _, e := range plan.suspense { // such money can use up a newer debt, whose payment may then come back
@@ -327,6 +327,8 @@ func (p *Plan) Make(b Books, step int) (last bool) {
 	for _, entry := range p.suspense {
 		if entry.ID != "" { // a review takes its dismissal back
 			b.Set(SettledKey(entry.ID), nil)
+		} else if p.reviews { // as a conversion's steps do
+			add(b, mayReturnKey(entry.Party, entry.Asset), max(entry.Amount, 1))
 		}
 		enter(b, entry)
 	}

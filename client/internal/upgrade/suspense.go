@@ -51,7 +51,7 @@ var explanations = map[Cause]string{
 	Uncovered:  "The party returned more than the desk owed it. An earlier release may have paid it without a debt or dropped this return, or the party has spent this money, or has it at its teller.",
 	Unrecorded: "The party returned a payment of an earlier release, which kept no record of it. Look for it in the state folder that paid, or ask the party.",
 	NoDebt: "An earlier release recorded no debt for what it paid the party, a key that the treasury lists and that had not joined. " +
-		"If the entry has no amount, that may have happened, and the statement of the folder that paid tells. " +
+		"If the entry has no amount, that may have happened, and the statement of the folder that paid tells: leave out what came back, and what that desk has settled. " +
 		"The party does not have that money, even if it has joined since. Settle it to the party, or if that is now a desk, to the balance, and pay it from there. " +
 		"Dismiss this only if a desk has exchanged that money, or it was settled before.",
 	Unreadable: "A payment of an earlier release came back from a desk that has left. Only the state folder that paid it has its amount.",
