@@ -64,11 +64,23 @@ func (c *Client) Controls(ctx context.Context, teller Key, wallet Address) (Cont
 // SetControls has a running teller record a wallet's, and fences none of its hosts. Give it what Controls returned, with
 // your changes. If another call has set them since, it is ErrRefused, though a freeze in it may hold. After ErrInDoubt, read and set them again.
 func (c *Client) SetControls(ctx context.Context, teller Key, wallet Address, controls Controls) error {
+	return c.setControls(ctx, teller, wallet, controls, false)
+}
+
+// SetLimits is SetControls for a change that leaves Frozen as it was read. If it is refused, it has frozen nothing.
+func (c *Client) SetLimits(ctx context.Context, teller Key, wallet Address, controls Controls) error {
+	return c.setControls(ctx, teller, wallet, controls, true)
+}
+
+func (c *Client) setControls(ctx context.Context, teller Key, wallet Address, controls Controls, limitsOnly bool) error {
 	if err := CheckLimits(controls.Limits); err != nil {
 		return err
 	}
 	sender, order := GenerateKey(), &slip.Control{Ref: keyed.NewSource(Hash{}, c.now()).Ref, Wallet: wallet, Controls: controls}
 	order.Version++
+	if limitsOnly {
+		order.MarkLimitsOnly()
+	}
 	order.Tag = money.ControlTag(seal.DeskOutputKey(c.net, teller.Signer()), sender.Address(), *order)
 	reply := c.ask(ctx, &request{
 		key: sender, teller: teller.Address(), kind: KindControl, ref: order.Ref,

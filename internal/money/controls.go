@@ -119,7 +119,7 @@ func (d *Draft) control(from format.Address, c *slip.Control) Verdict {
 	case c.Version == now.Version+1:
 		a.Controls = c.Controls
 		d.put(AccountKey(a.wallet), &a.Account)
-	case c.Version == now.Version && c.Frozen && !now.Frozen: // a freeze stands beside its rival, whose limits it has not seen
+	case c.Version == now.Version && c.Freezes() && !now.Frozen: // a freeze stands beside its rival, whose limits it has not seen
 		a.Controls.Frozen = true
 		a.Controls.Version++ // or a change by someone who had seen only the rival would thaw it
 		d.put(AccountKey(a.wallet), &a.Account)

@@ -4,9 +4,12 @@
 
 **Cause.** A change of a frozen wallet's limits repeats its freeze. If a thaw came first, the teller took that for a new freeze, which stands beside its rival.
 
-**Still open.** A first fix had the teller ignore every rival of a thaw. A model that tested it showed that this drops a real `--freeze` too, if both end in doubt, so a stolen wallet pays.
-The wrong guess was that the command always makes its freeze again. The old fault only leaves a wallet frozen, so the fix was undone.
+**A fix that failed** had the teller ignore every rival of a thaw. A model that tested it showed that this drops a real `--freeze` too, if both end in doubt, so a stolen wallet pays.
+The wrong guess was that the command always makes its freeze again.
 
-The slip must say whether its freeze is new. Tellers of the last release could not read such a field.
+**Fix.** The slip says when it only changes limits. Tellers of `31ef0d4c` could not read a new field, so the mark is a spare bit of its `Ref`, which the tag covers.
+A slip with no mark is a freeze, so an earlier program's freeze still stands. Go programs mark a change by calling `SetLimits`.
 
-**Test.** `TestAFreezeTakesBackAThawThatItHasNotSeen` guards against that first fix.
+**Tests.** `TestOnlyAFreezeStandsBesideAThaw`, `TestAFreezeTakesBackAThawThatItHasNotSeen`.
+
+**Cost.** None.

@@ -87,8 +87,12 @@ with 4, the change may yet take effect: repeat it.`,
 		}
 		controls.Frozen = *freeze || controls.Frozen && !*thaw
 		controls.Limits, err = withLimitFlags(cmd, controls.Limits)
-		if err == nil && (*freeze || *thaw || *lift || len(given) > 0) { // even if they stay the same, which voids any change that still waits
+		switch { // even if they stay the same, which voids any change that still waits
+		case err != nil:
+		case *freeze || *thaw:
 			err = s.SetControls(cmd.Context(), home, wallet, controls)
+		case *lift || len(given) > 0:
+			err = s.SetLimits(cmd.Context(), home, wallet, controls)
 		}
 		if errors.Is(err, client.ErrInDoubt) {
 			return command.ExitWith(command.StatusInDoubt, err)

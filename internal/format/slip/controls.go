@@ -51,6 +51,15 @@ type Control struct {
 	Tag format.Hash
 }
 
+// limitsOnlyBit is in the Ref, whose drawn part never has it, so that a teller of the fifth release can still read the slip.
+const limitsOnlyBit = 0x80
+
+// MarkLimitsOnly says that Frozen only repeats what the sender has read.
+func (s *Control) MarkLimitsOnly() { s.Ref[6] |= limitsOnlyBit }
+
+// Freezes reports whether its sender has asked for a freeze.
+func (s *Control) Freezes() bool { return s.Frozen && s.Ref[6]&limitsOnlyBit == 0 }
+
 // Code implements codec.Value.
 func (s *Control) Code(c *codec.Coder) {
 	s.Ref.Code(c)
