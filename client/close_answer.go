@@ -99,6 +99,9 @@ func (w *Writer) answerCall(ctx context.Context, from *caller) (answered bool, _
 	if err == nil {
 		reply.answer, err = w.answerAt(ctx, &call)
 	}
+	if err == nil && !w.isTeller() { // first, since the auditor looks for those once it has the answer
+		err = onlyIfPassing(ctx, c.handOnAnswers(ctx, w.key, &call.Account, from.Link))
+	}
 	why, excused := errors.AsType[excuse](err)
 	reply.excuse = string(why)
 	if err != nil && (!excused || reply == last) {
@@ -255,11 +258,8 @@ func (w *Writer) takeBack(ctx context.Context, cut *books.Cut, after, to uint64)
 	return debtsMoved, nil
 }
 
-// leaveLastAnswer gives the auditors the books of a desk whose chain has ended. Later closes use those in its place.
+// leaveLastAnswer gives the auditors and the heir the books of a desk whose chain has ended. Later closes use those in its place.
 func (c *Client) leaveLastAnswer(ctx context.Context, key Key, p *Proposal) error {
-	if len(p.Roster.Auditors) == 0 {
-		return nil
-	}
 	head, err := c.Head(ctx, key, key.Address())
 	if err != nil {
 		return err
@@ -282,5 +282,8 @@ func (c *Client) leaveLastAnswer(ctx context.Context, key Key, p *Proposal) erro
 			_, err = c.writePost(ctx, link.LastAnswers, answer)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return c.leaveToHeir(ctx, key, &p.Account, answer)
 }

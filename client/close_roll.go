@@ -178,6 +178,9 @@ func (r *roll) hearFrom(ctx context.Context, m *called) error {
 	if reply.answer == nil {
 		return nil
 	}
+	if err := r.takeHandedOn(ctx, m); err != nil {
+		return err
+	}
 	err = r.take(ctx, m.address, reply.answer)
 	m.answered = err == nil
 	if err != nil {

@@ -59,6 +59,13 @@ func (g *Gathering) Add(a *Answer) error {
 	return nil
 }
 
+// Has reports whether it has taken a member's answer.
+func (g *Gathering) Has(member format.Address) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.answers[member] != nil
+}
+
 // flawOf makes sure that each figure of an answer counts once, and that a colleague or the auditor will see it.
 func (g *Gathering) flawOf(a *Answer) string {
 	isPeer := func(party format.Address) bool { return g.members[a.Member] && g.members[party] && party != a.Member }

@@ -15,6 +15,8 @@ import (
 // A Link has the side chains over which an auditor and one member close an account's books. Only those two can work them out.
 type Link struct {
 	Calls, Answers, LastAnswers, Notices format.Key
+	// HandedOn has the last answers that an heir keeps. A desk that leaves has a Link for this with its heir in the auditor's place.
+	HandedOn format.Key
 	// NoticeSecret opens a Notice. So a node can be given the chain to read for its live page, and learn nothing.
 	NoticeSecret format.Hash
 }
@@ -32,7 +34,7 @@ func NewLink(net *format.Network, key format.Key, account format.Hash, auditor, 
 		auditor.Code(c)
 	}))
 	chain := func(name string) format.Key { return keyed.SideKey(net, shared, name) }
-	return &Link{chain("calls"), chain("answers"), chain("last answers"), chain("notices"), chain("notice secret").Seed()}, err
+	return &Link{chain("calls"), chain("answers"), chain("last answers"), chain("notices"), chain("handed on"), chain("notice secret").Seed()}, err
 }
 
 // A Notice is the start of a verdict as JSON, behind its nonce, under AES-256-GCM.

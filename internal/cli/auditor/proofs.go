@@ -205,6 +205,10 @@ states, or other desks' money. 'verify --total' adds up the disclosures of all d
 		}
 		unsettled := &evidence.Unsettled{Payments: underway.Count, Amounts: underway.Amounts, Unknown: underway.Unknown, Suspense: suspense.Amounts}
 		unsettled.Teller = account.IsTeller(s.Key.Address())
+		unsettled.Unjoined, err = s.Unjoined(cmd.Context(), s.Key, account, root)
+		if err != nil {
+			return nil, err
+		}
 		debts := evidence.SignDebts(s.Network(), s.Key, inclusion, owed, latest, unsettled)
 		return &evidence.Balance{Inclusion: *inclusion, Salt: opening.Salt, Balances: opening.Balances, Debts: debts}, nil
 	})

@@ -26,6 +26,8 @@ type Unsettled struct {
 	Suspense ledger.Balances `json:"in_suspense"` // that a record vouches for
 	// Teller says that all the balances are wallets'.
 	Teller bool `json:"teller,omitempty"`
+	// Unjoined has listed desks to which nothing of this member's was on its way.
+	Unjoined []format.Address `json:"unjoined,omitempty"`
 }
 
 // Code implements codec.Value.
@@ -34,11 +36,17 @@ func (u *Unsettled) Code(c *codec.Coder) {
 	u.Amounts.Code(c)
 	c.Bool(&u.Unknown)
 	u.Suspense.Code(c)
-	if c.More() || u.Teller {
-		c.Bool(&u.Teller)
-		if !u.Teller {
-			c.Fail(errors.New("a desk leaves that field out"))
-		}
+	if !c.More() && !u.Teller && len(u.Unjoined) == 0 {
+		return
+	}
+	c.Bool(&u.Teller)
+	needed := u.Teller
+	if c.More() || len(u.Unjoined) > 0 {
+		codec.List(c, &u.Unjoined, format.MaxPartitions)
+		needed = len(u.Unjoined) > 0
+	}
+	if !needed {
+		c.Fail(errors.New("a last field that is empty is left out"))
 	}
 }
 

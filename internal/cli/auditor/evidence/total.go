@@ -66,7 +66,7 @@ func (s *Set) Total() (*Total, error) {
 				total.Uncounted = append(total.Uncounted, leaf.Partition)
 			}
 		case leaf.Number == 0: // it had not joined, so it held nothing, but it may have been paid
-			if !s.hadLeft(leaf.Partition) {
+			if !s.hadLeft(leaf.Partition) && !s.wasUnpaid(leaf.Partition) {
 				total.Uncounted = append(total.Uncounted, leaf.Partition)
 			}
 		case s.hadLeft(leaf.Partition):
@@ -97,6 +97,11 @@ func (s *Set) Total() (*Total, error) {
 // hadLeft needs the word of every desk, so that no one desk can have another's money left out.
 func (s *Set) hadLeft(desk format.Address) bool {
 	return !slices.ContainsFunc(s.disclosed, func(f *Finding) bool { return !f.latest.HasLeft(desk) })
+}
+
+// wasUnpaid needs every member's word too, since any could have paid it.
+func (s *Set) wasUnpaid(desk format.Address) bool {
+	return !slices.ContainsFunc(s.disclosed, func(f *Finding) bool { return f.Unsettled == nil || !slices.Contains(f.Unjoined, desk) })
 }
 
 type tally map[string]*big.Int
