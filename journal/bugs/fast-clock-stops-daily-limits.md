@@ -11,6 +11,9 @@ A clock that goes back always takes the sums along. Leaving them behind for a da
 
 **Still open.** A refusal stores nothing. So the day turns back only with a payment that fits beside what was paid under the fast clock.
 
+**Why those payments must count.** In one past the clock ran ten days ahead, and the payer spent its limit yesterday. In another it ran nine ahead, and the payer spent it today.
+Both leave the same records. To allow more in the first doubles the limit in the second. A desk has no second clock, and the only other that a teller sees is the payer's, which may be a thief's.
+
 **Test.** `TestADailyLimitIsRightAgainOnceTheClockIs`.
 
 **Cost.** One more record for each limited payer, written once a day.

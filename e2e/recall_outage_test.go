@@ -1,0 +1,11 @@
+package e2e
+
+import "testing"
+
+func TestARecallInAnOutageIsInDoubt(t *testing.T) {
+	n := newNetwork(t)
+	n.fund(n.desk(0), 10)
+	n.leavesUnclaimed(n.desk(0), n.newWallet("lost.key"), 5, "gift")
+	n.kill(2, 3, 4)
+	n.client("recall", "--key", n.desk(0), "--id", "gift", "--timeout", "2s").exits(4, "repeat the command")
+}
