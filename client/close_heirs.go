@@ -65,7 +65,8 @@ func (c *Client) readLeftAnswers(ctx context.Context, heir Key, account *Account
 		return err
 	}
 	var read lastAnswers
-	if _, err = c.readPost(ctx, link.HandedOn, &read); err == nil {
+	_, err = c.readPost(ctx, link.HandedOn, &read)
+	if err == nil {
 		*into = read
 	}
 	return err

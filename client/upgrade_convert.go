@@ -93,7 +93,8 @@ func (w *Writer) survey(ctx context.Context, account *Account, head uint64) (pla
 			plan = s.Review(w.chainRecord)
 		}
 		if s.Conversion.Number > 0 {
-			if s.DropEntered(&plan, t.Edits); w.mayHaveInherited(&plan) {
+			s.DropEntered(&plan, t.Edits)
+			if w.mayHaveInherited(&plan) {
 				return nil
 			}
 			return errReviewed
