@@ -20,6 +20,6 @@ var retailRules = []breakage{
 	atALimit("a slow clock begins a day again", "TestASlowClockBeginsNoDayAgain", "want refused", "controls.go", "today := now / msPerDay", "today := now / msPerDay; if today < s.day { *s = spending{day: today} }"),
 	inRetail("anybody can set controls", "controls broken", "controls.go", "!hmac.Equal(c.Tag[:], tag[:])", "len(tag) == 0"),
 	inRetail("a late control undoes a newer one", "controls broken", "controls.go", "c.Version == now.Version+1", "c.Version > 0"),
-	inRetail("a thaw beats its rival, a freeze", "controls broken", "controls.go", "c.Frozen && !now.Frozen", "false"),
+	inRetail("a thaw beats its rival, a freeze", "controls broken", "controls.go", "c.Freezes() && !now.Frozen", "false"),
 	inRetail("a desk's day is not recorded", "controls broken", "controls.go", "d.put(spendingKey, &spent)", ""),
 }
