@@ -50,11 +50,11 @@ func TestAnAbandonedPaymentIsPaidOnlyOnAFreshYes(t *testing.T) {
 	b.reopensDaysLater()
 	b.shows("#question", "40.00 USD")
 	b.shows("#balances", "100.00 USD")
-	n.awaitBalance(n.wallet, 10_000)
+	n.holds(n.wallet, 10_000)
 
 	b.click("#question-yes")
 	b.shows("#balances", "60.00 USD")
-	n.awaitBalance(n.wallet, 6000)
+	n.holds(n.wallet, 6000)
 }
 
 func TestAPhoneThatSleepsInTheMiddleOfAPaymentAsksWhenItWakes(t *testing.T) {
@@ -69,7 +69,7 @@ func TestAPhoneThatSleepsInTheMiddleOfAPaymentAsksWhenItWakes(t *testing.T) {
 	b.shows("#question", "40.00 USD")
 	b.click("#question-no")
 	b.pays("#pay", n.address(n.desk(0)), "1", "", "Saved")
-	n.awaitBalance(n.wallet, 9900)
+	n.holds(n.wallet, 9900)
 }
 
 func TestAnAbandonedPaymentThatGotThroughNeedsNoAnswer(t *testing.T) {

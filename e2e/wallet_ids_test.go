@@ -33,7 +33,7 @@ func refusedIDStaysUnpaid(n *network, b *browser, fund func(uint64)) {
 		fund(30)
 		equal(t, "the first store", script[string](n, b, "settle", n.wallet, shop), "unknown refused")
 		equal(t, "another amount", script[outcome](n, b, "fresh", n.wallet, shop, "pay", id, 1).Outcome, "id_reused")
-		n.awaitBalance(n.wallet, 60)
+		n.holds(n.wallet, 60)
 	}
 }
 
@@ -73,7 +73,7 @@ func TestBothClientsHonourEachOthersRefusals(t *testing.T) {
 	for _, id := range []string{"before the chain", "in Go"} {
 		equal(t, id, browser(shop, "pay", id), "refused")
 	}
-	n.awaitBalance(n.wallet, 100)
+	n.holds(n.wallet, 100)
 
 	// A desk that has left declines every try, so only the record can make a repeat refused.
 	n.removeDesk(gone)

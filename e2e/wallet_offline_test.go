@@ -24,7 +24,7 @@ func TestTheWalletPageLoadsWhileItsOperatorIsDown(t *testing.T) {
 	b.shows("#majority", "4 of 5")
 	b.shows("#balances", "100.00 USD")
 	b.pays("#pay", n.address(n.desk(0)), "1", "", "Saved")
-	n.awaitBalance(n.wallet, 9900)
+	n.holds(n.wallet, 9900)
 }
 
 func TestATabThatStopsInTheMiddleOfAStoreCallHoldsUpNoOther(t *testing.T) {

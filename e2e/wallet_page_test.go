@@ -171,7 +171,7 @@ func TestTheWalletPageShowsAPaymentBeforeItPaysOnce(t *testing.T) {
 	b.screenshot("review")
 	act(b, chromedp.KeyEvent(kb.Enter))
 	b.hides("#review")
-	n.awaitBalance(n.wallet, 10_000)
+	n.holds(n.wallet, 10_000)
 
 	b.doubleClick("#pay")
 	b.shows("#review", desk)
@@ -181,7 +181,7 @@ func TestTheWalletPageShowsAPaymentBeforeItPaysOnce(t *testing.T) {
 	b.enters("#pay", desk, "12.50", "")
 	b.shows("#review-warning", "already paid")
 	b.click("#back")
-	n.awaitBalance(n.wallet, 8750)
+	n.holds(n.wallet, 8750)
 	equal(t, "entries", b.count("#activity li"), 2)
 }
 
@@ -218,7 +218,7 @@ func TestTheWalletPageSettlesItsOwnDoubts(t *testing.T) {
 	b.hides("#payment .notice")
 	b.hides("#doubts")
 	b.shows("#balances", "60.00 USD")
-	n.awaitBalance(n.wallet, 6000)
+	n.holds(n.wallet, 6000)
 }
 
 func TestTheWalletPageDoesNotTakeBusyForAnOutage(t *testing.T) {
@@ -236,7 +236,7 @@ func TestTheWalletPageDoesNotTakeBusyForAnOutage(t *testing.T) {
 	eval[chromedp.Void](b, "void (WebSocket.prototype.send = realSend)")
 	b.hides("#balance-age")
 	b.pays("#pay", n.address(n.desk(0)), "1", "", "Saved")
-	n.awaitBalance(n.wallet, 9900)
+	n.holds(n.wallet, 9900)
 }
 
 func TestTheWalletPageSaysThatItsTokenIsRevoked(t *testing.T) {

@@ -36,7 +36,7 @@ func TestOneKeyIsUsedFromGoAndTypeScriptInTurn(t *testing.T) {
 		for _, step := range []func(){func() {}, collect} {
 			step()
 			equal(t, "the browser's statement", strings.Join(script[[]string](n, b, "statement", n.wallet, shop), "\n"), fmt.Sprint(strings.Join(want, "\n"), "\n", 93*(round+1)))
-			n.awaitBalance(n.wallet, uint64(93*(round+1)))
+			n.holds(n.wallet, uint64(93*(round+1)))
 		}
 	}
 
@@ -182,7 +182,7 @@ func TestTheWalletPageSpendsTheMoneyOfTwoTreasuries(t *testing.T) {
 	b.pays("#pay", n.address(shop), "40", "", "Saved")
 	n.awaitBalance(shop, 11_000)
 	b.shows("#balances", "Nothing left")
-	n.awaitBalance(n.wallet, 0)
+	n.holds(n.wallet, 0)
 	n.holds(n.desk(0), 0)
 	n.holds(far, 1_000)
 }
@@ -223,7 +223,7 @@ func TestTheWalletPageShowsMoneyOnItsWayUntilItsDeskHasSwept(t *testing.T) {
 	b.shows("#balances", "5.00 USD")
 	b.hides("#question")
 	b.screenshot("swept")
-	c.awaitBalance(onPage, 500)
+	c.holds(onPage, 500)
 }
 
 func TestTheBrowserClientPaysFromBehindAStuffedMailbox(t *testing.T) {

@@ -93,11 +93,11 @@ func TestTwoTabsDoNotPayOneInvoiceTwiceUnasked(t *testing.T) {
 		tab.shows("#review-warning", "You already")
 		tab.click("#back")
 	}
-	n.awaitBalance(n.wallet, 8750)
+	n.holds(n.wallet, 8750)
 
 	// Once asked, the user may pay it again.
 	tab.pays("#pay", desk, "12.50", "Invoice 7", "Saved")
-	n.awaitBalance(n.wallet, 7500)
+	n.holds(n.wallet, 7500)
 }
 
 func TestTwoOperatorsPagesDoNotPayOneInvoiceTwiceUnasked(t *testing.T) {
@@ -113,7 +113,7 @@ func TestTwoOperatorsPagesDoNotPayOneInvoiceTwiceUnasked(t *testing.T) {
 	other.click("#confirm")
 	other.shows("#review-warning", "from another page or device")
 	other.click("#back")
-	n.awaitBalance(n.wallet, 8750)
+	n.holds(n.wallet, 8750)
 
 	// A payment of another amount is no cause for a question.
 	other.enters("#pay", desk, "1", "")
@@ -121,7 +121,7 @@ func TestTwoOperatorsPagesDoNotPayOneInvoiceTwiceUnasked(t *testing.T) {
 	other.click("#confirm")
 	other.shows("#payment .notice", "Saved")
 	equal(t, "its entries", strings.Count(other.text("#activity .sum"), "−1.00 USD"), 1)
-	n.awaitBalance(n.wallet, 8400)
+	n.holds(n.wallet, 8400)
 }
 
 func TestAPaymentInDoubtIsNotRepeatedAfterAnotherPageHasPaid(t *testing.T) {
@@ -148,7 +148,7 @@ func TestAPaymentInDoubtIsNotRepeatedAfterAnotherPageHasPaid(t *testing.T) {
 	b.shows("#review-memo", "Order 19")
 	b.click("#back")
 	b.hides("#question")
-	n.awaitBalance(n.wallet, 6000)
+	n.holds(n.wallet, 6000)
 }
 
 func TestADirectNoteInDoubtIsRepeatedAfterAReloadOnlyIfAsked(t *testing.T) {
@@ -258,7 +258,7 @@ func TestAPaymentThatAReloadInterruptsIsListedAsNotPaid(t *testing.T) {
 	b.shows("#activity", "closed before it was sent")
 	n.signal(syscall.SIGCONT, 2, 3, 4)
 	b.shows("#balances", "100.00 USD")
-	n.awaitBalance(n.wallet, 10_000)
+	n.holds(n.wallet, 10_000)
 }
 
 func TestTheWalletPagesErrorsGiveTheNextStep(t *testing.T) {
@@ -319,5 +319,5 @@ func TestTheWalletPageWorksOverHTTPS(t *testing.T) {
 	b.opens("restore", n.token(), n.wallet)
 	b.shows("#balances", "100.00 USD")
 	b.pays("#pay", n.address(n.desk(0)), "1", "", "Saved")
-	n.awaitBalance(n.wallet, 9900)
+	n.holds(n.wallet, 9900)
 }

@@ -53,7 +53,7 @@ func TestOneIDIsOnePaymentInBothClients(t *testing.T) {
 	}
 	equal(t, "a payment's id for a note", browser("send", "pay in Go", 10).Outcome, "id_reused")
 	equal(t, "a note's id for a payment", browser("pay", "send in Go", 10).Outcome, "id_reused")
-	n.awaitBalance(n.wallet, 1000-11)
+	n.holds(n.wallet, 1000-11)
 	eventually(t, "four notes wait", func() bool { return len(n.inbox(payee)) == 4 })
 }
 
@@ -62,7 +62,7 @@ func TestTwoBrowsersTakeTurnsWithOneKey(t *testing.T) {
 	n.receive(n.wallet, n.payWallet(0, 100))
 	outcomes := script[[]string](n, b, "race", n.wallet, n.desk(0))
 	equal(t, "outcomes", strings.Join(outcomes, " "), strings.TrimSpace(strings.Repeat("saved ", 10)))
-	n.awaitBalance(n.wallet, 100-9)
+	n.holds(n.wallet, 100-9)
 }
 
 func TestTwoBrowsersTakeTurnsWithOneChain(t *testing.T) {
@@ -90,7 +90,7 @@ func TestTheWalletPageCreditsNoStrangerAndShowsWhatComesBack(t *testing.T) {
 	b.click("#collect")
 	b.shows("#activity", "Sent back")
 	b.shows("#activity", "Message from")
-	n.awaitBalance(n.wallet, 10_000)
+	n.holds(n.wallet, 10_000)
 	n.collects(stranger, 500)
 
 	// The wallet's account lacks this much, so the stranger returns both payments. Each client credits the other's.
