@@ -6,11 +6,16 @@ import (
 	"time"
 )
 
+const day = 24 * time.Hour
+
 // InOrder returns dates that never go back, for steps whose clock said these times. A zero time takes the date before it.
 //
 // Where the clock goes back, it was either fast before or is slow now, and the shorter stretch counts as the wrong one.
 // So later steps keep the highest date until they have gone on for longer than those that are ahead of them. Then all take the
 // present step's time. No date ever moves to before the time of the step that moves it, so a right clock changes no period that has ended.
+//
+// The first steps after a night or a weekend are a short stretch too, and a slow clock must not pull those into a period that was exported.
+// So the later steps must also last a day, unless they resume where the clock left off, or are over a week behind.
 func InOrder(times []time.Time) []time.Time {
 	dates := make([]time.Time, len(times))
 	var since time.Time // when the present stretch that is behind began
@@ -30,7 +35,12 @@ func InOrder(times []time.Time) []time.Time {
 		if ahead > 0 && dates[ahead-1].After(since) {
 			since = dates[ahead-1]
 		}
-		if t.Sub(since) > dates[i].Sub(dates[ahead]) {
+		needed := dates[i].Sub(dates[ahead])
+		resumes := ahead > 0 && since.Sub(dates[ahead-1]) <= time.Hour
+		if !resumes && dates[ahead].Sub(t) <= 7*day {
+			needed = max(needed, day)
+		}
+		if t.Sub(since) > needed {
 			for j := ahead; j <= i; j++ {
 				dates[j] = t
 			}
