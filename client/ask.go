@@ -184,7 +184,7 @@ func (p *petition) chase(ctx context.Context) {
 			read += mailbox.SizeOf(page)
 			p.take(page)
 		})
-		if len(p.aborts) > 1 && p.spare == nil && (read >= crowdedBytes || p.client.holdsBack(ctx, p.teller, p.key.Address())) && ctx.Err() == nil {
+		if len(p.aborts) > 1 && p.spare == nil && (read >= crowdedBytes || p.client.mishapsOf(ctx, p.teller, p.key.Address()).heldBack) && ctx.Err() == nil {
 			p.askAtSpare(ctx)
 		}
 		if err == nil && ctx.Err() == nil {

@@ -32,9 +32,18 @@ func (p *petition) askAtSpare(ctx context.Context) {
 	}
 }
 
-// holdsBack reports whether a teller's notes wait for room in a wallet's mailbox, or may for all that is known.
-// Only the operators know their quotas. It takes one's word, which may lag, so a crowded mailbox counts as full too.
-func (c *Client) holdsBack(ctx context.Context, teller, wallet Address) bool {
+// mishapsOf says whether a teller's notes wait for room in a wallet's mailbox, or may for all that is known, and when the operators last recovered.
+// Only they know their quotas. It takes one's word, which may lag, so a crowded mailbox counts as full too.
+func (c *Client) mishapsOf(ctx context.Context, teller, wallet Address) mishaps {
 	standing, _, err := link.Do[*wire.Standing](ctx, c.pool, link.Call{Body: &wire.AskStanding{Mailbox: teller, Start: true, Towards: &wallet}}, nil)
-	return err != nil || standing.Blocked
+	if err != nil {
+		return mishaps{heldBack: true}
+	}
+	return mishaps{standing.Blocked, slip.Time(standing.Recovered)}
+}
+
+// mishaps are why a wallet's advices may not tell its balance.
+type mishaps struct {
+	heldBack  bool
+	recovered slip.Time
 }

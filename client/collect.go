@@ -167,35 +167,56 @@ func (w *wallet) survey(ctx context.Context, limit int, atLeast uint64) (State, 
 }
 
 func (w *wallet) lookAndInquire(ctx context.Context, limit int, atLeast uint64) (State, glance, error) {
-	c, self, heldBack := w.client, w.key.Address(), make(chan bool, 1)
+	found := make(chan mishaps, 1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go func() {
-		heldBack <- slices.ContainsFunc(c.treasuries(), func(treasury Hash) bool { return c.holdsBack(ctx, c.homeOf(treasury, self), self) })
-	}()
+	go func() { found <- w.mishaps(ctx) }()
 	g, err := w.look(ctx, limit, atLeast)
 	if err != nil {
 		return State{}, g, err
 	}
-	g.heldBack = <-heldBack
+	known := <-found
+	g.heldBack = known.heldBack
+	w.doubt(w.client.treasuries(), known.recovered)
 	p := w.copy()
 	state, err := p.state(ctx, w.client, w.key)
 	unsure := w.unsure(&p, &state, &g)
 	if err != nil || len(unsure) == 0 {
 		return state, g, err
 	}
-	silent, wasHeldBack := w.inquireAll(ctx, unsure, state.Dues, inquiryPatience), g.heldBack
+	silent := w.inquireAll(ctx, unsure, state.Dues, inquiryPatience)
 	if g.partial && len(silent) > 0 { // so only the mailbox can tell the rest
 		g, err = w.look(ctx, 0, atLeast)
 		if err != nil {
 			return State{}, g, err
 		}
 	}
-	g.silent, g.heldBack = silent, wasHeldBack
+	g.silent, g.heldBack = silent, known.heldBack
+	w.doubt(silent, known.recovered)
 	p = w.copy()
 	state, err = p.state(ctx, w.client, w.key)
 	state.MayBeOld = len(g.silent) > 0 && (g.mayLackAdvices() || slices.ContainsFunc(state.Accounts, func(h Holding) bool { return h.stale }))
 	return state, g, err
+}
+
+// mishaps sums up those of all the wallet's homes.
+func (w *wallet) mishaps(ctx context.Context) (all mishaps) {
+	c, self := w.client, w.key.Address()
+	for _, treasury := range c.treasuries() {
+		m := c.mishapsOf(ctx, c.homeOf(treasury, self), self)
+		all = mishaps{all.heldBack || m.heldBack, max(all.recovered, m.recovered)}
+	}
+	return all
+}
+
+func (w *wallet) doubt(treasuries []Hash, recovered slip.Time) {
+	w.with(func(p *purse) {
+		d, _ := w.client.trial(w.key, p.records, nil)
+		for _, treasury := range treasuries {
+			d.Doubt(treasury, recovered)
+		}
+		maps.Copy(p.records, d.Edits)
+	})
 }
 
 // unsure returns the treasuries in which an account must be opened or stated. A key with no sign of money opens none, since it may be no wallet's.

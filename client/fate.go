@@ -175,7 +175,7 @@ func (c *Client) findAfter(ctx context.Context, key Key, id string, after uint64
 		}
 		return sent, err
 	case record == nil:
-		return Sent{}, fmt.Errorf("%w: %.80q", ErrUnknownKey, id)
+		return c.findUnrecorded(ctx, key, id)
 	}
 	return sent, nil
 }

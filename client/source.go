@@ -105,6 +105,7 @@ func (w *Writer) sourceOf(ctx context.Context, id string, p *Payment, terms Hash
 	if err := w.keepRecordsBinding(ctx); err != nil {
 		return source, err
 	}
+	source.Ref = keyed.OrderRef(c.net, w.key, id)
 	record, err := c.appendRecord(ctx, c.appendSide, keyed.RecordKey(c.net, w.key, id), &Header{}, source.Bind(p.To, terms))
 	if err != nil {
 		return keyed.Source{}, err

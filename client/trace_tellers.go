@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"noterelay.example/noterelay/internal/format/keyed"
@@ -57,6 +58,22 @@ func (c *Client) findOrder(ctx context.Context, key Key, sent Sent, source keyed
 	}
 	sent.Ref, sent.place.treasury = source.Ref, source.Treasury
 	return sent, err
+}
+
+// findUnrecorded is Find for an id with no record. A recovery can have lost that, and kept its order.
+func (c *Client) findUnrecorded(ctx context.Context, key Key, id string) (Sent, error) {
+	for _, treasury := range c.treasuries() {
+		if standing, err := c.standing(ctx, key.Address(), false); err != nil {
+			return Sent{}, err
+		} else if standing.Account != (Hash{}) {
+			break
+		}
+		sent, err := c.findOrder(ctx, key, Sent{ID: id}, keyed.Source{Treasury: treasury, Ref: keyed.OrderRef(c.net, key, id)})
+		if err != nil || sent.Outcome != InDoubt {
+			return sent, err
+		}
+	}
+	return Sent{}, fmt.Errorf("%w: %.80q", ErrUnknownKey, id)
 }
 
 func (c *Client) traceOrder(ctx context.Context, key Key, leg *Leg) error {

@@ -20,12 +20,14 @@ func RankKey(treasury format.Hash) string { return "E" + string(treasury[:]) }
 type rank struct {
 	number   uint64 // the View's, which an earlier release may have changed since
 	from, to uint64
+	dated    slip.Time // by its teller, in the last whole advice
 }
 
 func (r *rank) Code(c *codec.Coder) {
 	codec.Uint(c, &r.number)
 	codec.Uint(c, &r.from)
 	codec.Uint(c, &r.to)
+	codec.Uint(c, &r.dated)
 }
 
 // hearRanked takes an advice from the wallet's home into its View.
@@ -48,7 +50,25 @@ func (d *Draft) hearRanked(stamp *format.Stamp, a *slip.Advice) {
 		if !held {
 			r.from = stamp.Number
 		}
+		if !a.Partial {
+			r.dated = d.noteTime
+		}
 		d.put(ViewKey(stamp.Account), &view)
 		d.put(RankKey(stamp.Account), &r)
+	}
+}
+
+// tellersLead is how far ahead a teller's clock can be, and still let it pay orders.
+const tellersLead slip.Time = 5 * 60 * 1000
+
+// Doubt makes a View stale if it is from before the operators' last recovery, which may have lost the transition that it tells of.
+// The teller then uses its numbers again, so its next advice wins whatever its rank. Only a draft that is never committed may do this.
+func (d *Draft) Doubt(treasury format.Hash, recovered slip.Time) {
+	view := d.View(treasury)
+	r, _ := load[rank](d, RankKey(treasury))
+	if recovered > 0 && view.Number > 0 && r.dated < recovered+tellersLead {
+		view.Stale = true
+		d.put(ViewKey(treasury), &view)
+		d.put(RankKey(treasury), &rank{number: view.Number})
 	}
 }

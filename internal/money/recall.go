@@ -63,6 +63,8 @@ func (d *Draft) recallForWallet(note *Note, r *slip.Recall) Verdict {
 	switch home := d.facts.homeOf(r.Payee); {
 	case home == d.facts.Self:
 		verdict = d.undoCredit(note, r, &home)
+	case d.isTooSoonByPayersClock(r):
+		verdict.Reason = slip.TooSoon
 	case !d.facts.Full(home):
 		d.send(home, r)
 		return Verdict{}

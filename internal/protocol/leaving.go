@@ -19,6 +19,7 @@ func (c *Core) standing(s *host.Replica, caller host.Caller, call *wire.Call, m 
 	if m.Start && !m.Fresh {
 		standing := c.chains.Standing(m.Mailbox)
 		standing.Blocked = c.outputs.Blocked(m.Mailbox, *m.Towards)
+		standing.Recovered = c.catchUp.Recovered()
 		c.h.ReplyNow(caller, standing)
 		return
 	}

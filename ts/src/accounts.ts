@@ -19,7 +19,7 @@ import { Books, factsOf } from "./slips/book.js";
 import { sealSlip } from "./slips/sealing.js";
 import { events, type Slip } from "./slips/slip.js";
 import { newRef, otherTreasury } from "./slips/source.js";
-import { earlyMs, type Tellers } from "./teller.js";
+import { earlyMs, type Mishaps, type Tellers } from "./teller.js";
 import { checkListed, hasTellers, isUnlisted, lacksTellers, mayMissAccounts, predates } from "./unlisted.js";
 import type { Writer } from "./writer.js";
 
@@ -85,13 +85,13 @@ export class Accounts {
 
   /** Also opens an account that has had money, and asks after one whose view lacks something. */
   async holdings(): Promise<Holdings> {
-    const [look, heldBack] = await Promise.all([this.look(true), this.#areHeldBack()]);
+    const [look, mishaps] = await Promise.all([this.look(true), this.#mishaps()]);
     const { number, bound } = look.head;
     if (bound || this.pool.login.key.forDesk) return { number, balances: look.head.balances, accounts: [], onItsWay: [] };
     const hasNothing = [...look.head.balances.values()].every((amount) => amount === 0n);
     let unlisted = mayMissAccounts(this.pool.login.network, hasNothing) && (await this.#hasUnlisted("hidden debts"));
     if (unlisted) checkListed(!(await this.#hasUnlisted("advices"))); // debts alone may be of a treasury that has no tellers yet
-    const { books, edits, gone, silent, mayBeOld } = await this.#statedAt(look, heldBack);
+    const { books, edits, gone, silent, mayBeOld } = await this.#statedAt(look, mishaps);
     const views = this.pool.login.network.trustedAccounts.map((treasury) => ({ treasury, ...books.view(hexToBytes(treasury)) }));
     const accounts = views
       .filter((view) => view.number > 0n)
@@ -175,7 +175,7 @@ export class Accounts {
     };
     const known = look.whole && pick(await this.#booksAt(look));
     if (known && known.covers) return known.treasury;
-    const stated = await this.#statedAt(look, await this.#areHeldBack());
+    const stated = await this.#statedAt(look, await this.#mishaps());
     let { treasury, covers } = pick(stated);
     if (treasury === zeroHash || covers || usable.length < 2) return treasury;
     // A credit may wait for a teller that there was no cause to ask.
@@ -219,8 +219,10 @@ export class Accounts {
     return network.trustedAccounts.flatMap((treasury) => network.homeOf(key.address, hexToBytes(treasury)) ?? []);
   }
 
-  async #areHeldBack(): Promise<boolean> {
-    return (await Promise.all(this.#homes().map((home) => this.tellers.holdsBack(home)))).includes(true);
+  async #mishaps(): Promise<Mishaps> {
+    const all = await Promise.all(this.#homes().map((home) => this.tellers.mishapsOf(home)));
+    const recovered = all.reduce((last, { recovered }) => (recovered > last ? recovered : last), 0n);
+    return { heldBack: all.some(({ heldBack }) => heldBack), recovered };
   }
 
   /** Returns the number of the last advice that the chain has taken in. */
@@ -245,24 +247,27 @@ export class Accounts {
   }
 
   /** Adds what the tellers say when they are asked. If one cannot make up for an unread mailbox, it reads that after all. */
-  async #statedAt(look: Look, heldBack: boolean): Promise<Trial & { silent: string[]; mayBeOld: boolean }> {
+  async #statedAt(look: Look, mishaps: Mishaps): Promise<Trial & { silent: string[]; mayBeOld: boolean }> {
     const trial = await this.#booksAt(look);
-    const inquire = (treasury: string) => this.#inquire(hexToBytes(treasury), trial.books, trial.edits, look, heldBack);
+    const inquire = (treasury: string) => this.#inquire(hexToBytes(treasury), trial.books, trial.edits, look, mishaps);
     const known = await Promise.all(this.pool.login.network.trustedAccounts.map(inquire));
     const silent = this.pool.login.network.trustedAccounts.filter((_, i) => !known[i]);
     if (silent.length === 0) return { ...trial, silent, mayBeOld: false };
     const read = look.whole ? trial : await this.#booksAt(await this.look(false));
+    for (const treasury of silent) read.books.doubt(hexToBytes(treasury), mishaps.recovered);
     const isStale = (treasury: string) => read.books.view(hexToBytes(treasury)).stale;
-    return { ...read, silent, mayBeOld: heldBack || this.tellers.mayOmit || this.pool.login.network.trustedAccounts.some(isStale) };
+    const mayBeOld = mishaps.heldBack || this.tellers.mayOmit || this.pool.login.network.trustedAccounts.some(isStale);
+    return { ...read, silent, mayBeOld };
   }
 
   /** Reports whether all is known that the teller could add. A key with no sign of money asks nothing, since tellers pace strangers. */
-  async #inquire(treasury: Uint8Array, books: Books, edits: Edits, { head, waiting, whole }: Look, heldBack: boolean): Promise<boolean> {
+  async #inquire(treasury: Uint8Array, books: Books, edits: Edits, { head, waiting, whole }: Look, mishaps: Mishaps): Promise<boolean> {
+    const doubted = books.doubt(treasury, mishaps.recovered);
     const [name, teller] = [bytesToHex(treasury), this.pool.login.network.homeOf(this.pool.login.key.address, treasury)];
     const [view, desks] = [books.view(treasury), duesIn(edits).map(({ desk }) => desk)];
     const isEarlierPayment = ({ stamp, plain }: Waiting) => plain && stamp && isOfAccount(stamp) && bytesToHex(stamp.account) === name;
     const mayHaveMoney = view.number > 0n || head.number > 0n || waiting.some(isEarlierPayment);
-    const mayOmit = heldBack || (this.tellers.mayOmit && view.number > 0n);
+    const mayOmit = doubted || mishaps.heldBack || (this.tellers.mayOmit && view.number > 0n);
     if (!teller || !(!whole || mayOmit || view.stale || desks.length > 0 || (!view.open && mayHaveMoney))) return true;
 
     const question = `${whole} ${mayOmit} ${view.open && !view.stale ? "dues" : `${view.number} ${head.number}`}`;

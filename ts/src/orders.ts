@@ -19,7 +19,7 @@ import { TellerSilent } from "./request.js";
 import { reasons, reasonText } from "./slips/reasons.js";
 import { enclose } from "./slips/sealing.js";
 import { answers, events, type Slip } from "./slips/slip.js";
-import { idOf, namesSource, newRef, noteIDOf, otherTreasury, sourceOf, type Source } from "./slips/source.js";
+import { idOf, namesSource, noteIDOf, orderRef, otherTreasury, sourceOf, type Source } from "./slips/source.js";
 import type { Tellers } from "./teller.js";
 import { expiryIn } from "./till.js";
 import { checkListed, hasTellers } from "./unlisted.js";
@@ -111,7 +111,8 @@ export class Orders {
       if (error instanceof TellerSilent && (await records.read())) return zeroHash; // a repeat needs no choice
       throw error;
     };
-    const { treasury, ref } = source ?? { treasury: await this.accounts.choose(order, head).catch(unlessBound), ref: newRef() };
+    const treasury = source?.treasury ?? (await this.accounts.choose(order, head).catch(unlessBound));
+    const ref = source?.ref ?? orderRef(network, key, id);
     const bound = equalBytes(treasury, zeroHash) ? { note: zeroHash } : { note: hexToBytes(noteIDOf(bytesToHex(ref))), treasury };
     const wanted = { paid: true, terms, to: order.to, saved: false, ...bound };
     const { record } = await records.begin(wanted);

@@ -26,6 +26,12 @@ export interface Errand {
   withheld?: () => boolean;
 }
 
+/** Why a wallet's advices may not tell its balance. */
+export interface Mishaps {
+  heldBack: boolean;
+  recovered: bigint;
+}
+
 /** An answer can come this long before a fetch shows it. */
 export const earlyMs = 5000;
 
@@ -68,7 +74,7 @@ export class Tellers {
         if (waits % 2 === 0 && (await isConsumed(this.pool, teller, note.id))) {
           const verdict =
             slip.type === "order" &&
-            (this.inbox.isCrowded || (await this.holdsBack(teller))) &&
+            (this.inbox.isCrowded || (await this.mishapsOf(teller)).heldBack) &&
             (await this.#askAtSpare(teller, slip, withheld));
           if (verdict) return verdict;
           note = await sealSlip(network, key, teller, slip);
@@ -93,13 +99,14 @@ export class Tellers {
   }
 
   /**
-   * Reports whether a teller's notes wait for room in the mailbox, or may for all that is known.
-   * Only the operators know their quotas. It takes one's word, which may lag, so a crowded mailbox counts as full too.
+   * Says whether a teller's notes wait for room in the mailbox, or may for all that is known, and when the operators last recovered.
+   * Only they know their quotas. It takes one's word, which may lag, so a crowded mailbox counts as full too.
    */
-  holdsBack(teller: Uint8Array): Promise<boolean> {
+  mishapsOf(teller: Uint8Array): Promise<Mishaps> {
     const question = { flags: standingFlags.isBlocked, about: this.pool.login.key.address };
-    return ask(this.pool, { type: "askStanding", mailbox: teller, question }, "standing", ({ blocked = false }) => blocked).catch(
-      () => true,
+    return ask(this.pool, { type: "askStanding", mailbox: teller, question }, "standing", (standing) => standing).then(
+      ({ blocked = false, recovered = 0n }) => ({ heldBack: blocked, recovered }),
+      () => ({ heldBack: true, recovered: 0n }),
     );
   }
 

@@ -28,8 +28,22 @@ const StandingQuestion: Codec<{ flags: number; about?: Uint8Array }> = {
   },
 };
 
+const Flagged = struct({ account: f.Hash, flags: u16, leaving: option(struct({ heir: option(f.Address) })) });
+
+/** `recovered` is the Unix millisecond of the operators' last recovery from too many old disks. */
+const Dated: Codec<Of<typeof Flagged> & { recovered?: bigint }> = {
+  write(out, standing) {
+    Flagged.write(out, standing);
+    if (standing.recovered) u64.write(out, standing.recovered);
+  },
+  read(input) {
+    const standing = Flagged.read(input);
+    return standing.flags & 256 ? { ...standing, recovered: u64.read(input) } : standing;
+  },
+};
+
 const Standing = mapped(
-  struct({ account: f.Hash, flags: u8, leaving: option(struct({ heir: option(f.Address) })) }),
+  Dated,
   ({ flags, ...standing }) => ({
     ...standing,
     closed: (flags & 1) > 0,
@@ -39,7 +53,7 @@ const Standing = mapped(
   }),
   ({ closed, bank, wasBank, blocked, ...standing }) => ({
     ...standing,
-    flags: Number(closed) + (bank ? 16 : 0) + (wasBank ? 128 : 0) + (blocked ? 32 : 0),
+    flags: Number(closed) + (bank ? 16 : 0) + (wasBank ? 128 : 0) + (blocked ? 32 : 0) + (standing.recovered ? 256 : 0),
   }),
 );
 

@@ -25,11 +25,27 @@ type Source struct {
 
 // NewSource returns a Source with a new Ref.
 func NewSource(treasury format.Hash, now time.Time) Source {
-	s := Source{Treasury: treasury}
-	binary.BigEndian.PutUint64(s.Ref[:], uint64(slip.At(now))<<16)
-	_, _ = rand.Read(s.Ref[6:]) // documented never to fail
-	s.Ref[6] &= 0x7f            // that bit marks the payment of a request
-	return s
+	var drawn slip.Ref
+	_, _ = rand.Read(drawn[:]) // documented never to fail
+	return Source{treasury, refAt(slip.At(now), drawn[:])}
+}
+
+// OrderRef returns the Ref that an id's first record names. If a recovery loses that record and keeps the payment,
+// a repeat names the same Ref, and the teller knows it.
+func OrderRef(net *format.Network, owner format.Key, id string) slip.Ref {
+	seed := owner.Seed()
+	digest := net.Digest("order ref", func(c *codec.Coder) {
+		c.Fixed(seed[:])
+		c.Fixed([]byte(id))
+	})
+	return refAt(slip.Undated, digest[:])
+}
+
+func refAt(t slip.Time, rest []byte) (ref slip.Ref) {
+	binary.BigEndian.PutUint64(ref[:], uint64(t)<<16)
+	copy(ref[6:], rest)
+	ref[6] &= 0x7f // that bit marks the payment of a request
+	return ref
 }
 
 const sourcedPrefix = "nrpay2."

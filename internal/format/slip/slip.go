@@ -94,6 +94,9 @@ func (r *Ref) UnmarshalText(text []byte) error {
 // Time is when a wallet says that it drew r.
 func (r Ref) Time() Time { return Time(binary.BigEndian.Uint64(r[:]) >> 16) }
 
+// Undated is the Time of a Ref that follows from an id. It is the earliest, so a teller always looks for a verdict on such a Ref.
+const Undated Time = 1
+
 // A Time is Unix milliseconds.
 type Time uint64
 

@@ -19,15 +19,19 @@ type Standing struct {
 	WasBank  bool            // AskStanding.Towards is a bank that its account has removed, likewise
 	Leaving  *format.Leaving // as its last transition states
 	Signer   *format.Address // that acts for it, if AskStanding.Signer asks and its key was replaced
+
+	// Recovered comes with Blocked. It is the Unix millisecond of the network's last recovery from too many old disks, or 0.
+	Recovered uint64
 }
 
 // Code implements codec.Value.
 func (m *Standing) Code(c *codec.Coder) {
 	m.Account.Code(c)
-	signer := m.Signer != nil
-	codeFlags(c, &m.Closed, &m.Sending, &m.Bouncing, &m.Young, &m.Bank, &m.Blocked, &signer, &m.WasBank)
+	signer, recovered := m.Signer != nil, m.Recovered > 0
+	codeFlags(c, &m.Closed, &m.Sending, &m.Bouncing, &m.Young, &m.Bank, &m.Blocked, &signer, &m.WasBank, &recovered)
 	codec.Option(c, &m.Leaving)
 	codeFlagged(c, signer, &m.Signer)
+	codeFlaggedTime(c, recovered, &m.Recovered)
 }
 
 // AskStanding asks for a mailbox's Standing. It needs no key.
@@ -58,9 +62,20 @@ func codeFlagged(c *codec.Coder, flag bool, address **format.Address) {
 	}
 }
 
+// codeFlaggedTime does the same for a time, which is never 0.
+func codeFlaggedTime(c *codec.Coder, flag bool, time *uint64) {
+	if !flag {
+		return
+	}
+	codec.Uint(c, time)
+	if *time == 0 {
+		c.Fail(errors.New("a time of 0 must be left out"))
+	}
+}
+
 // codeFlags codes one number, in which the first flag counts 1, the second 2, and so on.
 func codeFlags(c *codec.Coder, flags ...*bool) {
-	var number uint8
+	var number uint16
 	for i, flag := range flags {
 		if *flag {
 			number |= 1 << i

@@ -151,6 +151,9 @@ func (u *CatchUp) caughtUp(r *shard) {
 			}
 		}
 		u.doubt(r, unproven)
+		if by == byConsent {
+			u.noteRecovery(uint64(max(u.h.Clock(), 0)))
+		}
 	}
 	u.vote(r)
 }

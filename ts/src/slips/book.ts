@@ -11,7 +11,7 @@ import { usable, type Key } from "../keys.js";
 import { Balances, credit, maxOpenAssets } from "../ledger.js";
 import { isHome, type Network } from "../network.js";
 import { recordName, type Edits, type Policy } from "../register.js";
-import type { Content } from "../seal.js";
+import { timeOf, type Content } from "../seal.js";
 import { reasons } from "./reasons.js";
 import { events, maxWords, Slip, Sum, why, type Advice, type Payment, type SlipOf, type Why } from "./slip.js";
 
@@ -58,7 +58,10 @@ const View = struct({ number: u64, open: bool, stale: bool, balances: Balances }
 export type View = Of<typeof View>;
 
 /** Between which of its teller's transitions the view with this number was true. An earlier release may have changed the view since. */
-const Rank = struct({ number: u64, from: u64, to: u64 });
+const Rank = struct({ number: u64, from: u64, to: u64, dated: u64 });
+
+/** How far ahead a teller's clock can be, and still let it pay orders. */
+const tellersLeadMs = 300_000n;
 
 const none = new Uint8Array();
 const read = (reason = 0): Verdict => ({ outcome: "read", reason });
@@ -130,7 +133,7 @@ export class Books {
       case "return":
         return this.#returned(note, slip);
       case "advice":
-        return this.#advised(stamp, slip);
+        return this.#advised(note, stamp, slip);
       case "declined":
         return read(slip.why.reason);
       default:
@@ -238,10 +241,10 @@ export class Books {
     return line.open && heir && usable(heir) ? this.#giveBack(bounce, heir, slip) : read(reasons.noHeir);
   }
 
-  #advised(stamp: Stamp, advice: Advice): Verdict {
+  #advised({ id }: Arrival, stamp: Stamp, advice: Advice): Verdict {
     if (!this.facts.trusted.has(bytesToHex(stamp.account))) this.#missed(stamp.account, advice);
     if (!isHome(this.facts.trusted, this.facts.self, stamp)) return read(reasons.untrusted);
-    this.#hearRanked(stamp, advice);
+    this.#hearRanked(stamp, BigInt(timeOf(id)), advice);
     strikeDues(this.edits, advice);
     return read();
   }
@@ -250,9 +253,9 @@ export class Books {
    * A teller's thief can give its advices any number. So the later transition wins, and the number decides only within one.
    * A held statement leaves later than it was written. So it goes by its number, and its transition only bounds its time.
    */
-  #hearRanked({ account, number: transition }: Stamp, advice: Advice): void {
+  #hearRanked({ account, number: transition }: Stamp, time: bigint, advice: Advice): void {
     const view = this.view(account);
-    const rank = this.edits.read(recordName("E", account), Rank) ?? { number: 0n, from: 0n, to: 0n };
+    const rank = this.edits.read(recordName("E", account), Rank) ?? { number: 0n, from: 0n, to: 0n, dated: 0n };
     if (transition < rank.from || advice.number === 0n) return;
     const held = advice.event === events.stated && advice.ref.every((byte) => byte === 0);
     const isLater = !held && rank.number === view.number && transition > rank.to;
@@ -260,7 +263,20 @@ export class Books {
     const heard = hear(overrules ? { ...view, number: 0n, stale: true } : view, advice);
     if (!heard) return;
     this.edits.set(recordName("W", account), encode(View, heard));
-    this.edits.set(recordName("E", account), encode(Rank, { number: heard.number, from: held ? rank.from : transition, to: transition }));
+    const [from, dated] = [held ? rank.from : transition, advice.moved?.partial ? rank.dated : time];
+    this.edits.set(recordName("E", account), encode(Rank, { number: heard.number, from, to: transition, dated }));
+  }
+
+  /**
+   * Makes a view stale, and says so, if it is from before the operators' last recovery, which may have lost the transition that it tells of.
+   * The teller then uses its numbers again, so its next advice wins whatever its rank. Only books that are never committed may do this.
+   */
+  doubt(treasury: Uint8Array, recovered: bigint): boolean {
+    const [view, dated = 0n] = [this.view(treasury), this.edits.read(recordName("E", treasury), Rank)?.dated];
+    if (recovered === 0n || view.number === 0n || dated >= recovered + tellersLeadMs) return false;
+    this.edits.set(recordName("W", treasury), encode(View, { ...view, stale: true }));
+    this.edits.set(recordName("E", treasury), encode(Rank, { number: view.number, from: 0n, to: 0n, dated: 0n }));
+    return true;
   }
 
   /** Has the wallet's other devices inquire, which may trust that treasury. */

@@ -2,6 +2,7 @@
 import { ecb } from "@noble/ciphers/aes.js";
 import { numberToBytesBE } from "@noble/curves/utils.js";
 import { bytesToHex, concatBytes, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
+import { fromText } from "../codec.js";
 import { check } from "../errors.js";
 import { zeroHash } from "../format.js";
 import type { Key } from "../keys.js";
@@ -14,12 +15,16 @@ export interface Source {
 }
 
 /** The first bit after the time is clear, since it marks the payment of a request. */
-export const newRef = (now = Date.now()): Uint8Array =>
-  concatBytes(
-    numberToBytesBE(now, 6),
-    randomBytes(1).map((byte) => byte >> 1),
-    randomBytes(9),
-  );
+const refAt = (time: number, [first = 0, ...rest]: Uint8Array) =>
+  Uint8Array.of(...numberToBytesBE(time, 6), first & 0x7f, ...rest.slice(0, 9));
+
+export const newRef = (now = Date.now()): Uint8Array => refAt(now, randomBytes(10));
+
+/**
+ * Returns the ref that an id's first record names. If a recovery loses that record and keeps the payment, a repeat names the same ref.
+ * Its time is the earliest, so the teller always looks for a verdict on it.
+ */
+export const orderRef = (net: Network, owner: Key, id: string): Uint8Array => refAt(1, net.digest("order ref", owner.seed(), fromText(id)));
 
 /** Returns what stands for a payment in place of a note's id, where several notes carry it. Both are in hexadecimal. */
 export const noteIDOf = (ref: string): string => ref.padEnd(64, "0");
