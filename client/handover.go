@@ -45,7 +45,6 @@ func (l *leaving) due() bool { return l.restates || l.last != nil }
 // The heir must consume what this sends before the desk can do so. After an error, call it again.
 // If Follow is running, that pauses meanwhile, and then consumes only those notes too.
 func (w *Writer) HandOver(ctx context.Context, heir Address) error {
-	w.inLoop(w.waiveRecordedLimits) // a closed writer fails below
 	return w.turns.take(ctx, func() error { return w.handOver(ctx, heir) })
 }
 
@@ -297,6 +296,13 @@ func (w *Writer) firstKeys(most int, tables ...string) (keys []string, _ error) 
 
 // handBalances makes payments, and no estate, so that both desks' statements show each amount.
 func (w *Writer) handBalances(ctx context.Context, heir Address) error {
+	if err := w.waiveRecordedLimits(true); err != nil {
+		return err
+	}
+	return errors.Join(w.payBalances(ctx, heir), w.waiveRecordedLimits(false))
+}
+
+func (w *Writer) payBalances(ctx context.Context, heir Address) error {
 	for _, balance := range w.State().Balances {
 		for left := balance.Amount; !left.IsZero(); {
 			amount := upTo64Bits(left)

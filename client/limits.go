@@ -40,11 +40,15 @@ func (w *Writer) reviewLimits() error {
 }
 
 // waiveRecordedLimits is for a desk that leaves, which must pay its heir all that it has.
-func (w *Writer) waiveRecordedLimits() {
-	w.duties.limitsWaived = true
-	if !w.duties.limitsStated {
-		w.duties.limits = nil
-	}
+func (w *Writer) waiveRecordedLimits(waived bool) (err error) {
+	w.inLoop(func() { // a closed writer pays nothing
+		w.duties.limitsWaived = waived
+		if waived && !w.duties.limitsStated {
+			w.duties.limits = nil
+		}
+		err = w.reviewLimits()
+	})
+	return err
 }
 
 func (w *Writer) draftLimits(d *draft) {

@@ -8,13 +8,19 @@ import (
 var errRecipientLeft = errors.New("the recipient is a desk that has left its account, and never had this note")
 
 // settleAtLeaver refuses a note whose recipient has left without it, whoever else has sent it.
-// One that its mailbox holds stays in doubt: it may have reached a majority only once nobody could credit it.
+// A desk that hands over consumes every note that was saved. So one that it still holds stays in doubt: it may have
+// reached a majority only once nobody could credit it. A desk that was abandoned consumes nothing, and what it holds is saved.
 func (c *Client) settleAtLeaver(ctx context.Context, note *Note, doubt Result) Result {
-	if left, _ := c.HasLeft(ctx, note.To); !left { // without an answer, it stays in doubt
+	desk, err := c.standing(ctx, note.To, true)
+	if err != nil || !desk.Closed { // without an answer, it stays in doubt
 		return doubt
 	}
-	if errors.Is(c.confirm(ctx, note.To, note.ID), errNotHeld) {
+	switch fate, err := c.search(ctx, note.To, note.ID, payer{}); {
+	case err != nil:
+	case fate == Unknown:
 		return refused(note.ID, errRecipientLeft)
+	case fate == Consumed, desk.Leaving == nil:
+		return Result{Outcome: Saved, NoteID: note.ID}
 	}
 	return doubt
 }

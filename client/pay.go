@@ -33,7 +33,7 @@ func (w *Writer) Pay(ctx context.Context, id string, p Payment) (Result, error) 
 	}
 	select {
 	case r := <-results:
-		return r.pair()
+		return w.settleAfterLeaving(ctx, id, p, r).pair()
 	case <-ctx.Done():
 		return inDoubt(NoteID{}, context.Cause(ctx)).pair()
 	}

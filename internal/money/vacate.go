@@ -53,7 +53,7 @@ func (d *Draft) Vacate(key format.Address) Verdict {
 func (d *Draft) suspendAccount(key format.Address, reason slip.Reason) (verdict Verdict) {
 	a := d.account(slip.WalletOf(key))
 	a.Swept, a.Latest = nil, max(a.Latest, 1) // as after an order
-	why := slip.Why{Reason: reason, Words: "this key is a wallet's no more, so the money is in its teller's suspense"}
+	why := slip.Why{Reason: reason, Words: "this key is a wallet's no more, so the money went to its teller's suspense"}
 	for _, b := range slices.Clone(a.Balances) {
 		if !d.debitAccount(a, b.Asset, b.Amount) {
 			continue

@@ -8,7 +8,6 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/cli/session"
-	"noterelay.example/noterelay/internal/format/wire"
 )
 
 func PayCommand() *cobra.Command {
@@ -49,11 +48,7 @@ func pay(s *session.Session, o *order, accountFile string) (client.Result, error
 	case err != nil:
 		return client.Result{}, notAttempted{err}
 	case desk == nil:
-		result, err := payAsWriter(s, o, accountFile)
-		if errors.Is(err, client.ErrInDoubt) && deniedForLeaving(s, err) {
-			return repeatAfterLeaving(s, o)
-		}
-		return result, err
+		return payAsWriter(s, o, accountFile)
 	case o.drawn && desk.IsCutOff(s.Cmd.Context()):
 		return refusedUntried(fmt.Errorf("the desk says: %w", client.ErrUnreachable))
 	}
@@ -101,31 +96,6 @@ func payAsWriter(s *session.Session, o *order, accountFile string) (client.Resul
 		s.PublishRefusals(writer)
 	}
 	return result, err
-}
-
-// repeatAfterLeaving answers from a closed chain. A writer reads the chain's ids once it has claimed, which a desk that has left cannot.
-func repeatAfterLeaving(s *session.Session, o *order) (client.Result, error) {
-	writer, err := s.OpenPartition("")
-	if err != nil {
-		return client.Result{}, idUnchecked(err)
-	}
-	defer func() { _ = writer.Close() }()
-	if _, err := writer.Prepare(s.Cmd.Context()); err != nil {
-		return client.Result{}, idUnchecked(err)
-	}
-	result, err := writer.Pay(s.Cmd.Context(), o.id, o.Payment)
-	if result.Outcome == client.InDoubt && s.LeftWithoutPaying(s.Cmd.Context(), s.Key, o.id) {
-		return client.Result{Outcome: client.Refused}, fmt.Errorf("%w: this desk has left its account, and never paid that id", client.ErrRefused)
-	}
-	return result, err
-}
-
-func deniedForLeaving(s *session.Session, err error) bool {
-	if problem, ok := errors.AsType[*client.Problem](err); !ok || problem.Reason != wire.Denied {
-		return false
-	}
-	left, _ := s.HasLeft(s.Cmd.Context(), s.Key.Address()) // without an answer, the id stays in doubt
-	return left
 }
 
 var errFolderAstray = errors.New("this state folder has a transition that the network has lost. Use a new --state, and repeat the latest payments there with their ids")
