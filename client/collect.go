@@ -160,8 +160,8 @@ func (w *wallet) survey(ctx context.Context, limit int, atLeast uint64) (State, 
 	}
 	if c := w.client; c.mayMissAccounts(true) {
 		state.Unlisted, err = c.checkAccountsListed(ctx, w.key)
-	} else if w.hearsStrangers.Load() && len(state.Dues) == 0 {
-		state.Unlisted, err = c.hasSignOfAccount(ctx, w.key, c.isUnlisted)
+	} else if len(state.Dues) == 0 {
+		state.Unlisted, err = w.hasUnlistedAccount(ctx)
 	}
 	return state, g, err
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"noterelay.example/noterelay/client/internal/register"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
@@ -49,6 +51,7 @@ type duties struct {
 	releaseAt     time.Time // when to look for held returns; zero if there are none
 	returns       returnPace
 	blocked       map[Address]time.Time
+	roomChecks    *rate.Limiter // of those
 	fullHomes     map[Address]time.Time
 	lowDisksUntil time.Time
 }
@@ -204,7 +207,7 @@ func (w *Writer) avoid(now time.Time, p *pending, rejected *wire.Problem) {
 	}
 	for _, out := range p.Relayed {
 		if full(out.NoteID) || lowDisks && len(p.Received) == 0 {
-			w.duties.blocked[cmp.Or(out.Via, out.To)] = now.Add(blockedFor)
+			w.block(cmp.Or(out.Via, out.To), now.Add(blockedFor))
 		}
 	}
 }

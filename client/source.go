@@ -165,7 +165,8 @@ func (w *Writer) newSource(ctx context.Context, p *Payment, asked time.Time) (ke
 		return known.choose(c, w.key, p, payees[max(covering, 0)])
 	}
 	treasury := choose()
-	hasNoChoice := known.desk || len(usable) == 1 && known.own.Of(p.Asset).IsZero() && !w.wallet.hearsStrangers.Load()
+	mayBeUnlisted := w.wallet.hearsStrangers.Load() || known.isUnexplained(c, w.key)
+	hasNoChoice := known.desk || len(usable) == 1 && known.own.Of(p.Asset).IsZero() && !mayBeUnlisted
 	if hasNoChoice || !partial && known.covers(c, w.key, p, treasury) {
 		return keyed.NewSource(treasury, c.now()), nil
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"noterelay.example/noterelay/internal/format/movement"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/money"
 )
@@ -79,6 +80,42 @@ func (c *Client) hasSignOfAccount(ctx context.Context, key Key, isUnlisted func(
 	}
 	return false, err
 }
+
+// isUnexplained reports a wallet that has consumed notes, and has never had money that the network file shows.
+func (p *purse) isUnexplained(c *Client, key Key) bool {
+	d, _ := c.trial(key, p.records, nil)
+	wasUsed := func(treasury Hash) bool {
+		view := d.View(treasury)
+		return view.Number > 1 || len(view.Balances) > 0 // one change only opens it
+	}
+	return p.number > 0 && !p.desk && len(p.own) == 0 && !slices.ContainsFunc(c.treasuries(), wasUsed)
+}
+
+// hasUnlistedAccount is for a wallet that shows no money. Of an advice that it has consumed without trusting it, only a movement is left.
+func (w *wallet) hasUnlistedAccount(ctx context.Context) (bool, error) {
+	c, p := w.client, w.copy()
+	if w.hearsStrangers.Load() {
+		if has, err := c.hasSignOfAccount(ctx, w.key, c.isUnlisted); has || err != nil {
+			return has, err
+		}
+	}
+	if !p.isUnexplained(c, w.key) {
+		return false, nil
+	}
+	for past, err := range c.changes(ctx, w.key, p.number-min(p.number, unexplainedTail)+1, p.number) {
+		if err != nil {
+			return false, err
+		}
+		record, err := movement.Decode(past.Movements, nil) // an earlier release made none
+		if err == nil && slices.ContainsFunc(record.Movements, func(m Movement) bool { return c.isUnlisted(m.Treasury) && isUnvetted(&m) }) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// unexplainedTail is how many of its last transitions that reads.
+const unexplainedTail = 1024
 
 // checkNoAccount returns an ErrInvalid if a wallet's mailbox or chain shows an account in one of some treasuries.
 func (c *Client) checkNoAccount(ctx context.Context, key Key, isUnlisted func(Hash) bool, counts evidence) (unlisted error) {

@@ -6,6 +6,6 @@
 
 **Fix.** A chain that has closed without the note, or without the id, is itself the proof.
 
-**Test.** `TestANoteThatOthersMayHaveSentIsRefusedOnceItsDeskHasLeft`, `TestOnlyAnIDThatALeaverNeverPaidIsShownUnpaid`.
+**Test.** `TestANoteThatOthersMayHaveSentIsRefusedOnceItsDeskHasLeft`, `TestOnlyAnIDThatALeaverNeverPaidIsShownUnpaid`, `TestADeskThatHasLeftKnowsTheOutcomeOfEachID`.
 
-**Cost.** Two more reads for such a repeat. Go's `Writer.Pay` still says in doubt there, and `LeftWithoutPaying` settles it.
+**Cost.** Two more reads for such a repeat. `Writer.Pay` does this. `PayAsync` and batches still say in doubt there, and `LeftWithoutPaying` settles it.

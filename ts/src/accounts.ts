@@ -10,7 +10,8 @@ import { isOfAccount, zeroHash } from "./format.js";
 import { isBankAt, lineOf, standingsAt } from "./heirs.js";
 import type { Order } from "./keyed.js";
 import { formatAddress } from "./keys.js";
-import type { Balances, Head } from "./ledger.js";
+import { openChange, type Balances, type Head } from "./ledger.js";
+import { decodeMovements } from "./movements.js";
 import type { Waiting } from "./opening.js";
 import type { Pool } from "./pool.js";
 import { Edits, emptyRegister, recordName } from "./register.js";
@@ -29,6 +30,8 @@ const inquiryMs = 1500;
 const choiceMs = 5000;
 /** Nothing is asked again this soon. An inquiry waits for a teller that is down, and a later sweep is advised unasked. */
 const askAgainMs = 60_000;
+/** How many of its last transitions a wallet with no money searches for another treasury's advices. */
+const unexplainedTail = 1024n;
 
 export interface Holdings {
   /** Of the chain's last transition. Payments from an account make none. */
@@ -104,6 +107,7 @@ export class Accounts {
     const onItsWay = dues.filter((due) => !abandoned.includes(due));
     const isEmpty = silent.length + dues.length === 0 && [...balances.values()].every((amount) => amount === 0n);
     if (isEmpty && this.tellers.hearsStrangers) unlisted ||= await this.#hasUnlisted("hidden debts", isUnlisted);
+    if (isEmpty) unlisted ||= await this.#hasConsumedUnlisted(look.head, books);
     return {
       number,
       balances,
@@ -138,13 +142,27 @@ export class Accounts {
     return desks.some(({ account }) => isUnlisted(account));
   }
 
+  /** Of an advice that was consumed without trust, only an entry is left. It looks only if the wallet has never had money that the network shows. */
+  async #hasConsumedUnlisted({ number, balances }: Head, books: Books): Promise<boolean> {
+    const { network, key } = this.pool.login;
+    const views = network.trustedAccounts.map((treasury) => books.view(hexToBytes(treasury)));
+    const wasUsed = balances.size > 0 || views.some((view) => view.number > 1n || view.balances.size > 0); // one change only opens it
+    if (number === 0n || wasUsed || mayMissAccounts(network, true)) return false;
+    for await (const step of this.chain.steps(number > unexplainedTail ? number - unexplainedTail + 1n : 1n, number)) {
+      const { movements } = openChange(network, key, step);
+      const entries = movements ? decodeMovements(movements).entries : [];
+      if (entries.some(({ treasury, via }) => treasury && via && isUnlisted(network, treasury))) return true;
+    }
+    return false;
+  }
+
   /** Reports whether a payment may need money that is in such an account. */
   async hidesFundsFor({ asset, amount }: Order, head: Head): Promise<boolean> {
     const { books } = await this.#booksAt({ head, waiting: [], whole: false });
     if ((books.balances.get(asset) ?? 0n) >= amount) return false;
     if (!hasTellers(this.pool.login.network)) return this.#hasUnlisted("all debts");
     await this.tellers.waiting(true);
-    if (!this.tellers.hearsStrangers) return false;
+    if (!this.tellers.hearsStrangers && !(await this.#hasConsumedUnlisted(head, books))) return false;
     return (await unlessRejected(this.holdings()))?.unlisted === true;
   }
 

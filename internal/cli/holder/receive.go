@@ -43,8 +43,18 @@ func InboxCommand() *cobra.Command {
 		if empty && !command.WantsJSON(cmd) {
 			command.Progress(cmd, "No notes are waiting.")
 		}
+		if len(unclaimed) > 0 {
+			warnUnlessClaimed(s)
+		}
 		return emitNotes(cmd, unclaimed, false)
 	})
+}
+
+// warnUnlessClaimed is for a command that shows a credit to an account which was not open.
+func warnUnlessClaimed(s *session.Session) {
+	if err := s.ClaimPayments(s.Cmd.Context(), s.Key); err != nil {
+		command.Progress(s.Cmd, "The operators could not record that this wallet is in use, so a payer may still recall its money. Run this again later. (%v)", err)
+	}
 }
 
 // A printedNote is a note as inbox and receive print it.
@@ -286,6 +296,9 @@ func printEvents(s *session.Session, writer *client.Writer, events iter.Seq2[*cl
 	for event, err := range events {
 		if err != nil {
 			return err, nil
+		}
+		if slices.ContainsFunc(event.Received, func(n client.Incoming) bool { return n.Advice != nil && !n.Advice.Open }) {
+			warnUnlessClaimed(s)
 		}
 		if err := emitNotes(s.Cmd, deskd.EventOf(event, s.Network().Trusted...).Received, event.Account == (client.Hash{})); err != nil {
 			return nil, err

@@ -1,0 +1,11 @@
+# A wallet showed a balance that a recovery had lost
+
+**Found by** a model testing the operator's tools. The wallet kept showing 100, whatever it was paid or spent.
+
+**Cause.** The advices of a teller's lost transitions survived, and outranked its new ones.
+
+**Fix.** Nodes keep the time of the last recovery, and tell wallets. A view from before it is stale, and the teller's answer replaces it.
+
+**Test.** `TestNoWalletShowsABalanceThatARecoveryHasLost`.
+
+**Cost.** After a recovery each read of a balance asks the teller, until it has an advice from five minutes later. Feeds and one answer to clients have a field more, which takes no bytes before a recovery.
