@@ -43,9 +43,12 @@ func (s signedSums) takeOff(m *Movement) {
 type accountEntry struct {
 	view   string // the key of the account's record
 	number uint64
+	ref    Ref // since a teller uses numbers again that a recovery has lost
 }
 
-func entryOf(m *Movement) accountEntry { return accountEntry{money.ViewKey(m.Treasury), m.Entry} }
+func entryOf(m *Movement) accountEntry {
+	return accountEntry{money.ViewKey(m.Treasury), m.Entry, m.Ref}
+}
 
 // A toldEntry is the first word of such a change. Its transition is 0 while the advice waits.
 type toldEntry struct {

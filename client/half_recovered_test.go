@@ -15,15 +15,20 @@ import (
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
+// orderWithoutRecords pays under each id's Ref, by another id that names its source.
+func (tr *treasury) orderWithoutRecords(key client.Key, p client.Payment, ids ...string) {
+	for _, id := range ids {
+		source := keyed.Source{Treasury: tr.account.ID(tr.Network), Ref: keyed.OrderRef(tr.Network, key, id)}
+		expect(tr.t, result(tr.device(key).Pay(tr.t.Context(), source.ID(tr.Network, key, client.TermsOf(&p, tr.Network)), p)), client.Saved)
+	}
+}
+
 func TestAnOrderWhoseRecordIsLostIsNotPaidAgain(t *testing.T) {
 	tr, ctx, key := newTreasury(newWorld(t, withWeb), 1), t.Context(), client.GenerateKey()
 	tr.pay(tr.desks[0], usd(key, 500))
 	tr.receive(key, 1)
 	wallet, rent := tr.open(tr.client, key, client.WriterOptions{}), usd(tr.desks[0], 100)
-	for _, id := range []string{"May", "März"} { // an id that names its source leaves no record
-		source := keyed.Source{Treasury: tr.account.ID(tr.Network), Ref: keyed.OrderRef(tr.Network, key, id)}
-		expect(t, result(wallet.Pay(ctx, source.ID(tr.Network, key, client.TermsOf(&rent, tr.Network)), rent)), client.Saved)
-	}
+	tr.orderWithoutRecords(key, rent, "May", "März")
 	expect(t, try.Value(tr.client.Find(ctx, key, "May")).Result, client.Saved)
 	if _, err := tr.client.Find(ctx, key, "June"); !errors.Is(err, client.ErrUnknownKey) {
 		t.Errorf("an unused id gives %v", err)
@@ -85,4 +90,18 @@ func TestNoWalletShowsABalanceThatARecoveryHasLost(t *testing.T) {
 	if !try.Value(w.client.Balance(t.Context(), key)).MayBeOld || !w.newDevice().call("balance", key, "", client.Payment{}).MayBeOld {
 		t.Error("a balance that no teller has confirmed is not marked")
 	}
+}
+
+func TestAnOrderWhoseRecordIsLostIsNotPaidFromAnotherSource(t *testing.T) {
+	w, ctx := newWorld(t, withWeb), t.Context()
+	w.recoverFromThreeLostDisks()
+	tr, key := newTreasury(w, 1), w.funded(1000)
+	tr.pay(tr.desks[0], usd(key, 200))
+	tr.awaitUSD(key, 1200)
+	rent := usd(client.GenerateKey(), 100)
+	tr.orderWithoutRecords(key, rent, "May", "June") // which empties the account
+	expect(t, result(tr.device(key).Pay(ctx, "May", rent)), client.Saved)
+	tr.expectBalance(key, 1000)
+	tr.newDevice().call("pay", key, "June", rent)
+	tr.expectBalance(key, 1000)
 }

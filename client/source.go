@@ -96,6 +96,9 @@ func (w *Writer) sourceOf(ctx context.Context, id string, p *Payment, terms Hash
 			return c.recordedSource(id, record, terms)
 		}
 	}
+	if err == nil && id != "" {
+		source.Treasury, err = w.unlessOrderedBefore(ctx, id, source.Treasury)
+	}
 	if err != nil || id == "" || source.Treasury == (Hash{}) {
 		return source, err
 	}
@@ -111,6 +114,21 @@ func (w *Writer) sourceOf(ctx context.Context, id string, p *Payment, terms Hash
 		return keyed.Source{}, err
 	}
 	return c.recordedSource(id, record, terms)
+}
+
+// unlessOrderedBefore returns the source that was chosen for an id, unless a recovery has lost its record, and an account has its verdict.
+func (w *Writer) unlessOrderedBefore(ctx context.Context, id string, chosen Hash) (Hash, error) {
+	known := w.wallet.copy()
+	d, _ := w.client.trial(w.key, known.records, nil)
+	isOther := func(treasury Hash) bool { return treasury != chosen && d.View(treasury).Open }
+	if !slices.ContainsFunc(w.client.treasuries(), isOther) || w.wallet.mishaps(ctx).recovered == 0 {
+		return chosen, nil
+	}
+	sent, err := w.client.findUnrecorded(ctx, w.key, id)
+	if errors.Is(err, ErrUnknownKey) {
+		return chosen, nil
+	}
+	return sent.place.treasury, err
 }
 
 func (c *Client) recordedSource(id string, record *idRecord, terms Hash) (source keyed.Source, err error) {

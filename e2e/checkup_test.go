@@ -48,6 +48,7 @@ func (n *network) failedChecks(flags ...string) string {
 func TestCheckupPassesATrialOnceEachFindingIsMended(t *testing.T) {
 	onDisk := folderIn(t, "/var/tmp") // the usual place may be in memory
 	n := newNetwork(t)
+	n.run("checkup", "--network", n.networkFile(), "--token", "net/token", "--account", "net/treasury.toml", "--key", n.desk(0)).finds("credit-from: anyone")
 	n.fund(n.desk(0), 1) // which records that it credits anyone
 	n.killTellers()
 	first := n.startHost(n.tellers())

@@ -66,7 +66,11 @@ func TestRevocationReachesEveryNodeAndLasts(t *testing.T) {
 		open = append(open, next)
 	}
 
-	got := object[struct{ Unconfirmed []int }](n.run("token", "revoke", "--json", "--config", issuer, "--id", id).exits(0))
+	got := object[struct {
+		Unconfirmed []int
+		Majority    *bool
+	}](n.run("token", "revoke", "--json", "--config", issuer, "--id", id).exits(0))
+	equal(t, "it says whether that is a majority", got.Majority != nil, true)
 	equal(t, "the last unconfirmed operator", got.Unconfirmed[len(got.Unconfirmed)-1], 4)
 	for _, next := range open {
 		equal(t, "an open connection is told why", isRevoked(next()), true)

@@ -8,8 +8,8 @@ A model testing the operator's tools showed each of these on real processes.
 | The debit | The note | A repeat said `saved`. | [Fixed](bugs/repeat-calls-a-lost-note-saved.md), but for a wallet's order |
 | The root | A transition | `audit` passed. | [Fixed](bugs/audit-misses-a-lost-transition.md) |
 | The note | The debit | The repeat pays again. | Open |
-| An order's payment | Its id's record | The repeat drew a new order, and paid again. | [Fixed](bugs/lost-record-pays-an-order-twice.md), unless the repeat picks another source |
-| Advices | The teller's transitions | The teller used their numbers again, and the wallet ignored its new advices. | [Fixed](bugs/wallet-shows-a-lost-balance.md) for the balance. The history keeps the lost rows, and leaves out new ones with their numbers. |
+| An order's payment | Its id's record | The repeat drew a new order, and paid again. | [Fixed](bugs/lost-record-pays-an-order-twice.md), unless the wallet has several sources, and its advice is lost too |
+| Advices | The teller's transitions | The teller used their numbers again, and the wallet ignored its new advices. | [Fixed](bugs/wallet-shows-a-lost-balance.md) for the balance. The history keeps the lost rows, beside the new ones. |
 
 **The rule.** Only the chain that holds the money answers for it. What lies in another shard, an id's record or an advice, is a copy that may be lost or left over.
 

@@ -88,7 +88,7 @@ export class Accounts {
 
   /** Also opens an account that has had money, and asks after one whose view lacks something. */
   async holdings(): Promise<Holdings> {
-    const [look, mishaps] = await Promise.all([this.look(true), this.#mishaps()]);
+    const [look, mishaps] = await Promise.all([this.look(true), this.mishaps()]);
     const { number, bound } = look.head;
     if (bound || this.pool.login.key.forDesk) return { number, balances: look.head.balances, accounts: [], onItsWay: [] };
     const hasNothing = [...look.head.balances.values()].every((amount) => amount === 0n);
@@ -193,7 +193,7 @@ export class Accounts {
     };
     const known = look.whole && pick(await this.#booksAt(look));
     if (known && known.covers) return known.treasury;
-    const stated = await this.#statedAt(look, await this.#mishaps());
+    const stated = await this.#statedAt(look, await this.mishaps());
     let { treasury, covers } = pick(stated);
     if (treasury === zeroHash || covers || usable.length < 2) return treasury;
     // A credit may wait for a teller that there was no cause to ask.
@@ -237,7 +237,7 @@ export class Accounts {
     return network.trustedAccounts.flatMap((treasury) => network.homeOf(key.address, hexToBytes(treasury)) ?? []);
   }
 
-  async #mishaps(): Promise<Mishaps> {
+  async mishaps(): Promise<Mishaps> {
     const all = await Promise.all(this.#homes().map((home) => this.tellers.mishapsOf(home)));
     const recovered = all.reduce((last, { recovered }) => (recovered > last ? recovered : last), 0n);
     return { heldBack: all.some(({ heldBack }) => heldBack), recovered };

@@ -90,7 +90,9 @@ export class History {
     });
     const advised = waiting.flatMap((note) => advisedEntry(this.net, note) ?? []).sort((a, b) => Number((a.entry ?? 0n) - (b.entry ?? 0n)));
     const told = new Set<string>();
-    const isNews = ({ treasury, entry }: Entry) => !treasury || told.size < told.add(`${treasury} ${entry}`).size;
+    // A teller uses numbers again that a recovery has lost. A chain records no ref of zeros.
+    const isNews = ({ treasury, entry, ref = "" }: Entry) =>
+      !treasury || told.size < told.add(`${treasury} ${entry} ${noteIDOf(ref)}`).size;
     const named = (entry: Entry) => (entry.kind === "paid" && entry.ref ? { noteID: noteIDOf(entry.ref), ...entry } : entry);
     return { number: head.number, entries: [...recorded, ...vetted(this.net, this.key.address, advised)].filter(isNews).map(named) };
   }

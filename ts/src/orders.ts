@@ -111,14 +111,24 @@ export class Orders {
       if (error instanceof TellerSilent && (await records.read())) return zeroHash; // a repeat needs no choice
       throw error;
     };
-    const treasury = source?.treasury ?? (await this.accounts.choose(order, head).catch(unlessBound));
     const ref = source?.ref ?? orderRef(network, key, id);
+    const known = source?.treasury ?? (await this.#orderedBefore(ref, head));
+    const treasury = known ?? (await this.accounts.choose(order, head).catch(unlessBound));
     const bound = equalBytes(treasury, zeroHash) ? { note: zeroHash } : { note: hexToBytes(noteIDOf(bytesToHex(ref))), treasury };
     const wanted = { paid: true, terms, to: order.to, saved: false, ...bound };
     const { record } = await records.begin(wanted);
     check(isUseOf(record, wanted), "id_reused", reused);
     const isOpen = !record.saved && !isRefusal(record, wanted);
     return { treasury: (isOpen && record.treasury) || zeroHash, ref: record.note.slice(0, 16) };
+  }
+
+  /** Returns the account that has a verdict on a ref, if a recovery may have lost its record, and the wallet could now choose another source. */
+  async #orderedBefore(ref: Uint8Array, head: Head): Promise<Uint8Array | undefined> {
+    const hasChoice = this.pool.login.network.tellers.size > 1 || head.balances.size > 0;
+    if (!hasChoice || (await this.accounts.mishaps()).recovered === 0n) return undefined;
+    const verdicts = (await this.history.statement()).entries.filter(({ kind }) => kind === "paid" || kind === "refused");
+    const treasury = verdicts.find((entry) => entry.treasury && entry.ref === bytesToHex(ref))?.treasury;
+    return treasury ? hexToBytes(treasury) : undefined;
   }
 
   /** Reports whether another payment was made since the caller last looked, unless this one has its verdict. */

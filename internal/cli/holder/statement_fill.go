@@ -73,6 +73,7 @@ type statement struct {
 type advice struct {
 	treasury client.Hash
 	entry    uint64
+	ref      client.Ref
 }
 
 func (l *ledger) writeStatement(after, upTo uint64, write func(entry) error) error {
@@ -301,9 +302,11 @@ func (st *statement) write(entries []entry) error {
 		return err
 	}
 	for _, e := range entries {
-		if told := (advice{e.Treasury, e.advice}); st.advised[told] {
-			continue
-		} else if e.advice > 0 {
+		if e.advice > 0 {
+			told := advice{e.Treasury, e.advice, e.Ref}
+			if st.advised[told] {
+				continue
+			}
 			st.advised[told] = true
 		}
 		if err := st.list(e); err != nil {

@@ -162,7 +162,8 @@ func (n *managedNode) revoke(cmd *cobra.Command, name access.Name, what string) 
 	if !spread.Safe {
 		text += "\nThat is no majority, so nodes that missed this could still admit the token. Repeat the command once more are up."
 	}
-	return command.Emit(cmd, map[string]any{"id": hex.EncodeToString(name.ID[:]), "unconfirmed": append([]int{}, unconfirmed...)}, text)
+	answer := map[string]any{"id": hex.EncodeToString(name.ID[:]), "majority": spread.Safe, "unconfirmed": append([]int{}, unconfirmed...)}
+	return command.Emit(cmd, answer, text)
 }
 
 // tokenName names one of the operator's own tokens, from its file, its issuer or its id.

@@ -6,8 +6,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/files"
 )
 
 // Treasury checks an account's roster, and that all its members have joined.
@@ -68,7 +70,11 @@ func (r *Report) Desk(ctx context.Context, c *client.Client, key client.Key, key
 	if policy != nil && policy.Anyone {
 		r.add("senders", "Run it once with --credit-from none.", "This desk credits any sender, so anyone can forge money.")
 	}
-	return errors.Join(err, reader.Close())
+	listed, fileErr := files.CreditedSenders(keyFile)
+	if policy == nil && slices.ContainsFunc(listed, func(word string) bool { return strings.EqualFold(word, "anyone") }) {
+		r.add("senders", "Delete that line.", "%s says credit-from: anyone, so anyone can forge money once this desk receives.", keyFile)
+	}
+	return errors.Join(err, fileErr, reader.Close())
 }
 
 func (r *Report) keptApart(recovery string) {
