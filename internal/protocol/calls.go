@@ -55,7 +55,7 @@ func (c *Core) Call(call *wire.Call) {
 	case *wire.Ping:
 		c.h.Reply(caller, &wire.Pong{Voting: c.Welcoming()})
 	case *wire.Send:
-		c.send(caller, call.Sender, m.Notes)
+		c.sendFrom(caller, call.Sender, call.Origin, m.Notes)
 	default:
 		name, problem := c.authorize(call)
 		if problem != nil {
@@ -72,10 +72,15 @@ func (c *Core) home(name [32]byte) wire.NodeID {
 	return c.h.Home(c.h.Self.Operator, c.h.Net.ShardOf(name))
 }
 
-// send passes each note to the node of this operator that holds its mailbox.
+// send is sendFrom for the notes that a node delivers, which no revocation stops.
 func (c *Core) send(caller host.Caller, sender format.TokenID, notes []format.Note) {
+	c.sendFrom(caller, sender, format.Origin{}, notes)
+}
+
+// sendFrom passes each note to the node of this operator that holds its mailbox.
+func (c *Core) sendFrom(caller host.Caller, sender format.TokenID, from format.Origin, notes []format.Note) {
 	pass := func(home wire.NodeID, notes []format.Note) {
-		call := wire.Call{Conn: caller.Conn, ID: caller.ID, Sender: sender, Body: &wire.Send{Notes: notes}}
+		call := wire.Call{Conn: caller.Conn, ID: caller.ID, Sender: sender, Origin: from, Body: &wire.Send{Notes: notes}}
 		if home == c.h.Self {
 			c.serve(caller, &call)
 		} else {
@@ -144,13 +149,13 @@ func (c *Core) authorize(call *wire.Call) (name [32]byte, problem *wire.Problem)
 }
 
 // admit takes notes into the lanes, unless their token cannot pay for the reads that they cause.
-func (c *Core) admit(caller host.Caller, token format.TokenID, notes []format.Note) {
+func (c *Core) admit(caller host.Caller, token format.TokenID, from format.Origin, notes []format.Note) {
 	problem := c.chains.AffordRefusing(token, notes)
 	if problem != nil {
 		c.h.ReplyNow(caller, problem.About(notes))
 		return
 	}
-	c.lanes.Admit(caller, token, notes)
+	c.lanes.Admit(caller, token, from, notes)
 }
 
 // serve answers a call here. It never forwards, so a wrong view of placement costs a retry.
@@ -163,7 +168,7 @@ func (c *Core) serve(caller host.Caller, call *wire.Call) {
 		} else if caller.Node != c.h.Self && c.fill() >= host.Overdraft { // it cannot hold back what its siblings forward
 			c.h.ReplyNow(caller, c.h.Busy().About(m.Notes))
 		} else {
-			c.admit(caller, call.Sender, m.Notes)
+			c.admit(caller, call.Sender, call.Origin, m.Notes)
 		}
 		return
 	}
@@ -197,12 +202,12 @@ func (c *Core) route(s *host.Replica, name [32]byte, caller host.Caller, call *w
 	case *wire.ReadKept:
 		c.reads.Kept(s, caller, call.Sender, name, custody, m)
 	case *wire.Claim:
-		c.chains.Write(s, caller, name, chain.Writer{Token: call.Sender, Custody: custody, Claim: m.Claim, Control: m.Control}, nil)
+		c.chains.Write(s, caller, name, chain.Writer{Token: call.Sender, Origin: call.Origin, Custody: custody, Claim: m.Claim, Control: m.Control}, nil)
 	case *wire.Submit:
-		writer := chain.Writer{Token: call.Sender, Custody: custody, Claim: m.Claim, Control: m.Control}
+		writer := chain.Writer{Token: call.Sender, Origin: call.Origin, Custody: custody, Claim: m.Claim, Control: m.Control}
 		c.reads.Approved(s, caller, call.Sender, m.Transition, func() { c.chains.Write(s, caller, name, writer, m.Transition) })
 	case *wire.Close:
-		c.chains.Write(s, caller, name, chain.Writer{Token: call.Sender, Claim: format.Closing, Closes: m.Account.ID(c.h.Net)}, nil)
+		c.chains.Write(s, caller, name, chain.Writer{Token: call.Sender, Origin: call.Origin, Claim: format.Closing, Closes: m.Account.ID(c.h.Net)}, nil)
 	case *wire.ReadChain:
 		c.reads.Chain(s, caller, read.Reader{Address: *call.Key, Custody: custody, Token: call.Sender}, m)
 	case *wire.Lookup:

@@ -11,6 +11,7 @@ func (c *Core) Receive(from wire.NodeID, e *wire.Envelope) {
 	if !c.h.Others(from.Operator) {
 		c.sibling(from.Index).downUntil = 0
 	}
+	c.access.Heed(from, e)
 	if !c.h.Hear(from, e) {
 		c.loseAnswers(from)
 		return

@@ -95,12 +95,13 @@ type Envelope struct {
 	Clock    uint64    // means nothing to the receiver, which echoes it
 	Echo     uint64
 	Credit   Credit
-	Probe    bool      // answer, even with nothing to say
-	Full     bool      // the sender's disk stores no more notes
-	Lagging  bool      // it is fetching much that it missed, and can sign for little
-	Stopping bool      // it has begun a clean stop
-	Unready  ShardSet  // that the sender cannot vote in, whether or not it holds them
-	Messages []Message // up to the end of the frame
+	Probe    bool         // answer, even with nothing to say
+	Full     bool         // the sender's disk stores no more notes
+	Lagging  bool         // it is fetching much that it missed, and can sign for little
+	Stopping bool         // it has begun a clean stop
+	Unready  ShardSet     // that the sender cannot vote in, whether or not it holds them
+	Revoked  *format.Hash // the digest of its revocations, if it has any
+	Messages []Message    // up to the end of the frame
 }
 
 // Code implements codec.Value.
@@ -116,6 +117,7 @@ func (e *Envelope) Code(c *codec.Coder) {
 	c.Bool(&e.Lagging)
 	c.Bool(&e.Stopping)
 	e.Unready.Code(c)
+	codec.Option(c, &e.Revoked)
 	for i := range e.Messages {
 		e.Messages[i].Code(c)
 	}
@@ -230,6 +232,7 @@ const OutputsConn = 0
 type Call struct {
 	Conn, ID uint64 // for the reply
 	Sender   format.TokenID
+	Origin   format.Origin // of that token
 	Key      *format.Address
 	Custody  *format.Custody // if the key came from a recovery
 	Body     codec.Value
@@ -252,6 +255,7 @@ func (m *Forward) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Conn)
 	codec.Uint(c, &m.ID)
 	c.Fixed(m.Sender[:])
+	m.Origin.Code(c)
 	codec.Option(c, &m.Key)
 	codec.Option(c, &m.Custody)
 	requestBodies.Code(c, &m.Body)

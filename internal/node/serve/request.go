@@ -96,7 +96,7 @@ func (c *client) answerStatus(ctx context.Context, r wire.Request) {
 }
 
 func (c *client) callOf(r *wire.Request) wire.Call {
-	call := wire.Call{Conn: c.id, ID: r.ID, Sender: c.Token.ID, Body: r.Body}
+	call := wire.Call{Conn: c.id, ID: r.ID, Sender: c.Token.ID, Origin: c.Token.Origin(), Body: r.Body}
 	if r.Key != nil {
 		call.Key = &r.Key.Address
 		if r.Key.Custody.Generation > 0 {

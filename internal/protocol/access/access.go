@@ -1,12 +1,14 @@
 // Package access keeps what ends tokens: revocations, and the handovers of seats. Both only grow, and both are in
-// the store, so whatever shows that a disk has forgotten nothing shows it of them too. Three rules keep a token ended:
+// the store, so whatever shows that a disk has forgotten nothing shows it of them too. Four rules keep a token ended:
 //
 //  1. A revocation is safe once a majority of the voters of every shard have stored it. (Revoke)
 //  2. A replica that does not vote takes a last page of a feed only once its node holds all that the sender held.
 //     So a voter has whatever its earlier lives, its source and its peers had confirmed. (Covers)
 //  3. A node serves no token until it holds all that a majority of the voters of any one shard hold. (Learn)
+//  4. A write needs fresh answers from a majority, and an answer counts only once the node holds all that its sender held.
+//     So a node that was cut off admits no write of a token that was revoked meanwhile. (Heed)
 //
-// The majorities of 1 and 3 share a voter, whichever shard the node finds, so it needs no more peers than a write does.
+// The majorities of 1 and 3, or 4, share a voter, whichever shard the node finds, so it needs no more peers than a write does.
 // Handovers obey 2 and 3 by themselves, since every link carries them ahead of its mail.
 package access
 
@@ -38,6 +40,7 @@ func Found(h *host.Host) { (&Access{h: h}).saveHandovers() }
 // Open loads the store into an empty list, and teaches the network the stored handovers.
 func Open(h *host.Host, list *List) (*Access, error) {
 	a := &Access{List: list, h: h, copies: map[wire.NodeID]*copyOf{}}
+	h.Bars = list.bars
 	var handovers format.Handovers
 	h.Disk.Load(host.HandoversKey(), &handovers)
 	if err := h.Net.Adopt(handovers...); err != nil {

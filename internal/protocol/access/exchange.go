@@ -1,7 +1,9 @@
 package access
 
 import (
+	"cmp"
 	"errors"
+	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -13,15 +15,19 @@ const pageSize = 256
 
 // A ticket comes back in the answer to its question.
 type ticket struct {
-	Session uint64      // the asker's
-	Poll    uint64      // or 0
-	To      wire.NodeID // which may be a seed, and not the name of the node that answers
+	Session uint64        // the asker's
+	Poll    uint64        // or 0
+	To      wire.NodeID   // which may be a seed, and not the name of the node that answers
+	At      time.Duration // by the asker's clock
 }
 
 func (t *ticket) Code(c *codec.Coder) {
 	codec.Uint(c, &t.Session)
 	codec.Uint(c, &t.Poll)
 	t.To.Code(c)
+	at := uint64(t.At)
+	codec.Uint(c, &at)
+	t.At = time.Duration(at)
 }
 
 // A cursor counts the first entries of one process's list.
@@ -85,6 +91,10 @@ func (v *vote) Code(c *codec.Coder) {
 type copyOf struct {
 	has   cursor
 	whole format.Hash // the digest of the last list that it had to its end
+
+	told       format.Hash   // on its last envelope
+	differed   time.Duration // since when its envelopes have told of more
+	quietUntil time.Duration // while Heed awaits an answer
 }
 
 func (a *Access) copyOf(node wire.NodeID) *copyOf {
@@ -96,17 +106,39 @@ func (a *Access) copyOf(node wire.NodeID) *copyOf {
 
 // ask vouches for nothing, so a disk that hangs keeps no revocation from spreading.
 func (a *Access) ask(to wire.NodeID, q question) {
-	q.Session, q.To, q.Digest, q.Has = a.h.Session, to, a.h.Revoked, a.copyOf(to).has
+	q.Session, q.To, q.At, q.Digest, q.Has = a.h.Session, to, a.h.Now, a.h.Revoked, a.copyOf(to).has
 	a.h.SendUnsynced(to, &wire.Notice{Topic: wire.TopicAskRevoked, Data: codec.Encode(&q)})
 }
 
 // Covers reports whether this node holds all of a peer's list with this digest. If not, it asks for that.
 func (a *Access) Covers(peer wire.NodeID, digest format.Hash) bool {
-	if digest == (format.Hash{}) || digest == a.h.Revoked || digest == a.copyOf(peer).whole {
+	if a.holds(peer, digest) {
 		return true
 	}
 	a.ask(peer, question{})
 	return false
+}
+
+func (a *Access) holds(peer wire.NodeID, digest format.Hash) bool {
+	return digest == format.Hash{} || digest == a.h.Revoked || digest == a.copyOf(peer).whole
+}
+
+// Heed takes the digest on an envelope, before the host hears it. A peer whose list may be longer is asked for it.
+func (a *Access) Heed(from wire.NodeID, e *wire.Envelope) {
+	if e.Session == 0 { // urgent mail says nothing of its sender
+		return
+	}
+	digest := *cmp.Or(e.Revoked, &format.Hash{})
+	theirs, lacks := a.copyOf(from), !a.holds(from, digest)
+	if !a.h.KnowsMore(from) {
+		theirs.differed = a.h.Now
+	}
+	theirs.told = digest
+	a.h.SetKnowsMore(from, lacks)
+	if lacks && a.h.Now >= theirs.quietUntil {
+		theirs.quietUntil = a.h.Now + askAgain
+		a.ask(from, question{})
+	}
 }
 
 // OnNotice takes the notices that are about revocations.
@@ -158,7 +190,10 @@ func (a *Access) onAnswer(from wire.NodeID, m *answer) {
 	}
 	switch {
 	case m.Last:
-		theirs.whole = m.Digest
+		theirs.whole, theirs.quietUntil = m.Digest, 0
+		if m.At >= theirs.differed || m.Digest == theirs.told { // the list may grow faster than answers come
+			a.h.SetKnowsMore(from, false)
+		}
 		a.noteAgreement(m.To, m.Digest)
 		if p != nil && m.Took {
 			a.count(p, from, m.Votes)

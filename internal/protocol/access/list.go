@@ -85,8 +85,10 @@ func (l *List) Has(name Name) bool {
 }
 
 // Bars reports whether a token is revoked, by itself or with all of its issuer's.
-func (l *List) Bars(t *format.Token) bool {
-	return l.Has(NameOf(t)) || t.Delegated() && l.Has(Name{t.Operator, format.IssuerID(t.Delegation.Issuer)})
+func (l *List) Bars(t *format.Token) bool { return l.bars(t.ID, t.Origin()) }
+
+func (l *List) bars(id format.TokenID, from format.Origin) bool {
+	return l.Has(Name{from.Operator, id}) || from.Issuer != format.TokenID{} && l.Has(Name{from.Operator, from.Issuer})
 }
 
 // Len counts the revocations.

@@ -24,6 +24,7 @@ const (
 // A Writer is who makes a call.
 type Writer struct {
 	Token   format.TokenID
+	Origin  format.Origin // of that token
 	Custody format.Custody
 	Claim   format.Claim
 	Closes  format.Hash // the account that the desk has left, with the claim format.Closing
@@ -150,6 +151,10 @@ func (c *chain) awaitCurrent(q *call) {
 
 // step reports whether it has answered or admitted the call.
 func (c *chain) step(q *call) bool {
+	if problem := c.h.Lapsed(q.caller, q.Token, q.Origin); problem != nil {
+		c.h.ReplyNow(c.end(q), problem)
+		return true
+	}
 	if c.unsureOfCustody(q) {
 		c.awaitCurrent(q)
 		return false

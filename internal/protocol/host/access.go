@@ -1,6 +1,7 @@
 package host
 
 import (
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 )
@@ -10,6 +11,26 @@ func HandoversKey() Key { return tableNode.Key(7) }
 
 // RevocationsKey begins the keys of the revocations.
 func RevocationsKey() Key { return tableNode.Key(8) }
+
+// KnowsMore reports whether a peer may hold revocations that this node lacks. Its answers then let no write in.
+func (h *Host) KnowsMore(id wire.NodeID) bool { return h.peer(id).knowsMore }
+
+// SetKnowsMore says whether it may.
+func (h *Host) SetKnowsMore(id wire.NodeID, more bool) {
+	if p := h.peer(id); p.knowsMore != more {
+		p.knowsMore = more
+		h.openGates()
+	}
+}
+
+// Lapsed returns the reply to a client's write whose token has been revoked since the node read it, or nil.
+// It is no refusal: the end of the connection tells why.
+func (h *Host) Lapsed(caller Caller, token format.TokenID, from format.Origin) *wire.Problem {
+	if caller.IsClient() && h.Revoked != (format.Hash{}) && h.Bars(token, from) {
+		return wire.Problemf(wire.NotReady, "this connection is ending")
+	}
+	return nil
+}
 
 // FileCounts is what the store of an earlier release knows of the files beside it that end tokens.
 type FileCounts struct {

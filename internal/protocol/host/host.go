@@ -32,6 +32,8 @@ type Host struct {
 	Full      bool // its disk stores no more notes
 
 	Revoked format.Hash // the digest of the revocations that it holds
+	// Bars reports whether those end a token.
+	Bars func(format.TokenID, format.Origin) bool
 
 	Tiers          Tiers
 	OnArchiveError func(error) // is told why any Errand failed

@@ -21,7 +21,9 @@ func (h *Host) HasMajority(s *Replica) bool {
 
 // Answering counts the other operators whose replicas can vote, and have just answered.
 func (h *Host) Answering(s *Replica) int {
-	return h.countVoters(s, func(p *peer) bool { return p.answered != 0 && h.Now-p.answered <= justAnswered+p.delay })
+	return h.countVoters(s, func(p *peer) bool {
+		return p.answered != 0 && h.Now-p.answered <= justAnswered+p.delay && !p.knowsMore
+	})
 }
 
 // Reachable reports whether a majority of a shard's voting replicas is alive, however slow.

@@ -26,6 +26,7 @@ type peer struct {
 	fresh     bool          // it has missed no write since this node began new lanes
 	leftOut   time.Duration // when it was last not sent a write
 	stopping  bool          // it has begun a clean stop
+	knowsMore bool          // it may hold revocations that this node lacks
 	clock     uint64        // its latest, to echo
 	owesSince time.Duration // it was probed then, and has sent nothing since; or zero
 	pages     []page        // that it has asked for
@@ -53,6 +54,9 @@ func (h *Host) address(l Letter) {
 	e.Full, e.Lagging, e.Stopping = h.Full, h.LacksRuns(), h.Stopping
 	e.Clock, e.Echo, e.Unready = h.clock(), h.peer(l.To).clock, h.unready()
 	e.Credit = h.grant(h.peer(l.To))
+	if h.Revoked != (format.Hash{}) {
+		e.Revoked = new(h.Revoked)
+	}
 }
 
 // Hear notes what an envelope says of its sender, and reports whether its messages count.

@@ -20,12 +20,16 @@ const (
 func (l *Lanes) Load() int { return l.load }
 
 // Admit takes notes into this node's lanes, or declines them. Each is answered once.
-func (l *Lanes) Admit(caller host.Caller, sender format.TokenID, notes []format.Note) {
-	l.admit(caller, sender, notes, false)
+func (l *Lanes) Admit(caller host.Caller, sender format.TokenID, from format.Origin, notes []format.Note) {
+	l.admit(caller, sender, from, notes, false)
 }
 
 // admit is Admit, and knows whether the peers have been asked about their room since the notes came.
-func (l *Lanes) admit(caller host.Caller, sender format.TokenID, notes []format.Note, askedForRoom bool) {
+func (l *Lanes) admit(caller host.Caller, sender format.TokenID, from format.Origin, notes []format.Note, askedForRoom bool) {
+	if problem := l.h.Lapsed(caller, sender, from); problem != nil {
+		l.h.ReplyNow(caller, problem.About(notes))
+		return
+	}
 	var full, fullElsewhere, unready, closed []format.Note
 	var checked *host.Replica
 	waiting := map[*host.Replica]*[]format.Note{}
@@ -38,7 +42,7 @@ func (l *Lanes) admit(caller host.Caller, sender format.TokenID, notes []format.
 			closed = append(closed, *n)
 		case s != checked && (waiting[s] != nil || !l.mayAdmit(s, caller)):
 			if waiting[s] == nil {
-				waiting[s] = l.hold(s, caller, sender, askedForRoom)
+				waiting[s] = l.hold(s, caller, sender, from, askedForRoom)
 			}
 			*waiting[s] = append(*waiting[s], *n)
 			l.load += n.Size()
@@ -65,7 +69,7 @@ func (l *Lanes) admit(caller host.Caller, sender format.TokenID, notes []format.
 	if len(fullElsewhere) > 0 && askedForRoom {
 		l.h.ReplyNow(caller, wire.Problemf(wire.DiskFull, "too many operators' disks are full").About(fullElsewhere))
 	} else if len(fullElsewhere) > 0 {
-		l.awaitRoom(caller, sender, fullElsewhere)
+		l.awaitRoom(caller, sender, from, fullElsewhere)
 	}
 	if len(full) > 0 {
 		l.h.ReplyNow(caller, l.noRoom().About(full))
@@ -80,11 +84,11 @@ func (l *Lanes) mayAdmit(s *host.Replica, caller host.Caller) bool {
 }
 
 // awaitRoom gives the peers a moment to answer a probe, since what is known of their disks may be old.
-func (l *Lanes) awaitRoom(caller host.Caller, sender format.TokenID, notes []format.Note) {
+func (l *Lanes) awaitRoom(caller host.Caller, sender format.TokenID, from format.Origin, notes []format.Note) {
 	l.load += format.SizeOf(notes)
 	l.h.After(roomNewsWithin+l.h.RoundTrip(), func() {
 		l.load -= format.SizeOf(notes)
-		l.admit(caller, sender, notes, true)
+		l.admit(caller, sender, from, notes, true)
 	})
 }
 
@@ -96,12 +100,12 @@ func (l *Lanes) noRoom() *wire.Problem {
 }
 
 // hold returns a list of notes that will be admitted once the shard's majority answers.
-func (l *Lanes) hold(s *host.Replica, caller host.Caller, sender format.TokenID, askedForRoom bool) *[]format.Note {
+func (l *Lanes) hold(s *host.Replica, caller host.Caller, sender format.TokenID, from format.Origin, askedForRoom bool) *[]format.Note {
 	notes := new([]format.Note)
 	l.h.AwaitMajority(s, func(ok bool) {
 		l.load -= format.SizeOf(*notes)
 		if ok {
-			l.admit(caller, sender, *notes, askedForRoom)
+			l.admit(caller, sender, from, *notes, askedForRoom)
 		} else {
 			l.h.ReplyNow(caller, l.h.Unavailable(s).About(*notes))
 		}

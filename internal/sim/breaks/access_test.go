@@ -13,6 +13,10 @@ var revocations = []breakage{
 		edit{"protocol/access/exchange.go", "a.h.SendNode(from,", "a.h.SendUnsynced(from,"}),
 	broken("a shard's holders tell each other nothing", "TestANodeThatIsNobodysContactHearsFromItsPartners", "a node that can save notes",
 		edit{"protocol/access/spread.go", "s.Current() && a.h.Others(operator)", "false"}),
+	broken("an answer counts before its sender's revocations", "TestANodeThatWasCutOffAdmitsNoWriteOfARevokedToken", "the revoked token's write is declined",
+		edit{"protocol/host/majority.go", " && !p.knowsMore", ""}),
+	broken("a write that has waited outlives its token", "TestANodeThatWasCutOffAdmitsNoWriteOfARevokedToken", "the revoked token's write is declined",
+		edit{"protocol/host/access.go", "h.Bars(token, from)", "false"}),
 	broken("handovers stay out of the store", "TestAHandoverOutlivesItsFile", "the store has the handover",
 		edit{"protocol/access/access.go", "return a.h.Net.Generation() > a.handovers", "return false"}),
 }
