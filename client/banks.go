@@ -62,9 +62,13 @@ func (d *draft) lacksRosterFor(payments []money.Payment) (money.Need, bool) {
 	return need, !read
 }
 
-// announces reports that note, which an auditor may send too, or the recall of a desk that may just have left.
+const banksChanged = "the treasury's banks have changed"
+
+// announces reports that note, or the recall of a desk that may just have left. The note counts whoever sent it,
+// since its sender may be too new for the teller's roster. It proves nothing, and costs one read for a whole page.
 func (n *Incoming) announces(account *Account) bool {
-	return n.Direct() && (n.Kind == KindPlain || n.Kind == KindRecall) && (account.Index(n.From) >= 0 || account.Admits(n.From))
+	return n.Direct() && (n.Kind == KindPlain || n.Kind == KindRecall) &&
+		(string(n.Memo) == banksChanged || account.Index(n.From) >= 0 || account.Admits(n.From))
 }
 
 // announceBanks sends that note to each teller, if a change of members that is in force has altered the banks.
@@ -74,7 +78,7 @@ func (c *Client) announceBanks(ctx context.Context, key Key, before, after *Acco
 	}
 	var notes []Note
 	for _, teller := range before.Tellers.Addresses {
-		note, err := Seal(c.net, firstKey(key), Payment{To: teller, Memo: []byte("the treasury's banks have changed")})
+		note, err := Seal(c.net, firstKey(key), Payment{To: teller, Memo: []byte(banksChanged)})
 		if err != nil {
 			return err
 		}
