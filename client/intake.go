@@ -39,6 +39,7 @@ type intake struct {
 	postponed   bool        // this pass has left out a note that a later one may take
 	unanswered  error       // the outage for which it did, if that is why
 	readThrough bool        // it has been to the mailbox's end
+	readAll     bool        // and has passed over nothing
 	retry       *time.Timer // ends it
 }
 
@@ -54,6 +55,7 @@ type arrivals struct {
 	sizes  []int // each note's bytes, with a share of those in its run that are not new
 	opened []Incoming
 	last   bool // no backlog was behind them
+	whole  bool // no old note is still to come
 }
 
 // leave takes out a note, which goes on waiting in the mailbox.
@@ -82,7 +84,7 @@ func (w *Writer) restartIntake() {
 	if in.retry != nil {
 		in.retry.Stop()
 	}
-	in.seen, in.postponed, in.readThrough, in.retry = map[NoteID]struct{}{}, false, false, nil
+	in.seen, in.postponed, in.readThrough, in.readAll, in.retry = map[NoteID]struct{}{}, false, false, false, nil
 	in.aside, in.unanswered = 0, nil
 	in.spent = slices.DeleteFunc(in.spent, func(s spentIDs) bool { return s.number <= in.floor })
 	keep := func(ids []NoteID) {
@@ -196,6 +198,7 @@ func (in *intake) push(pass context.Context, a *arrivals) {
 		in.queue, in.count, in.weight = append(in.queue, a), in.count+len(a.opened), in.weight+weight
 	}
 	in.postponed, in.unanswered, in.readThrough = in.postponed || postponed, cmp.Or(in.unanswered, unanswered), in.readThrough || a.last
+	in.readAll = in.readAll || a.last && a.whole
 }
 
 // offerAgain puts notes that waited aside at the front. If their question has failed, they wait in the mailbox instead.
@@ -235,7 +238,7 @@ func (in *intake) unbooked() (some bool, unanswered error) {
 func (in *intake) isEmptied() bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return in.readThrough && in.count+in.aside == 0
+	return in.readAll && in.count+in.aside == 0
 }
 
 func weigh(notes []Incoming) (weight int) {

@@ -209,7 +209,7 @@ func (w *Writer) fetch(ctx, pass context.Context, box *mailbox.Reader, follow bo
 		if len(a.sealed) > 0 {
 			box.Found()
 		}
-		a.last = !box.Behind
+		a.last, a.whole = !box.Behind, box.Whole
 		pages <- a
 		if w.options.Draining != nil {
 			w.options.Draining(box.Progress(page))

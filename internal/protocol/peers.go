@@ -114,6 +114,7 @@ func (c *Core) onNodeMessage(from wire.NodeID, body codec.Value) {
 		c.h.OnSpeaker(from, m)
 		c.catchUp.OnNotice(from, m)
 		c.access.OnNotice(from, m)
+		c.chains.OnUnspent(m)
 	}
 	if from.Operator != c.h.Self.Operator {
 		return

@@ -24,6 +24,7 @@ type Reader struct {
 	front    wire.Cursor // after the first page of a backlog
 	size     retry.PageSize
 	Behind   bool       // the last page was cut short for its size, and not for notes still on their way
+	Whole    bool       // the pages so far have passed over no old note, which an operator marks by a new session
 	drain    *link.Pool // connections for a backlog, so that full pages delay no write
 
 	restarted time.Time // when it first started again from the front, since it last found a new note
@@ -65,6 +66,7 @@ func (r *Reader) fetch(ctx context.Context, wait bool, floor uint64) (*wire.Page
 	if !wait && r.getsNowhere(page) {
 		return nil, r.whyStuck()
 	}
+	r.Whole = !page.More || page.Cursor.Session == r.cursor.Session
 	r.Operator, r.cursor = operator, page.Cursor
 	size := SizeOf(page)
 	r.Behind = page.More && (size == 0 || size >= r.size.Bytes()/4)

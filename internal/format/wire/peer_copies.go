@@ -23,6 +23,9 @@ const (
 	TopicRevoked    = 61
 )
 
+// TopicUnspent passes on what an archive said of old notes. Package chain has its contents.
+const TopicUnspent = 62
+
 // AskCopies asks a sibling which shards it has anything of. Its fields come back in the answer.
 type AskCopies struct {
 	Session uint64

@@ -36,6 +36,7 @@ type Reads struct {
 	accounts *fold.Accounts
 	parked   map[format.Address][]*fetch
 	turns
+	followers
 	outlines outlines
 
 	rosters   map[uint64]func(*wire.Roster) // that await a sibling's answer, by nonce
@@ -46,7 +47,7 @@ type Reads struct {
 // New returns the reads of a node.
 func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, chains *chain.Chains, accounts *fold.Accounts) *Reads {
 	rs := &Reads{
-		h: h, boxes: boxes, lanes: lanes, chains: chains, accounts: accounts, parked: map[format.Address][]*fetch{},
+		h: h, boxes: boxes, lanes: lanes, chains: chains, accounts: accounts, parked: map[format.Address][]*fetch{}, followers: newFollowers(),
 		turns: turns{waiting: map[host.Caller]int{}}, rosters: map[uint64]func(*wire.Roster){}, inquiries: map[uint64]verdict{},
 	}
 	h.OnEpoch = append(h.OnEpoch, rs.onEpoch)
@@ -97,6 +98,7 @@ type fetch struct {
 	chain   *join  // the chain's barrier, once a new pass has needed it
 	repairs uint64 // of the lanes, when that began
 	omission
+	late arrears
 
 	cold     bool // the last page ended at a run that was not in memory
 	warmings int
@@ -126,6 +128,7 @@ func (j *join) await(then func(ok bool)) {
 func (rs *Reads) Fetch(s *host.Replica, caller host.Caller, token format.TokenID, mailbox format.Address, custody format.Custody, m *wire.Fetch) {
 	f := &fetch{Reads: rs, Fetch: *m, shard: s, caller: caller, token: token, mailbox: mailbox, custody: custody, began: rs.h.Now, pause: stableAfter}
 	f.readOmission()
+	f.readArrears()
 	if f.Cursor.Session != f.sessionOf(f.shard) {
 		f.Cursor = wire.Cursor{}
 	}
@@ -202,6 +205,7 @@ func (f *fetch) serveNothing() {
 		return
 	}
 	page := f.emptyPage(summary.Committed)
+	f.late = arrears{}
 	if !f.Wait || !f.park(page) {
 		f.h.Reply(f.caller, page)
 	}
@@ -225,7 +229,7 @@ func (f *fetch) emptyPage(committed uint64) *wire.Page {
 func (f *fetch) serve() { f.inTurn(f.shard, f.caller, f.token, f.build) }
 
 func (f *fetch) build() {
-	if f.denied() {
+	if f.denied() || !f.late.wentLast && f.serveLate(false) {
 		return
 	}
 	page, blocked, unknown := f.page()
@@ -234,9 +238,15 @@ func (f *fetch) build() {
 		f.boxes.WhenWarm(f.mailbox, page.Cursor.Next, f.serve)
 		return
 	}
+	if f.late.owes() && len(page.Runs) == 0 && !page.More {
+		f.Cursor = page.Cursor
+		if f.serveLate(true) {
+			return
+		}
+	}
 	f.leftOut = f.leftOut || len(unknown) > 0 && f.failure != nil
 	switch {
-	case len(unknown) > 0 && f.failure == nil:
+	case len(unknown) > 0 && f.failure == nil && !f.Wait:
 		f.search(unknown)
 		return
 	case f.leftOut && len(page.Runs) == 0 && !page.More:
@@ -257,7 +267,16 @@ func (f *fetch) build() {
 	case f.Wait && f.park(page):
 		return
 	}
+	f.late.wentLast = false
+	f.reply(page)
+}
+
+func (f *fetch) reply(page *wire.Page) {
 	f.markOmission(page)
+	f.markArrears(page)
+	if len(page.Runs) > 0 && page.Number > 0 {
+		f.chains.TellUnspent(f.shard, f.mailbox, page)
+	}
 	f.h.Reply(f.caller, page)
 }
 
@@ -283,9 +302,12 @@ func (f *fetch) page() (page *wire.Page, blocked bool, unknown []format.NoteID) 
 			return false
 		}
 		bytes, runs = bytes+r.Size(), runs+1
-		run := *r
+		run, before := *r, len(unknown)
 		if slices.ContainsFunc(run.Notes, spent) {
 			run.Notes = slices.DeleteFunc(slices.Clone(run.Notes), spent)
+		}
+		if f.Wait && len(unknown) > before {
+			f.late.add(r.Arrival)
 		}
 		if len(run.Notes) > 0 && stable {
 			page.Runs = append(page.Runs, run.Run)
@@ -333,7 +355,7 @@ func (f *fetch) park(page *wire.Page) bool {
 			if len(parked) == 1 {
 				delete(f.parked, f.mailbox)
 			}
-			f.h.Reply(f.caller, page)
+			f.reply(page)
 		}
 	})
 	return true
