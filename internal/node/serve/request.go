@@ -51,13 +51,19 @@ func (c *client) decline(r *wire.Request, problem *wire.Problem) {
 	c.reply(wire.Reply{ID: r.ID, Body: problem})
 }
 
+// Every node does work for each desk of a transition's account. A transition's own unit pays for a treasury of the usual width.
+const (
+	freeDesks = 128
+	unitDesks = 16
+)
+
 // units returns what a request takes of its token's rate.
 func units(body codec.Value) int {
 	switch m := body.(type) {
 	case *wire.Send:
 		return max(len(m.Notes), format.SizeOf(m.Notes)/front.UnitBytes)
 	case *wire.Submit:
-		return max(1+len(m.Transition.Outputs), m.Transition.Adds()/front.UnitBytes, m.Transition.MostApprovals())
+		return max(1+len(m.Transition.Outputs), m.Transition.Adds()/front.UnitBytes, m.Transition.MostApprovals(), 1+(len(m.Transition.Marks)-freeDesks)/unitDesks)
 	case *wire.Close:
 		return max(1, m.Account.Size()/front.UnitBytes)
 	case *wire.ReadRoot:
