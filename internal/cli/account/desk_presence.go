@@ -65,10 +65,17 @@ func runDesk(s *session.Session, cfg deskd.Config) error {
 func announceWriter(ctx context.Context, s *session.Session, here client.Presence, confirm func(context.Context) error) error {
 	var unconfirmed error
 	err := s.UpdatePresence(ctx, s.Key, func(p *client.Presence) bool {
-		*p, unconfirmed = here, confirm(ctx)
+		unconfirmed = announcementsOf(s, here).Add(here, *p)
+		if unconfirmed == nil {
+			*p, unconfirmed = here, confirm(ctx)
+		}
 		return unconfirmed == nil
 	})
 	return errors.Join(err, unconfirmed)
+}
+
+func announcementsOf(s *session.Session, here client.Presence) deskd.Announcements {
+	return deskd.AnnouncementsIn(s.Network(), s.Key.Address(), here.State)
 }
 
 func presenceHere(state string) client.Presence {
@@ -78,12 +85,17 @@ func presenceHere(state string) client.Presence {
 // yieldToOther fails if the desk was last started, or promoted, in another place and has not been stopped there.
 func yieldToOther(s *session.Session, here client.Presence) error {
 	last, err := s.Presence(s.Cmd.Context(), s.Key)
-	if err != nil || last.Host == "" || last.Host == here.Host && last.State == here.State {
+	namesake := last.Host == here.Host && last.State == here.State
+	if err != nil || last.Host == "" || namesake && announcementsOf(s, here).Has(last) {
 		return err
 	}
-	return command.ExitWith(command.StatusYielded, fmt.Errorf("since %s the desk belongs on %q with --state %q.\n"+
+	place := fmt.Sprintf("on %q with --state %q", last.Host, last.State)
+	if namesake {
+		place += ", but in another folder than this one: on a machine of the same name, or on a disk that was replaced"
+	}
+	return command.ExitWith(command.StatusYielded, fmt.Errorf("since %s the desk belongs %s.\n"+
 		"To move it here, run 'noterelay desk promote' with this --state, and start it again",
-		last.Since.UTC().Format(command.TimeLayout), last.Host, last.State))
+		last.Since.UTC().Format(command.TimeLayout), place))
 }
 
 func deskPromoteCommand() *cobra.Command {
@@ -100,16 +112,9 @@ starts here, and nowhere else. This stops no desk: starting the new one does.`,
 			return err
 		}
 		here := presenceHere(options.State)
-		if err := announce(s, here); err != nil {
+		if err := announceWriter(cmd.Context(), s, here, func(context.Context) error { return nil }); err != nil {
 			return err
 		}
 		return command.Emit(cmd, map[string]string{"host": here.Host, "state": here.State}, "The desk now belongs here. Start it.")
-	})
-}
-
-func announce(s *session.Session, here client.Presence) error {
-	return s.UpdatePresence(s.Cmd.Context(), s.Key, func(p *client.Presence) bool {
-		*p = here
-		return true
 	})
 }
