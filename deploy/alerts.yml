@@ -27,10 +27,11 @@ groups:
         annotations: {summary: "{{ or $labels.exported_name $labels.name }} is down, cut off or catching up."}
 
       - alert: NoterelayNodeDown
-        expr: up{job="noterelay"} == 0
+        # A pod that no machine takes is no target, so the charts record which pods they expect.
+        expr: up{job="noterelay"} == 0 or noterelay:expected_pods{job="noterelay"} unless on (namespace, pod) up{job="noterelay"}
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.instance }} does not answer on its admin port."}
+        annotations: {summary: "{{ or $labels.instance $labels.pod }} does not answer on its admin port."}
 
       - alert: NoterelayNodeNotReady
         expr: noterelay_ready == 0
@@ -136,10 +137,13 @@ groups:
   - name: noterelay-gateway
     rules:
       - alert: NoterelayGatewayDown
-        expr: up{job="noterelay-gateway"} == 0 or noterelay_gateway_ready == 0
+        expr: >-
+          up{job="noterelay-gateway"} == 0 or noterelay_gateway_ready == 0
+          or (sum by (namespace) (noterelay:expected_pods{job="noterelay-gateway"})
+            unless sum by (namespace) (noterelay:expected_pods{job="noterelay-gateway"}) <= count by (namespace) (up{job="noterelay-gateway"}))
         for: 2m
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.instance }} takes no connections. If it runs, /readyz says why."}
+        annotations: {summary: "{{ or $labels.instance `A gateway` }} takes no connections. If it runs, /readyz says why."}
 
       - alert: NoterelayGatewayLacksANode
         expr: (noterelay_gateway_nodes_answering > 0) < noterelay_gateway_nodes
@@ -158,7 +162,10 @@ groups:
   - name: noterelay-desk
     rules:
       - alert: NoterelayDeskDown
-        expr: max by (desk) (up{job="noterelay-desk"}) == 0
+        # A target that has vanished counts as down for an hour, or for as long as a chart expects it.
+        expr: >-
+          max by (desk) (up{job="noterelay-desk"} or 0 * max_over_time(up{job="noterelay-desk"}[1h])
+            or 0 * noterelay:expected_pods{job="noterelay-desk"}) == 0
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Desk {{ $labels.desk }} runs on none of its machines."}
@@ -212,7 +219,9 @@ groups:
   - name: noterelay-teller
     rules:
       - alert: NoterelayTellersDown
-        expr: max by (tellers) (up{job="noterelay-teller"}) == 0
+        expr: >-
+          max by (tellers) (up{job="noterelay-teller"} or 0 * max_over_time(up{job="noterelay-teller"}[1h])
+            or 0 * noterelay:expected_pods{job="noterelay-teller"}) == 0
         labels: {severity: page}
         annotations: {summary: "The tellers {{ $labels.tellers }} run on no host, so their wallets cannot pay."}
 

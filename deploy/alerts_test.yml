@@ -24,6 +24,31 @@ tests:
         eval_time: 5m
         exp_samples: []
 
+  - name: pods that are expected, or ran before, are no targets
+    interval: 1m
+    input_series:
+      - {series: 'noterelay:expected_pods{job="noterelay", namespace="a", pod="acme-0"}', values: 1x9}
+      - {series: 'noterelay:expected_pods{job="noterelay", namespace="a", pod="acme-1"}', values: 1x9}
+      - {series: 'up{job="noterelay", namespace="a", pod="acme-0"}', values: 1x9}
+      - {series: 'noterelay:expected_pods{job="noterelay-gateway", namespace="a"}', values: 2x9}
+      - {series: 'noterelay:expected_pods{job="noterelay-gateway", namespace="b"}', values: 1x9}
+      - {series: 'up{job="noterelay-gateway", namespace="a"}', values: 1x9}
+      - {series: 'up{job="noterelay-gateway", namespace="b"}', values: 1x9}
+      - {series: 'noterelay:expected_pods{job="noterelay-desk", desk="never"}', values: 1x9}
+      - {series: 'up{job="noterelay-desk", desk="gone"}', values: 1 stale}
+      - {series: 'up{job="noterelay-desk", desk="moved", instance="old"}', values: 1 stale}
+      - {series: 'up{job="noterelay-desk", desk="moved", instance="new"}', values: _ 1x8}
+      - {series: 'noterelay:expected_pods{job="noterelay-teller", tellers="never"}', values: 2x9}
+      - {series: 'up{job="noterelay-teller", tellers="gone"}', values: 1 stale}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="NoterelayNodeDown"}', value: 1}
+          - {labels: '{alertname="NoterelayGatewayDown"}', value: 1}
+          - {labels: '{alertname="NoterelayDeskDown"}', value: 2}
+          - {labels: '{alertname="NoterelayTellersDown"}', value: 2}
+
   - name: one gateway is cut off, and the other is nearly full and lacks a node
     interval: 1m
     input_series:

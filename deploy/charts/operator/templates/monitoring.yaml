@@ -28,5 +28,13 @@ spec:
   jobLabel: app.kubernetes.io/name
   selector: {{ include "servers" . | nindent 4 }}
   podMetricsEndpoints: [{port: admin, interval: 15s}]
+{{- $pods := list }}
+{{- range until (len .Values.nodes.addresses) }}
+{{- $pods = append $pods (dict "job" "noterelay" "pod" (printf "%s-%d" $.Release.Name .)) }}
+{{- end }}
+{{- with .Values.gateways.replicas }}
+{{- $pods = append $pods (dict "job" "noterelay-gateway" "release" $.Release.Name "count" .) }}
+{{- end }}
+{{- include "expected" (dict "root" . "pods" $pods) }}
 {{- end }}
 {{- include "alerts" . }}

@@ -8,6 +8,8 @@ metadata:
 spec:
   serviceName: {{ $.Release.Name }}-desk-{{ $name }}
   replicas: 1
+  # Otherwise an upgrade would never replace a desk that is not ready.
+  podManagementPolicy: Parallel
   selector:
     matchLabels: {{ $labels | nindent 6 }}
   template:

@@ -10,5 +10,13 @@ spec:
   selector:
     matchLabels: {app.kubernetes.io/instance: {{ .Release.Name }}}
   podMetricsEndpoints: [{port: admin, interval: 15s}]
+{{- $pods := list }}
+{{- range $name, $_ := .Values.desks }}
+{{- $pods = append $pods (dict "job" "noterelay-desk" "desk" $name) }}
+{{- end }}
+{{- if .Values.tellers.keySecret }}
+{{- $pods = append $pods (dict "job" "noterelay-teller" "tellers" .Release.Name "count" .Values.tellers.hosts) }}
+{{- end }}
+{{- include "expected" (dict "root" . "pods" $pods) }}
 {{- end }}
 {{- include "alerts" . }}
