@@ -23,7 +23,7 @@ var credit = []breakage{
 	broken("a slow peer is sent everything", "TestASlowPeerIsSentLess", "it was sent",
 		edit{"protocol/host/pace.go", "p.owed() < h.credit(p)", "true"}),
 	broken("an answer is stale before the next can come", "TestPeersThatAreAllSlowAreSentEverything", "a collapse",
-		edit{"protocol/host/majority.go", "justAnswered+p.delay }", "justAnswered }"}),
+		edit{"protocol/host/majority.go", "justAnswered+p.delay &&", "justAnswered &&"}),
 	broken("unanswered notes have no bound", "TestPeersThatAnswerAndDoNotSignAreNotSentNotesWithoutEnd", "are unanswered",
 		edit{"protocol/calls.go", "c.h.Fill(c.lanes.Load())", "c.h.Fill(0)"}),
 	broken("a base round trip never rises", "TestALongerWayIsNotTakenForAQueueForEver", "the backlog is still",
