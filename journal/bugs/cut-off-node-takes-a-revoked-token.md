@@ -12,6 +12,6 @@ So would waiting for equal digests: an answer to a question that was asked after
 
 **Tests.** `TestANodeThatWasCutOffAdmitsNoWriteOfARevokedToken` and `TestAStreamOfRevocationsStopsNoOtherWrite`, with two deliberate breaks.
 
-**Cost.** 1 byte in each envelope, or 33 once anything is revoked, and 17 in a forwarded call. A revocation can delay writes by one round trip.
+**Cost.** 33 bytes in each envelope once anything is revoked, and 17 in a forwarded call. A revocation can delay writes by one round trip.
 
 **What remains.** Reads need no fresh majority, so the token can read at that node for one round trip longer.

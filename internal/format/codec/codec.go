@@ -158,6 +158,21 @@ func (c *Coder) Bool(p *bool) {
 	}
 }
 
+// BoolPair codes two in one byte, the first in its lowest bit.
+func (c *Coder) BoolPair(first, second *bool) {
+	var v uint64
+	if *first {
+		v |= 1
+	}
+	if *second {
+		v |= 2
+	}
+	v = c.uvarint(v, 3)
+	if c.decoding {
+		*first, *second = v&1 != 0, v&2 != 0
+	}
+}
+
 // Fixed codes exactly len(p) bytes.
 func (c *Coder) Fixed(p []byte) {
 	if c.decoding {

@@ -115,9 +115,12 @@ func (e *Envelope) Code(c *codec.Coder) {
 	c.Bool(&e.Probe)
 	c.Bool(&e.Full)
 	c.Bool(&e.Lagging)
-	c.Bool(&e.Stopping)
+	revokes := e.Revoked != nil
+	c.BoolPair(&e.Stopping, &revokes)
 	e.Unready.Code(c)
-	codec.Option(c, &e.Revoked)
+	if revokes {
+		codec.Ref(c, &e.Revoked)
+	}
 	for i := range e.Messages {
 		e.Messages[i].Code(c)
 	}
@@ -255,9 +258,18 @@ func (m *Forward) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Conn)
 	codec.Uint(c, &m.ID)
 	c.Fixed(m.Sender[:])
-	m.Origin.Code(c)
 	codec.Option(c, &m.Key)
-	codec.Option(c, &m.Custody)
+	recovered, named := m.Custody != nil, m.Origin != format.Origin{}
+	c.BoolPair(&recovered, &named)
+	if recovered {
+		codec.Ref(c, &m.Custody)
+	}
+	if named {
+		m.Origin.Code(c)
+	}
+	if named && m.Origin == (format.Origin{}) {
+		c.Fail(errors.New("an origin of zero must be left out"))
+	}
 	requestBodies.Code(c, &m.Body)
 }
 
