@@ -10,7 +10,7 @@ sent a laggard to the archives. In both, something that still waits was tied to 
 | Skip first, and owe the payments. | A missing output means "delivered" in several places, so one slip loses money. |
 | Keep just those blocks in the store, and skip from one to the next. | Chosen. Each step is an ordinary base and page, and the blocks are the remnants that skips already leave. |
 
-A base before an island cannot list spent ids, since the store no longer knows which came before it. So its horizon is above all dropped ids. If that lies in the future, no such base is given, and a kept note holds later history as before.
+A base before an island cannot list spent ids, since the store no longer knows which came before it. So its horizon is above all dropped ids. If that lies in the future, no such base is given, and a kept note or a crowded payment holds later history in the store.
 
 A node of the last release lets its kept notes go at every skip, and would send a base past an island in its store. So the nodes' protocol and the store's format each rose by one.
 

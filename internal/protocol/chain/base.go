@@ -26,7 +26,13 @@ func (c *chain) baseFor(to wire.NodeID, after uint64, m *wire.AskChain) (*wire.B
 		return nil, after
 	}
 	if island := c.nextIsland(after+1, c.Cold.Dropped, 0); island != nil {
-		return c.skipTo(island, after)
+		if base, last, leads := c.skipTo(island, after); leads {
+			return base, last
+		}
+		if kept, _ := c.nextKept(after + 1); kept > 0 && kept <= c.Cold.Dropped { // a base can carry payments past an island, but no kept notes
+			c.noBaseUntil = c.h.Now + baseAgain
+			return nil, after
+		}
 	}
 	last := c.wholeAfter()
 	if worth := max(after, m.Last) + c.h.Tiers.Run; after >= c.Cold.Dropped && worth < c.committed() && c.needs(to) {

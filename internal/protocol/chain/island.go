@@ -66,18 +66,17 @@ func (c *chain) firstCrowded(upTo uint64) uint64 {
 
 // skipTo is baseFor, where the page is an island. The store cannot tell which ids were consumed
 // before that, so the base has none, and its horizon is above them all.
-func (c *chain) skipTo(island *pack.Block, after uint64) (*wire.Base, uint64) {
+func (c *chain) skipTo(island *pack.Block, after uint64) (base *wire.Base, last uint64, leads bool) {
 	last, horizon := island.First()-1, min(c.Cold.Reach, pack.RankOf(c.bound())+1)
 	if last == after {
-		return nil, after
+		return nil, after, true
 	}
 	base, binding := &wire.Base{After: after, Horizon: uint64(horizon)}, wire.BindingBefore(island.Transitions[0])
 	if !c.isPast(horizon) || binding > 0 && !c.stores(binding) || !c.addOutputs(base, last) {
-		c.noBaseUntil = c.h.Now + baseAgain
-		return nil, after
+		return nil, after, false
 	}
 	c.addBinding(base, island.Transitions[0])
-	return base, last
+	return base, last, true
 }
 
 func (c *chain) stores(number uint64) bool {

@@ -136,8 +136,8 @@ func (c *chain) tidy(t *tidying) (cost int, more bool) {
 			c.mergeSpent(c.committed())
 		}
 		t.begun, t.seen, t.below = true, c.Cold.Archived, min(t.below, c.oldestWaiting())
-		t.drops = min(t.upTo, c.firstHot(t.reach)-1, c.Cold.Archived, c.Merged)
 		t.crowded = c.firstCrowded(c.committed())
+		t.drops = min(t.upTo, c.firstHot(t)-1, c.Cold.Archived, c.Merged)
 	}
 	if c.Cold.Dropped < t.drops {
 		c.Cold.Reach = t.reach
@@ -170,13 +170,13 @@ func (c *chain) dropNext(t *tidying) (cost int) {
 }
 
 // firstHot returns the transition from which the store must have all. A standby reads on from the first with kept notes,
-// so a recent one counts. So does an old one, if no base could lead to its island.
-func (c *chain) firstHot(reach pack.Rank) uint64 {
-	pinned, from := c.h.Tiers.Pinned, uint64(1)
-	if c.isPast(reach) {
-		from = c.committed() - min(c.committed(), pinned)
+// so a recent one counts. So does every island, if no base could lead to it.
+func (c *chain) firstHot(t *tidying) uint64 {
+	pinned := c.h.Tiers.Pinned
+	if !c.isPast(t.reach) {
+		return min(c.firstNeeded(pinned), t.crowded)
 	}
-	return c.orKept(c.firstRead(pinned), from)
+	return c.orKept(c.firstRead(pinned), c.committed()-min(c.committed(), pinned))
 }
 
 // firstNeeded returns the first transition that is read by something which cannot wait for the archive.

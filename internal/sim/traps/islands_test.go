@@ -58,28 +58,50 @@ func (s stage) lengthen(w *sim.Writer) {
 	}
 }
 
-func TestPaymentsThatFillManyBasesNeedNoArchive(t *testing.T) {
-	s, n := fiveWith(t, sim.Config{HotWindow: hotWindow, BaseOutputs: 1 << 10, Quota: 4 << 10})
-	payer, payee := s.Writer(), s.Writer()
-	var paid []format.Note
+var smallBases = sim.Config{HotWindow: hotWindow, BaseOutputs: 1 << 10, Quota: 4 << 10}
+
+// overfill makes more payments than the payee's mailbox and a small base hold.
+func (s stage) overfill(payer, payee *sim.Writer) (paid []format.Note) {
 	for range 3 {
 		for range 20 {
 			next := payer.Next(nil, payee.Address)
-			s.Commit(n[0], payer, next)
+			s.Commit(s.N[0], payer, next)
 			paid = append(paid, next.Outputs...)
 		}
 		s.lengthen(payer)
 	}
-	s.untilCold(payer, payer.Last.Number-10)
-	waiting := n[0].Durable.Keys(host.TableOutputs, 0)
+	return paid
+}
+
+func (s stage) passOnWithNoArchive(payer *sim.Writer) {
+	waiting := s.N[0].Durable.Keys(host.TableOutputs, 0)
 	s.want(waiting > 20, "most payments wait for room")
-	archivesDown(true, n...)
-	for _, node := range n[:4] {
+	archivesDown(true, s.N...)
+	for _, node := range s.N[:4] {
 		s.beginEmpty(node)
 		s.Run(moment)
 		s.want(node.Durable.Keys(host.TableOutputs, 0) == waiting, "it holds them all")
 		s.Commit(node, payer, payer.Next(nil))
 	}
+}
+
+func TestWaitingPaymentsNeedNoArchiveAfterANoteFromTheFuture(t *testing.T) {
+	s, n := fiveWith(t, smallBases)
+	payer := s.Writer()
+	s.postdated(payer.Address)
+	s.Commit(n[0], payer, payer.Next(s.Fetch(n[0], payer.Client)))
+	s.overfill(payer, s.Writer())
+	s.untilCold(payer, 1)
+	s.Run(4 * hotWindow)
+	s.passOnWithNoArchive(payer)
+}
+
+func TestPaymentsThatFillManyBasesNeedNoArchive(t *testing.T) {
+	s, n := fiveWith(t, smallBases)
+	payer, payee := s.Writer(), s.Writer()
+	paid := s.overfill(payer, payee)
+	s.untilCold(payer, payer.Last.Number-10)
+	s.passOnWithNoArchive(payer)
 	n[4].Crash()
 	got := map[format.NoteID]bool{}
 	for range 60 {
