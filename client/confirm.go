@@ -27,8 +27,15 @@ func (w *Writer) HasClaimed() (granted bool) {
 	return granted
 }
 
-// checkNoOtherWrote returns nil if the chain ends in a transition that this writer knows. Unlike Confirm, that holds up no payment.
-func (w *Writer) checkNoOtherWrote(ctx context.Context) error {
+// CheckCurrent returns nil if no other writer has added to the chain since this one's State. Unlike Confirm, that holds up no payment.
+func (w *Writer) CheckCurrent(ctx context.Context) error {
+	if err := w.Err(); err != nil {
+		return err
+	}
+	if !w.HasClaimed() {
+		_, err := w.readRegister(ctx)
+		return err
+	}
 	head, err := w.client.Head(ctx, w.key, w.key.Address())
 	if err != nil {
 		return err

@@ -139,16 +139,7 @@ func (w *Writer) Sale(ctx context.Context, reference string) (Sale, error) {
 	if err := till.CheckReference(reference); err != nil {
 		return Sale{}, invalid(err)
 	}
-	if err := w.Err(); err != nil {
-		return Sale{}, err
-	}
-	var err error
-	if w.HasClaimed() {
-		err = w.checkNoOtherWrote(ctx) // a standby may have credited or refunded it
-	} else {
-		_, err = w.readRegister(ctx)
-	}
-	if err != nil {
+	if err := w.CheckCurrent(ctx); err != nil { // a standby may have credited or refunded it
 		return Sale{}, err
 	}
 	return w.storedSale(ctx, reference)

@@ -116,14 +116,12 @@ export class Collector {
     return notes.filter((note) => isBookkeeping(network, note) || (note.slip?.type === "advice" && note.memo.length <= maxKeptMemo));
   }
 
-  /** Consumes all that waits, and first settles the collections that were left in doubt. */
-  async collect(): Promise<Collected> {
-    let notes: Incoming[] = [];
-    const verdict = await this.#run(
-      async (limits, first) => this.#consumeAll(limits, first, false),
-      async () => void (notes = notes.concat(await this.#takeUntold())),
-    );
-    return { ...verdict, notes };
+  /** Consumes all that waits, and first settles the collections that were left in doubt. The notes stay in the store until nothing is left to wait for. */
+  async collect(beforeTelling?: (verdict: Verdict, hasNotes: boolean) => Promise<void>): Promise<Collected> {
+    const verdict = await this.#run((limits, first) => this.#consumeAll(limits, first, false));
+    const hasNotes = (await this.#untold()).length > 0;
+    await beforeTelling?.(verdict, hasNotes);
+    return { ...verdict, notes: hasNotes ? await this.writer.inTurn(() => this.#takeUntold()) : [] };
   }
 
   /** Puts the waiting advices into the chain, if there are so many, and leaves all other notes. */
@@ -142,19 +140,22 @@ export class Collector {
     return "header" in kept ? `${untold}/${this.#hashOf(kept.header)}` : `${untoldNotes}/${kept.noteID}`;
   }
 
+  async #untold(): Promise<(Batch | Incoming)[]> {
+    return [...(await this.store.list(untoldNotes)), ...(await this.store.list(untold))] as (Batch | Incoming)[];
+  }
+
   /** It leaves a batch whose filing was cut short, since that is filed again. */
   async #takeUntold(): Promise<Incoming[]> {
     const unfiled = new Set((await this.#doubtful()).flatMap((batch) => [batch, ...batch.notes].map((kept) => this.#untoldName(kept))));
-    const all = [...(await this.store.list(untoldNotes)), ...(await this.store.list(untold))] as (Batch | Incoming)[];
-    const taken = all.filter((kept) => !unfiled.has(this.#untoldName(kept)));
+    const taken = (await this.#untold()).filter((kept) => !unfiled.has(this.#untoldName(kept)));
     await Promise.all(taken.map((kept) => this.store.delete(this.#untoldName(kept))));
     const numberOf = (kept: Batch | Incoming) => ("header" in kept ? kept.header.number : 0n);
     const notes = taken.sort((a, b) => Number(numberOf(a) - numberOf(b))).flatMap((kept) => ("header" in kept ? kept.notes : kept));
     return [...new Map(notes.map((note) => [note.noteID, note])).values()]; // a clearing that was cut short is filed in both ways
   }
 
-  /** Runs a collection in its turn, and again whenever the operators have taught it a limit. Each round ends with `then`. */
-  #run(consume: (limits: Limits, first: boolean) => Promise<Verdict>, then?: () => Promise<void>): Promise<Verdict> {
+  /** Runs a collection in its turn, and again whenever the operators have taught it a limit. */
+  #run(consume: (limits: Limits, first: boolean) => Promise<Verdict>): Promise<Verdict> {
     const limits = new Limits(Math.ceil(this.pool.login.token.grant.rate / 2)); // so the token is never in debt for returns
     const round = async (first: boolean) => {
       try {
@@ -167,11 +168,7 @@ export class Collector {
         return (await this.#doubtful()).length > 0 ? failed(error, true) : unsent(error);
       }
     };
-    return this.writer.inRounds(async (first) => {
-      const verdict = await round(first);
-      await then?.();
-      return verdict;
-    });
+    return this.writer.inRounds(round);
   }
 
   /** Stops at the first transition that fails, and goes on past a note that lacks an answer. */

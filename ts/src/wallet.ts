@@ -200,10 +200,11 @@ export class Wallet {
   }
 
   /** Consumes the waiting notes. It credits those that it trusts, and sends the other payments back. It also returns what `clear` has consumed, and opens the wallet's accounts. */
-  async collect(): Promise<Collected> {
-    const collected = await this.#use.after(this.#collector.collect());
-    if (collected.notes.length > 0) await this.#accounts.askAfterOmitted();
-    return collected;
+  collect(): Promise<Collected> {
+    return this.#collector.collect(async (verdict, hasNotes) => {
+      await this.#use.after(verdict);
+      if (hasNotes) await this.#accounts.askAfterOmitted();
+    });
   }
 
   /** Moves the tellers' advices into the chain, if 16 or more wait, so that the mailbox stays short. `pay` does that by itself. */

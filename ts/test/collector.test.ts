@@ -65,6 +65,15 @@ test("a collection returns the notes that an earlier release has cleared", async
   assert.deepEqual([(await collector.collect()).notes, (await collector.collect()).notes], [[note], []]);
 });
 
+test("a collection that is cut short while it waits leaves its notes to the next", async (t) => {
+  const [store, note] = [memoryStore(), { noteID: "ab", amount: 5n }];
+  await store.put("untold/ab", note);
+  const { pool, collector } = await collectorOf(0, true, store);
+  t.after(() => pool.close());
+  await assert.rejects(collector.collect(() => Promise.reject(new Error("killed"))));
+  assert.deepEqual((await collector.collect()).notes, [note]);
+});
+
 test("a note whose clearing was cut short, and filed again, is returned once", async (t) => {
   const store = memoryStore();
   const { pool, collector } = await collectorOf(1, true, store);

@@ -93,7 +93,11 @@ func settle(s *session.Session, desk *deskd.Remote, id string, decision client.D
 // suspenseEntries fences nobody.
 func suspenseEntries(s *session.Session, desk *deskd.Remote) (entries []client.SuspenseEntry, _ error) {
 	if desk != nil {
-		return desk.SuspenseEntries(s.Cmd.Context())
+		entries, mayBeOld, err := desk.SuspenseEntries(s.Cmd.Context())
+		if mayBeOld {
+			command.Progress(s.Cmd, "This list may be old, since the running desk cannot confirm that no standby has taken over.")
+		}
+		return entries, err
 	}
 	writer, err := s.OpenPartition("")
 	if err != nil {

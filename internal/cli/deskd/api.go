@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/cli/localapi"
@@ -167,13 +168,28 @@ func (a *api) desk(w http.ResponseWriter, _ *http.Request) (err error) {
 	return reply(w, info)
 }
 
-func (a *api) balances(w http.ResponseWriter, _ *http.Request) error {
+// confirmWithin is how long a read waits for the operators, before it answers from the desk's own state.
+const confirmWithin = 3 * time.Second
+
+// A currency says whether a standby may have changed what an answer tells.
+type currency struct {
+	MayBeOld bool `json:"may_be_old,omitempty"`
+}
+
+func (a *api) currency(r *http.Request) currency {
+	ctx, cancel := context.WithTimeout(r.Context(), confirmWithin)
+	defer cancel()
+	return currency{a.writer.CheckCurrent(ctx) != nil}
+}
+
+func (a *api) balances(w http.ResponseWriter, r *http.Request) error {
+	checked := a.currency(r)
 	state := a.writer.State()
 	suspense, err := a.writer.Suspended()
 	if err != nil {
 		return err
 	}
-	return reply(w, holdings{stateOf(state.Number, state.Balances), SuspenseOf(suspense)})
+	return reply(w, holdings{stateOf(state.Number, state.Balances), SuspenseOf(suspense), checked})
 }
 
 // setPlace returns the handler that stores a place in the events, and answers with the one that then stands.

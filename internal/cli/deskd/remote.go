@@ -139,21 +139,21 @@ func (r *Remote) Info(ctx context.Context) (info Info, err error) {
 	return info, err
 }
 
-// Balance returns the desk's committed state.
-func (r *Remote) Balance(ctx context.Context) (client.State, error) {
-	var told State
+// Balance returns the desk's committed state, and what it has in suspense, or nil.
+func (r *Remote) Balance(ctx context.Context) (client.State, *Suspense, error) {
+	var told holdings
 	if err := r.call(ctx, http.MethodGet, "/v1/balances", nil, &told); err != nil {
-		return client.State{}, err
+		return client.State{}, nil, err
 	}
-	state := client.State{Number: told.Number}
+	state := client.State{Number: told.Number, MayBeOld: told.MayBeOld}
 	for _, asset := range slices.Sorted(maps.Keys(told.Balances)) {
 		amount, err := uint128.FromString(told.Balances[asset])
 		if err != nil {
-			return client.State{}, err
+			return client.State{}, nil, err
 		}
 		state.Balances = append(state.Balances, client.Balance{Asset: asset, Amount: amount})
 	}
-	return state, nil
+	return state, told.Suspense, nil
 }
 
 // SetBookmark is client.Writer.SetBookmark at the desk.

@@ -25,10 +25,12 @@ func SuspenseOf(s client.Suspense) *Suspense {
 type holdings struct {
 	State
 	Suspense *Suspense `json:"suspense,omitempty"`
+	currency
 }
 
 type entryList struct {
 	Entries []client.SuspenseEntry `json:"entries"`
+	currency
 }
 
 // A Decided is a decision about the entry with an ID.
@@ -37,12 +39,13 @@ type Decided struct {
 	client.Decision
 }
 
-func (a *api) suspense(w http.ResponseWriter, _ *http.Request) error {
+func (a *api) suspense(w http.ResponseWriter, r *http.Request) error {
+	checked := a.currency(r)
 	entries, err := a.writer.SuspenseEntries()
 	if err != nil {
 		return err
 	}
-	return reply(w, entryList{append([]client.SuspenseEntry{}, entries...)})
+	return reply(w, entryList{append([]client.SuspenseEntry{}, entries...), checked})
 }
 
 func (a *api) settle(w http.ResponseWriter, r *http.Request) (err error) {
@@ -58,17 +61,10 @@ func (a *api) settle(w http.ResponseWriter, r *http.Request) (err error) {
 }
 
 // SuspenseEntries is client.Writer.SuspenseEntries at the desk.
-func (r *Remote) SuspenseEntries(ctx context.Context) ([]client.SuspenseEntry, error) {
+func (r *Remote) SuspenseEntries(ctx context.Context) (_ []client.SuspenseEntry, mayBeOld bool, _ error) {
 	var list entryList
 	err := r.call(ctx, http.MethodGet, "/v1/suspense", nil, &list)
-	return list.Entries, err
-}
-
-// Suspended returns what the desk has in suspense, or nil.
-func (r *Remote) Suspended(ctx context.Context) (*Suspense, error) {
-	var told holdings
-	err := r.call(ctx, http.MethodGet, "/v1/balances", nil, &told)
-	return told.Suspense, err
+	return list.Entries, list.MayBeOld, err
 }
 
 // Settle is client.Writer.Settle at the desk.

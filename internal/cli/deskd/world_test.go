@@ -138,7 +138,9 @@ func (w *world) order(id, amount string) string {
 
 func (d *running) expectBalance(want uint64) {
 	d.w.Helper()
-	if got := try.Value(d.Balance(d.w.Context())).Balances.Of("USD"); !got.Equals64(want) {
+	state, _, err := d.Balance(d.w.Context())
+	try.OK(d.w, err)
+	if got := state.Balances.Of("USD"); !got.Equals64(want) {
 		d.w.Fatalf("the balance is %v, want %d", got, want)
 	}
 }

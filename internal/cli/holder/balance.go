@@ -25,7 +25,7 @@ is new, this opens it, and from then on no payer can recall what it paid.`,
 		Example: "  noterelay balance --key net/desks/0.key",
 	}
 	return session.AsKeyHolder(cmd, "a wallet or a desk", func(s *session.Session) error {
-		state, err := balance(s)
+		state, suspense, err := balance(s)
 		if err != nil {
 			return err
 		}
@@ -58,10 +58,6 @@ is new, this opens it, and from then on no payer can recall what it paid.`,
 			*list = append(*list, printedDue{due.Desk, due.Asset, client.Amount(due.Amount).String()})
 			lines = append(lines, fmt.Sprintf(words, due.Desk, client.Amount(due.Amount), command.Printable(due.Asset)))
 		}
-		suspense, err := suspense(s, state.Number)
-		if err != nil {
-			return err
-		}
 		warnOfLookalikes(cmd, state.Balances)
 		return command.Emit(cmd, struct {
 			client.State
@@ -79,27 +75,26 @@ type printedDue struct {
 	Amount string         `json:"amount"`
 }
 
-// balance asks the running desk, or else the operators.
-func balance(s *session.Session) (client.State, error) {
-	if desk, _ := s.FindDesk(); desk != nil { // the operators can answer for one that is slow to start
-		return desk.Balance(s.Cmd.Context())
+// balance asks the running desk. The operators answer for one that is slow to start, or cannot confirm its state.
+func balance(s *session.Session) (client.State, *deskd.Suspense, error) {
+	ctx := s.Cmd.Context()
+	if desk, _ := s.FindDesk(); desk != nil {
+		if state, suspense, err := desk.Balance(ctx); !state.MayBeOld {
+			return state, suspense, err
+		}
 	}
-	return s.Balance(s.Cmd.Context(), s.Key)
+	state, err := s.Balance(ctx, s.Key)
+	if err != nil {
+		return state, nil, err
+	}
+	summary, err := s.Suspended(ctx, s.Key, state.Number)
+	return state, deskd.SuspenseOf(summary), err
 }
 
 func warnOfLookalikes(cmd *cobra.Command, balances client.Balances) {
 	if names := balances.Lookalikes(); names != nil {
 		command.Progress(cmd, "Warning: %q and %q differ only in case, and are two assets with two balances. Ask the senders to use one spelling.", names[0], names[1])
 	}
-}
-
-// suspense returns what the key had in suspense after a transition, or what its running desk has now. It is nil for nothing.
-func suspense(s *session.Session, number uint64) (*deskd.Suspense, error) {
-	if desk, _ := s.FindDesk(); desk != nil {
-		return desk.Suspended(s.Cmd.Context())
-	}
-	summary, err := s.Suspended(s.Cmd.Context(), s.Key, number)
-	return deskd.SuspenseOf(summary), err
 }
 
 func describeSuspense(s *deskd.Suspense) (lines []string) {

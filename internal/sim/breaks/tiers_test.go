@@ -75,7 +75,7 @@ var tiers = []breakage{
 	broken("a transition with kept notes is dropped", "TestKeptNotesAndBindingsStayInTheStore", "of a chain is missing",
 		edit{"protocol/chain/island.go", "number = min(number, kept)", ""}),
 	broken("a kept note holds all later history", "TestAnOldKeptNoteHoldsOnlyItsOwnBlockInTheStore", "has dropped the transition",
-		edit{"protocol/chain/tidy.go", "if c.isPast(reach) {", "if false {"}),
+		edit{"protocol/chain/tidy.go", "if !c.isPast(t.reach) {", "if true {"}),
 	broken("a skip past an island lets its notes go", "TestAnOldKeptNoteHoldsOnlyItsOwnBlockInTheStore", "kept note",
 		edit{"protocol/chain/skip.go", " && base.Hot {", " {"}),
 	broken("waiting payments make no island", "TestPaymentsThatFillManyBasesNeedNoArchive", "vote",

@@ -1,0 +1,13 @@
+# A desk that was cut off gave its old balance
+
+**Found by** a model testing the clients.
+
+**How it showed.** A desk's line hung, and its standby paid 900 of 1,000. `balance` on the first machine and `GET /v1/balances` said 1,000, with no mark.
+
+**Cause.** The desk answered from memory. So did its suspense list.
+
+**Fix.** Both first compare the chain's head with their own, as a sale's lookup does. If that fails the API sets `may_be_old`, and `balance` asks the operators itself.
+
+**Test.** `TestADeskThatIsCutOffMarksWhatAStandbyMayHaveChanged` in internal/cli/deskd.
+
+**Cost.** One read of the head for each such call, and up to 3 s in an outage.
