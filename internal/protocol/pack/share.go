@@ -3,8 +3,8 @@ package pack
 // An operator's nodes may use one archive. A shard that moves between them then needs no copy of its packs.
 
 // Graft returns a forest whose first lost Ref is replaced by those of another node's forest, as far as they are whole, and
-// the packs that those need. It returns nil if they do not join on. The other's nodes must be in this archive.
-func (r *Reading) Graft(own, other Forest) (grafted Forest, packs []ID, err error) {
+// the packs that those need, each as far as it is needed. It returns nil if they do not join on. The other's nodes must be in this archive.
+func (r *Reading) Graft(own, other Forest) (grafted Forest, packs []Pack, err error) {
 	lost := *own.Owed(0)
 	for len(other) > 0 && other[0].First <= lost.Last && err == nil {
 		ref := other[0]
@@ -29,8 +29,8 @@ func (r *Reading) Graft(own, other Forest) (grafted Forest, packs []ID, err erro
 	return grafted, packs, err
 }
 
-func (r *Reading) appendPacks(packs []ID, ref Ref) ([]ID, error) {
-	packs = append(packs, ref.Pack)
+func (r *Reading) appendPacks(packs []Pack, ref Ref) ([]Pack, error) {
+	packs = append(packs, ref.Needs())
 	if ref.kind != upperKind {
 		return packs, nil
 	}
@@ -41,10 +41,14 @@ func (r *Reading) appendPacks(packs []ID, ref Ref) ([]ID, error) {
 	return packs, err
 }
 
-// Find returns packs with their sizes, or a Fault for one that is not there.
-func (a *Archive) Find(ids []ID) (packs []Pack, err error) {
+// Needs returns a place's pack, as far as that place's end. A node comes after all that it points to in its pack.
+func (p Place) Needs() Pack { return Pack{p.Pack, p.Offset + p.Size} }
+
+// Find returns packs with their whole sizes, or a Fault for one that is not there or is too short, as in an unfinished copy.
+func (a *Archive) Find(needed []Pack) (packs []Pack, err error) {
 	folders := map[byte]map[string]uint64{}
-	for _, id := range ids {
+	for _, p := range needed {
+		id := p.ID
 		if folders[id[0]] == nil {
 			folders[id[0]], err = a.bucket.List(a.folder(id[0]))
 			if err != nil {
@@ -52,7 +56,7 @@ func (a *Archive) Find(ids []ID) (packs []Pack, err error) {
 			}
 		}
 		size := folders[id[0]][a.Name(id)]
-		if size == 0 {
+		if size < p.Size {
 			return nil, &Fault{id}
 		}
 		packs = append(packs, Pack{id, size})

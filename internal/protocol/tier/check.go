@@ -173,7 +173,7 @@ func (k *Keeper) markFrom(from host.Key, gone map[pack.ID]bool) {
 			if part.Forest != nil {
 				k.setForest(b.shards[i], part.Chain, part.Forest)
 				if k.missing {
-					k.seekStrays(b.shards[i], part.Chain)
+					k.setCause(b.shards[i], part.Chain, strayed)
 				}
 			}
 		}

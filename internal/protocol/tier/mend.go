@@ -9,6 +9,7 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/lane"
 	"noterelay.example/noterelay/internal/protocol/pack"
 )
 
@@ -121,7 +122,7 @@ func (k *Keeper) sourcesOf(s *host.Replica, name format.Address) (sources []sour
 	if moving {
 		sources = append(sources, source{NodeID: lender, shared: true})
 	}
-	if k.strays[s.ID] != nil || k.seeksStrays(s, name) {
+	if k.strays[s.ID] != nil || k.cause(s, name) == strayed {
 		sources = append(sources, source{NodeID: k.h.Self, shared: true})
 	}
 	sources = append(sources, source{NodeID: k.h.Self})
@@ -163,13 +164,15 @@ func (d *debt) step() (cost int) {
 }
 
 // lacksRoom reports whether the next block would go into the disk's reserve. One that the store has may, since the store then drops it.
+// So may one that the node missed, for as long as it would have stored that had it been there.
 func (d *debt) lacksRoom() bool {
 	room := d.room()
 	if int64(d.bytes) < room.Spare {
 		return false
 	}
 	dropped, _, _ := d.chains.Tiers(d.name)
-	lacks := d.next <= dropped || int64(d.bytes) >= room.Loan
+	borrows := d.next > dropped || d.lanes.Space < lane.Critical && d.cause(d.shard, d.name) == missed
+	lacks := !borrows || int64(d.bytes) >= room.Loan
 	d.noRoom = d.noRoom || lacks
 	return lacks
 }

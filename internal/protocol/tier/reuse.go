@@ -58,11 +58,11 @@ func (d *debt) link(found *strays, series pack.Series, hash format.Hash) {
 		if err != nil {
 			return err
 		}
-		var ids []pack.ID
+		var needed []pack.Pack
 		for _, e := range linked {
-			ids = append(ids, e.Pack)
+			needed = append(needed, e.Needs())
 		}
-		packs, err = r.Find(ids)
+		packs, err = r.Find(needed)
 		return err
 	}, func(_ *pack.Reading, err error) {
 		var useless pack.ID

@@ -5,6 +5,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/pack"
 )
 
@@ -21,14 +22,19 @@ func (d *debt) share(m *wire.Past) {
 		d.putOff()
 		return
 	}
-	var needed []pack.ID
+	var needed []pack.Pack
 	d.look(func(r *pack.Reading) (err error) {
 		grafted, needed, err = r.Graft(d.forest, theirs)
 		return err
-	}, func() { d.adopt(grafted, slices.DeleteFunc(needed, d.lists)) })
+	}, func() { d.adopt(grafted, slices.DeleteFunc(needed, d.listsAllOf)) })
 }
 
-func (d *debt) adopt(grafted pack.Forest, unlisted []pack.ID) {
+func (k *Keeper) listsAllOf(p pack.Pack) bool {
+	var size host.Count
+	return k.h.Disk.Load(packKey(p.ID), &size) && uint64(size) >= p.Size
+}
+
+func (d *debt) adopt(grafted pack.Forest, unlisted []pack.Pack) {
 	if grafted == nil {
 		d.take(nil)
 		return

@@ -58,18 +58,6 @@ func (k *Keeper) lookDeeper(shard format.Shard) {
 	}
 }
 
-// seekStrays notes that the archive may hold what a chain is owed.
-func (k *Keeper) seekStrays(s *host.Replica, name format.Address) {
-	if key := owedKey(s, name); !s.Erased() && k.h.Disk.Get(key) != nil {
-		k.h.Disk.Save(key, new(host.Count(1)))
-	}
-}
-
-func (k *Keeper) seeksStrays(s *host.Replica, name format.Address) bool {
-	var seeks host.Count
-	return k.h.Disk.Load(owedKey(s, name), &seeks) && seeks != 0
-}
-
 // surveyFor plans a survey of a shard, and of the others that may come to need one.
 func (k *Keeper) surveyFor(asker format.Shard, deep bool) {
 	if k.survey != nil {

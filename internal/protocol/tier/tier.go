@@ -268,15 +268,35 @@ func (k *Keeper) setForest(s *host.Replica, name format.Address, f pack.Forest) 
 }
 
 func (k *Keeper) onSkip(s *host.Replica, name format.Address, from *wire.NodeID) {
+	owedBefore := k.h.Disk.Get(owedKey(s, name)) != nil
 	k.reckon(s, name)
 	if s.Kind() == wire.Bad {
-		k.seekStrays(s, name)
+		k.setCause(s, name, strayed)
+	} else if !owedBefore {
+		k.setCause(s, name, missed)
 	}
 	k.mendAt, k.mendWait = 0, 0
 	if from != nil && !k.h.Others(from.Operator) {
 		k.lenders[s.ID] = *from
 	}
 	k.refillSoon(name)
+}
+
+// The list of the chains that are owed says why each is, unless that is for a damaged pack.
+const (
+	strayed host.Count = 1 // the archive may hold it all the same
+	missed  host.Count = 2 // in an absence, with no loss of the disk
+)
+
+func (k *Keeper) setCause(s *host.Replica, name format.Address, cause host.Count) {
+	if key := owedKey(s, name); !s.Erased() && k.h.Disk.Get(key) != nil {
+		k.h.Disk.Save(key, &cause)
+	}
+}
+
+func (k *Keeper) cause(s *host.Replica, name format.Address) (cause host.Count) {
+	k.h.Disk.Load(owedKey(s, name), &cause)
+	return cause
 }
 
 // reckon keeps the list of the chains that are owed.

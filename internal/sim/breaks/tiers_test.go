@@ -32,7 +32,7 @@ var tiers = []breakage{
 	broken("a move copies history into the reserve", "TestAMoveWaitsForRoomForItsHistory", "the history stays owed",
 		edit{"protocol/tier/mend.go", "case d.lacksRoom():", "case false:"}),
 	broken("a new store passes over the old one's packs", "TestANewStoreTakesOverTheOldOnesPacks", "with no peer's help",
-		edit{"protocol/tier/mend.go", "k.strays[s.ID] != nil || k.seeksStrays(s, name)", "false"}),
+		edit{"protocol/tier/mend.go", "k.strays[s.ID] != nil || k.cause(s, name) == strayed", "false"}),
 	broken("a pass with no room drops nothing", "TestAPassThatFindsNoRoomDropsWhatIsArchived", "gives their room back",
 		edit{"protocol/tier/pass.go", "err != nil && !p.hurried()", "err != nil"}),
 	broken("history that does not fit frees no note", "TestANodeWithNoRoomForHistoryStillFreesTheNotesThatThatConsumed", "deleted the notes",
