@@ -15,13 +15,16 @@ import (
 const (
 	checkRoomEvery      = 500 * time.Millisecond // for one mailbox
 	roomChecksPerSecond = 16                     // for all
+	unheardChecks       = 16                     // that are not believed, unless one has found notes waiting
 )
 
 // block has the writer take a mailbox for full until a time, at the latest.
 func (w *Writer) block(mailbox Address, until time.Time) {
-	known := w.duties.blocked[mailbox].Equal(until)
+	if !until.After(w.duties.blocked[mailbox]) {
+		return
+	}
 	w.duties.blocked[mailbox] = until
-	if known || !w.isTeller() {
+	if !w.isTeller() || w.core.Now.Before(w.duties.lowDisksUntil) {
 		return
 	}
 	if w.duties.roomChecks == nil {
@@ -40,14 +43,17 @@ func (w *Writer) block(mailbox Address, until time.Time) {
 	}()
 }
 
-// awaitRoomIn reports whether notes have waited for a mailbox, and wait no more. An operator may not have heard of them yet.
+// awaitRoomIn reports whether no note waits for a mailbox any more. An operator may not have heard yet that any did.
 func (w *Writer) awaitRoomIn(ctx context.Context, mailbox Address, pace *rate.Limiter) bool {
-	for waited := false; pace.Wait(ctx) == nil; pause.For(ctx, checkRoomEvery) {
-		waits := w.client.mishapsOf(ctx, w.key.Address(), mailbox).heldBack
-		if waited && !waits {
+	for doubts := unheardChecks; pace.Wait(ctx) == nil; pause.For(ctx, checkRoomEvery) {
+		switch {
+		case w.client.mishapsOf(ctx, w.key.Address(), mailbox).heldBack:
+			doubts = 0
+		case doubts == 0:
 			return true
+		default:
+			doubts--
 		}
-		waited = waits
 	}
 	return false
 }

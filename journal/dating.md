@@ -30,3 +30,6 @@ The same goes for a slow stretch that outlasts all that it falls behind. They ar
 ## What is not fixed
 
 The search applies the rule to 8,192 transitions on each side of the place that it finds. A wrong stretch that is longer can still mislead it. Reading the whole chain would end that, at millions of transitions a day.
+
+A transition that is signed before midnight and commits after yesterday was exported is in neither statement, although every clock is right. A model testing the clients showed that with a line that hung.
+The chain is the same as after a timely commit, so no reader can tell. It would take the operators' time of the commit, or an export that fences the writer. An export by number has no such gap.
