@@ -6,7 +6,6 @@
 . "$CASES/steps.sh"
 expect "with three operators up, and no machine rebooted, a note is saved"
 unshare --mount true || broken "it needs namespaces"
-grep -q 'Helm chart.*needs nothing more' "$PROJECT/docs/operators.md" || right "the guide no longer says that the chart needs nothing more"
 must dev up --dir net --desks 1 --tellers 0 --shards 16 --set-up-only
 grep -q '^ *runtime =' "$PROJECT/deploy/charts/operator/templates/config.yaml" || sed -i "s/^runtime = .*/runtime = ''/" "$(config 0)"
 pod() { mkdir -p $1; unshare --mount sh -c 'mount --bind $1 /dev/shm && exec "$0" node run --config $2' "$NOTERELAY" $1 "$(config 0)" 2>>"$(home 0)/node.log" & }

@@ -1,9 +1,5 @@
 #!/usr/bin/env bash
-# Cause: yieldToOther (internal/cli/account/desk_presence.go) knows a place by its host name and the path of its state folder. A StatefulSet's pod has its own
-# name as its host name, on any machine and in any cluster or namespace, and deploy/charts/treasury/templates/desks.yaml gives every desk the folder /state.
-# So each install by deploying.md is "north-desk-fx-0" with one path. Kubernetes also restarts a container that exits with 5, which the systemd unit does not.
-# Trigger: the same install in a second cluster or namespace, as a standby or for a move. Each pod here has its own volume, and is restarted after 2 s.
-# CONTROL=1 gives the second release another name.
+# The same release in two clusters has one host name and one path for its state. Kubernetes restarts a container however it ends.
 . "$(dirname "$0")/../lib.sh"
 expect "the second pod yields with 5, and the running desk is never fenced"
 unshare --uts --mount true || broken "it needs namespaces"

@@ -1,8 +1,5 @@
 #!/usr/bin/env bash
-# Cause: deploy/alerts.yml tests only `up == 0`. The charts' PodMonitors discover pods, and Prometheus has no target, and so no `up`, for a pod that has no address.
-# That is any pod which no machine takes: after a drain or a lost machine, with its volume in a lost zone, or against the charts' own anti-affinity. No rule uses absent().
-# Trigger: the pods of a desk and of both hosts of the tellers are deleted, and their successors stay Pending. CONTROL=1 leaves the pods, and ends only their processes.
-# It needs a Prometheus that has kubernetes_sd_configs, as conda-forge's does. The scrape settings are those that a PodMonitor stands for, with 2 s for 15 s.
+# A pod with no address is no target, and so has no `up`. This needs a Prometheus that has kubernetes_sd_configs, as conda-forge's does.
 . "$(dirname "$0")/kube.bash"
 . "$(dirname "$0")/../lib.sh"
 expect "a page is raised for the desk, and one for the tellers, when they run nowhere"

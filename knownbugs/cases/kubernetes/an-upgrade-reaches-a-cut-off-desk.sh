@@ -1,8 +1,5 @@
 #!/usr/bin/env bash
-# Cause: deploy/charts/treasury/templates/desks.yaml leaves podManagementPolicy at OrderedReady, and its readiness probe is /healthz, which needs a majority.
-# Under that policy Kubernetes replaces no pod that is not ready ("Forced rollback" in its page on StatefulSets). There is no liveness probe, and a desk reads its files
-# only at its start. So the very upgrade that would mend a desk is never applied: a new network file, or the new image once the operators speak a new protocol. Helm exits with 0.
-# Trigger: the operators move to new ports, and the treasury then runs `helm upgrade` with the new network file. CONTROL=1 runs the upgrade before the move.
+# Under its default policy, Kubernetes replaces no pod that is not ready. The upgrade may be just what that desk needs.
 . "$(dirname "$0")/kube.bash"
 . "$(dirname "$0")/../lib.sh"
 . "$CASES/steps.sh"

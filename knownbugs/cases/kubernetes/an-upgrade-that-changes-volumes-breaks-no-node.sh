@@ -1,8 +1,5 @@
 #!/usr/bin/env bash
-# Cause: deploy/charts/operator/templates/nodes.yaml adds or drops a volumeClaimTemplate with `durableCounter.neverRestored` and `archive.bucket`.
-# Kubernetes lets nobody change those of a StatefulSet. Helm has by then written the ConfigMap, and does not take it back. So the running pods look well,
-# but each next pod gets the new node.toml with the old mounts and environment, and its node exits at every start.
-# Trigger: install by deploying.md, and later set one of the two values. CONTROL=1 changes `nodes.settings` instead.
+# Kubernetes lets nobody change a StatefulSet's volume claims, and Helm does not take back the ConfigMap of an upgrade that failed.
 . "$(dirname "$0")/kube.bash"
 . "$(dirname "$0")/../lib.sh"
 expect "after 'helm upgrade', passed or failed, a new pod's node starts with the settings, mounts and environment that Kubernetes holds"
