@@ -114,6 +114,9 @@ func (c *Conn) answer(id uint64, reply codec.Value, failure error) {
 			c.calls--
 		}
 	}
+	if page, is := reply.(*wire.Page); is && a.kind == retry.Await {
+		c.waitedOut = len(page.Runs) == 0
+	}
 	answer := Answer{Reply: reply}
 	if failure == nil {
 		a.served()
@@ -140,6 +143,7 @@ func (a *Attempt) served() {
 		return
 	}
 	p := a.conn.pool
+	p.answered++
 	a.gate().noteServed()
 	if a.kind == retry.Notes {
 		p.declinedAt = time.Time{}
@@ -147,6 +151,7 @@ func (a *Attempt) served() {
 	if a.left == 0 && (a.kind == retry.Notes || a.kind == retry.Chain) {
 		a.conn.owner.observe(p.since(a.Sent))
 		a.conn.owner.unable = time.Time{}
+		p.saved++
 		p.hedges = min(p.hedges+hedgeShare, maxHedges)
 	}
 }
@@ -244,13 +249,16 @@ func (a *Attempt) situation(age time.Duration) (retry.Situation, time.Duration) 
 	c, o, p := a.conn, a.conn.owner, a.conn.pool
 	age = min(age, p.since(c.receiving)) // its answer may be behind the one that is coming in
 	s := retry.Situation{
-		Kind: a.kind, Age: age, Timeout: p.Timeout, MayHedge: p.hedges >= 1,
+		Kind: a.kind, Age: age, Timeout: p.Timeout, MayHedge: p.hedges >= 1 && (!o.servesAVisit() || !tellsOfQueue(&o.grant)),
 		Patience: o.patience(), Busy: o.busy(classOf(a.kind)), Outdone: o.outdone(),
 		Unserved: min(age, p.since(a.gate().served)),
 	}
 	wait := o.pingAfter()
 	if a.kind.Held() > 0 {
 		wait, age = max(wait, soonestHeldPing, min(age/2, latestHeldPing)), min(age, p.since(c.heard))
+	}
+	if a.kind == retry.Await && c.answersAreLate() { // the end of each wait is then its sign of life
+		wait = max(wait, wire.AwaitFor+o.patience())
 	}
 	if age < wait {
 		return s, wait - age

@@ -58,8 +58,9 @@ type Conn struct {
 	receiving time.Time // when a part of a long reply last came
 	used      time.Time
 
-	early   bool // it is open, and its Welcome has yet to come
-	granted bool // the node has sent its first Grant
+	early     bool // it is open, and its Welcome has yet to come
+	granted   bool // the node has sent its first Grant
+	waitedOut bool // its last Await found no answer
 
 	open  map[uint64]*Attempt
 	calls int          // the open requests that count against wire.MaxOpen

@@ -38,7 +38,7 @@ func (c *Conn) takeGrant(grant *wire.Grant) {
 	for class := range o.gates {
 		o.gates[class].stir()
 	}
-	if grant.Delay() >= retry.Noticeable && len(c.open) > 0 && !o.outdone() {
+	if grant.Delay() >= retry.Noticeable && len(c.open) > 0 && !o.outdone() && !o.servesAVisit() {
 		o.compare()
 	}
 }

@@ -60,6 +60,9 @@ func (o *operator) patience() time.Duration {
 			patience = max(patience, 3*o.conn.roundTrip)
 		}
 	}
+	if o.servesAVisit() { // it has timed too little to know better than the operator
+		patience = max(patience, 2*(o.grant.Delay()+o.grant.Queued[notesClass].Duration()))
+	}
 	if p.Bulk {
 		patience = max(patience, bulkPatience)
 	}

@@ -32,7 +32,7 @@ func (p *Pool) pick(prefer int, avoid set, w *Waiter) *operator {
 		return nil
 	}
 	if p.nextTidy.IsZero() { // a client that makes one call needs no spare
-		p.nextTidy = p.Now.Add(p.jitter(firstTidy))
+		p.began, p.nextTidy = p.Now, p.Now.Add(p.jitter(firstTidy))
 	} else if p.Now.After(p.nextTidy) {
 		p.tidy()
 	}
@@ -121,6 +121,8 @@ func (o *operator) mayDial(backoffs time.Duration) bool {
 	case o.dialing != nil, !p.hasFreeSocket():
 		return false
 	case p.cutOffAt.After(p.lastDial): // that is no overload
+	case p.keepsItsPlace():
+		return false
 	case len(p.conns)+p.evicted > p.minority() && p.since(p.lastDial) < surplusDialEvery && p.quickest() != 0:
 		return false
 	case len(p.conns) >= p.mostSockets() && p.since(p.lastDial) < busyDialEvery && slices.ContainsFunc(p.operators, (*operator).upAndBusy):
@@ -151,7 +153,7 @@ func (p *Pool) replaceDeadLink() {
 
 // Tidy connects a client that is about to write.
 func (p *Pool) Tidy() {
-	p.writes = true
+	p.writes, p.stays = true, true
 	p.tidy()
 }
 
@@ -169,7 +171,7 @@ func (p *Pool) tidy() {
 		switch {
 		case c != nil && c.deadFor(deadTime):
 			c.Closed(errSilent)
-		case p.Bulk, p.closed:
+		case p.Bulk, p.closed, p.visiting():
 		case live == wanted:
 			if c != nil && len(c.open) == 0 && p.since(c.used) > surplusIdle {
 				c.Closed(errUnused)

@@ -7,6 +7,7 @@
 //	operator.go  what is known of one operator
 //	pick.go      which operator to use, and when to dial
 //	sockets.go   how many sockets a client holds, and which gives way
+//	visitor.go   the dials that a short-lived client does without
 //	attempt.go   one request at one operator, and what its fate teaches
 //	grant.go     what an operator says of its queues, and which operators to prefer
 //	gate.go      holding requests back, to keep within a grant
@@ -71,6 +72,7 @@ type Pool struct {
 	closed    bool
 	opened    bool // it has had a connection
 	writes    bool // it has sent a write, or is about to
+	visit
 
 	hedges   float64 // the budget
 	lastDial time.Time

@@ -6,8 +6,21 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-func TestTheWaitForAVerdictIsAdmittedWithItsOrder(t *testing.T) {
-	if got := PriceOf(&wire.Await{}); got.Class != PriceOf(&wire.Send{}).Class || got.Units != 0 {
-		t.Errorf("it is priced as %+v", got)
+// A wallet whose wait is refused may miss its answer, and then needs reads that an overloaded node hardly serves.
+func TestTheWaitForAVerdictIsAdmittedWhateverHoldsUpOrders(t *testing.T) {
+	for _, load := range []Load{{}, {Full: true}, {Backlog: 500 * ms}, {Collecting: true}} {
+		var q Queue[int]
+		for conn := range uint64(1000) {
+			q.Push(0, Job[int]{Price: PriceOf(&wire.Send{}), Conn: conn})
+		}
+		q.Push(0, Job[int]{Price: PriceOf(&wire.Await{}), Conn: 999, Value: 1})
+		first, _ := q.Take(0, load)
+		second, _ := q.Take(0, load)
+		if first.Value+second.Value != 1 {
+			t.Errorf("under %+v it waits behind the orders", load)
+		}
+	}
+	if units := PriceOf(&wire.Await{}).Units; units != 0 {
+		t.Errorf("it takes %d of a window", units)
 	}
 }

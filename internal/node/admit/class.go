@@ -15,6 +15,7 @@ type Class uint8
 const (
 	Transition Class = iota // consumes notes and pays
 	Drain                   // goes on reading a mailbox
+	Answer                  // waits for the answer to a note
 	Send
 	Claim
 	Read // a mailbox's first page, which is most often empty, and all other reads
@@ -35,6 +36,7 @@ type policy struct {
 var policies = [classes]policy{
 	Transition: {weight: 8, patience: time.Second, paced: true, keepsTurn: true},
 	Drain:      {weight: 8, patience: time.Second, reads: true},
+	Answer:     {weight: 8, patience: time.Second},
 	Send:       {weight: 8, patience: 200 * time.Millisecond, paced: true},
 	Claim:      {weight: 1, patience: 500 * time.Millisecond, paced: true, elastic: true},
 	Read:       {weight: 1, patience: 200 * time.Millisecond, paced: true, elastic: true, reads: true},
@@ -66,8 +68,8 @@ func PriceOf(body codec.Value) Price {
 		p.Class, p.Units = Send, len(m.Notes)
 		p.Cost = time.Duration(1+len(m.Notes)) * noteCost
 		p.Bytes += format.SizeOf(m.Notes)
-	case *wire.Await: // it comes with an order, and must not give way where that does not
-		p.Class, p.Cost, p.Units = Send, noteCost, 0
+	case *wire.Await: // it costs the peers nothing, and a refusal would cost more: its caller might miss the answer
+		p.Class, p.Cost, p.Units = Answer, noteCost, 0
 	case *wire.Submit:
 		p.Class = Transition
 		p.Cost += signatureCost + time.Duration(len(m.Transition.Outputs))*outputCost + time.Duration(len(m.Transition.Consumed))*consumedCost

@@ -1,0 +1,47 @@
+package pool
+
+import (
+	"slices"
+	"time"
+)
+
+// A visitor is a client that has come for a call or two, as a wallet does. Its handshake is most of what it costs a node.
+// In a surge thousands wait at once, and if waiting made each dearer, the backlog would keep itself going.
+// So a visitor dials for no spare, to compare no operators, and seldom to flee a queue. See journal/surge.md.
+const (
+	// A visit ends with any of these.
+	visitWrites = 4
+	visitCalls  = 16
+	visitTime   = 30 * time.Second
+
+	// visitDelay is the most that a visitor puts up with. Credit keeps the delay of an operator that is merely full far shorter.
+	visitDelay = 500 * time.Millisecond
+)
+
+// A visit is what tells a visitor from a client that stays.
+type visit struct {
+	began           time.Time // when it first needed an operator
+	saved, answered int       // writes, and requests of any kind but Await
+	stays           bool      // its user has said so, by connecting ahead of any call
+}
+
+func (p *Pool) visiting() bool {
+	return !p.stays && p.saved < visitWrites && p.answered < visitCalls && p.since(p.began) < visitTime
+}
+
+// servesAVisit reports whether the client is a visitor, and the operator's delay is not worth another handshake to it.
+func (o *operator) servesAVisit() bool { return o.pool.visiting() && o.grant.Delay() < visitDelay }
+
+// keepsItsPlace reports whether a visitor should go on waiting at a busy operator, where the others most likely have the same queue.
+// One alone may be slow, so it still has the time to try another.
+func (p *Pool) keepsItsPlace() bool {
+	queues := func(o *operator) bool {
+		return o.servesAVisit() && o.up() && !o.isUnable() && (o.busyWriting() || o.busy(readClass))
+	}
+	return p.since(p.lastDial) < min(busyDialEvery, p.Timeout/2) && slices.ContainsFunc(p.operators, queues)
+}
+
+// answersAreLate reports whether an Await is likely to last, as are those of a crowd of other wallets.
+func (c *Conn) answersAreLate() bool {
+	return c.waitedOut || c.owner.busyWriting() || c.owner.grant.Delay() >= ailing
+}
