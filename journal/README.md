@@ -105,6 +105,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [cheap-transitions](cheap-transitions.md): The cost of a transition
 - [transport](transport.md): WebSocket frames over TLS
 - [visits](visits.md): The roofline of a visit, and a cheaper opening
+- [surge](surge.md): Why a surge of ten seconds lasted a minute
 - [storage](storage.md): A log in front of Pebble
 - [segments](segments.md): The files in which notes wait
 - [gateways](gateways.md): A gateway against the same cores, and the roofline of a connection

@@ -21,3 +21,5 @@ That premise was too strong, as a model testing the fix showed: with frozen prox
 
 So dropped handshakes were not its cause. Each live node's one core was 90% busy over the whole run, and after the surge they saved about 2,100 notes a second against 1,600 offered. At that margin a backlog of 30,000 takes a minute.
 The count of dials includes those that the killed operator's machine refuses, which a waiting newcomer repeats and which cost no node anything. That they are most of the five is a guess. What the four "busy" replies to each visit cost is not measured.
+
+[A trace](../surge.md) later found the cause, and showed that guess to be wrong.
