@@ -22,7 +22,7 @@ import (
 const (
 	// prepareEvery is how far behind a standby's state may fall, and so how much a takeover must read.
 	prepareEvery = 250 * time.Millisecond
-	// checkEvery is how often the active host looks at its own chain, for its Status.
+	// checkEvery is how often the active host looks at its own chain, for its Status and to know that it runs.
 	checkEvery = time.Second
 )
 
@@ -143,6 +143,8 @@ func (h *Host) takeTurn(ctx context.Context, w *client.Writer, watch *standby.Wa
 	if err := h.standBy(ctx, w, watch); err != nil {
 		return err
 	}
+	// It looks during the claim too, or a slow takeover would pass for a freeze, after which a host does not back off.
+	defer repeat(ctx, checkEvery, func(ctx context.Context) { _, _ = h.look(ctx, watch) })() // Follow meets any error that lasts
 	if err := w.Claim(ctx); err != nil {
 		return err
 	}
@@ -151,7 +153,6 @@ func (h *Host) takeTurn(ctx context.Context, w *client.Writer, watch *standby.Wa
 	if h.OnActive != nil {
 		h.OnActive(w)
 	}
-	defer repeat(ctx, checkEvery, func(ctx context.Context) { _, _ = h.look(ctx, watch) })() // Follow meets any error that lasts
 	return w.Follow(ctx)
 }
 

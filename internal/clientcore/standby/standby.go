@@ -49,6 +49,9 @@ type Watch struct {
 
 	wrote *uint64 // the head as this host left it, until a look has been answered
 
+	heardAt time.Time // when a look was last answered, in this turn
+	wasAway bool      // none was for outageGrace
+
 	doublings int
 	troubleAt time.Time // of the last doubling, or stall that was too long for a healthy host
 }
@@ -72,6 +75,9 @@ func (w *Watch) Moved(head uint64) bool { return head > w.head }
 
 // Saw takes in a look, and reports whether to take over now.
 func (w *Watch) Saw(look Look) bool {
+	if !look.Failed {
+		w.hear(look.Ended)
+	}
 	if wrote := w.wrote; wrote != nil && !look.Failed {
 		w.wrote = nil
 		if look.Head == *wrote {
@@ -107,9 +113,22 @@ func (w *Watch) Saw(look Look) bool {
 
 // Lost says that this host was fenced, or could not take over. Operators that take no writes look just like a dead host,
 // and each host would take the chain from the other. So it waits twice as long next time.
+//
+// One that has been frozen or cut off was rightly replaced, and must be as quick to replace its successor.
 func (w *Watch) Lost(now time.Time) {
 	w.forgive(now)
-	w.stalled, w.doublings, w.troubleAt = time.Time{}, min(w.doublings+1, maxDoublings), now
+	w.hear(now)
+	if !w.wasAway {
+		w.doublings, w.troubleAt = min(w.doublings+1, maxDoublings), now
+	}
+	w.stalled, w.heardAt, w.wasAway = time.Time{}, time.Time{}, false
+}
+
+func (w *Watch) hear(now time.Time) {
+	if !w.heardAt.IsZero() && now.Sub(w.heardAt) >= outageGrace {
+		w.wasAway = true
+	}
+	w.heardAt = now
 }
 
 func (w *Watch) forgive(now time.Time) {

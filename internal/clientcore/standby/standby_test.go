@@ -51,6 +51,10 @@ func (s *site) run(span time.Duration) {
 }
 
 func (s *site) step(h *host) {
+	if !h.dead && h.believes && s.now.Sub(h.began) >= time.Second+s.lookTime { // the active host looks too
+		h.Saw(Look{Began: h.began.Add(time.Second), Ended: s.now, Failed: s.noReads, Head: s.head, Waiting: !s.idle})
+		h.began = s.now
+	}
 	switch {
 	case h.dead:
 	case !h.believes:
@@ -96,6 +100,21 @@ func TestEachDeadHostIsReplacedWithinTwoSeconds(t *testing.T) {
 				t.Errorf("the head stood still for %v", still)
 			}
 			s.run(time.Minute)
+		}
+	})
+}
+
+func TestAHostThatWasFrozenReplacesItsSuccessorWithinTwoSeconds(t *testing.T) {
+	forSeeds(t, func(s *site) {
+		for range 8 {
+			frozen := s.claimant
+			frozen.dead = true
+			if still := s.untilCommit(); still > 2*time.Second {
+				t.Errorf("the head stood still for %v", still)
+			}
+			s.run(2 * time.Second)
+			frozen.dead = false
+			s.run(5 * time.Second)
 		}
 	})
 }
