@@ -2,8 +2,11 @@ package main
 
 import (
 	"flag"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -31,6 +34,16 @@ func TestThePromisesHoldThroughGateways(t *testing.T) {
 	checkLocally(t, localOptions{nodes: 1, gateways: 1, only: []string{"kill", "pause", "replace an operator", "lose gateways", "pause gateways"}})
 }
 
+// logWarnings shows each node's latest, and its last line, since its folder goes with the test.
+func logWarnings(t *testing.T, dir string) {
+	for _, path := range must(filepath.Glob(filepath.Join(dir, "net/operators/*/node-*/node.log"))) {
+		lines := slices.Collect(strings.Lines(string(must(os.ReadFile(path)))))
+		last := lines[len(lines)-1]
+		lines = slices.DeleteFunc(lines, func(line string) bool { return strings.Contains(line, `"INFO"`) })
+		t.Logf("%s:\n%s%s", strings.TrimPrefix(path, dir), strings.Join(lines[max(len(lines)-3, 0):], ""), last)
+	}
+}
+
 func checkLocally(t *testing.T, o localOptions) {
 	if testing.Short() {
 		t.Skip("runs a network for about two minutes")
@@ -45,6 +58,7 @@ func checkLocally(t *testing.T, o localOptions) {
 	r, err := local(t.Context(), dir, o)
 	if err != nil {
 		t.Error(err)
+		logWarnings(t, dir)
 	}
 	if r == nil {
 		return
