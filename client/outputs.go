@@ -36,6 +36,9 @@ func (d *draft) pay(batch []Outgoing) (money.Verdict, error) {
 		if d.account.HasLeft(out.To) { // which gets no message either
 			return refused, inBatch(i, len(batch), slip.PayeeLeft)
 		}
+		if d.account == nil && out.Amount > 0 && d.facts.TrustsAsTeller(out.To) { // which sends it back only while it has room for strangers
+			return refused, slip.PayeeIsTeller
+		}
 		payments[i] = money.Payment{To: out.To, Ref: out.Ref, Asset: out.Asset, Amount: out.Amount, Memo: out.Memo, Refunds: out.refunds()}
 	}
 	if err := d.oweCarried(batch[0]); err != nil {

@@ -157,7 +157,7 @@ func (c *Client) tellersFor(ctx context.Context, key Key, leg *Leg) ([]Address, 
 
 // question returns what a recall of a payment would come to.
 func (c *Client) question(ctx context.Context, key Key, tellers []Address, leg *Leg) (Reason, error) {
-	q := &slip.Question{Recall: slip.Recall{Payer: key.Address(), Payee: leg.To, Ref: leg.Ref}, Asked: keyed.NewSource(Hash{}, time.Now()).Ref}
+	q := &slip.Question{Recall: slip.Recall{Payer: key.Address(), Payee: leg.To, Ref: leg.Ref}, Asked: keyed.NewSource(Hash{}, cmp.Or(leg.paidAt, time.Now())).Ref}
 	reply := c.ask(ctx, &request{
 		key: key, teller: slip.WalletOf(leg.To).Home(tellers), kind: KindQuestion, ref: q.Asked,
 		slip: func() slip.Slip { return q }, isDone: func(n *Incoming) bool { return n.Kind == KindDenial },

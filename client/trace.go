@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -27,7 +28,8 @@ type Leg struct {
 	later    uint16 // these are as in a place
 	treasury Hash
 	unlisted bool
-	viaDesk  bool // an earlier release paid it to a trusted desk, whose word shows that it came back
+	paidAt   time.Time // by the clock of the teller that paid an order, once Trace has its verdict
+	viaDesk  bool      // an earlier release paid it to a trusted desk, whose word shows that it came back
 }
 
 // Leg returns the one leg of a note that goes straight to its recipient.

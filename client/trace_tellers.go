@@ -26,6 +26,9 @@ func (c *Client) trailOf(ctx context.Context, key Key, source keyed.Source) (t t
 		switch {
 		case m.Treasury != source.Treasury, m.Ref != source.Ref:
 		case m.Kind == MovementPaid, m.Kind == MovementRefused:
+			if t.verdict != nil && t.verdict.Time.Before(m.Time) { // a repeat tells of it again
+				m.Time = t.verdict.Time
+			}
 			t.verdict = &m
 		case m.Kind == MovementRefunded && !slices.ContainsFunc(t.refunds, func(known Movement) bool { return known.Entry == m.Entry }):
 			t.refunds = append(t.refunds, m)
@@ -95,7 +98,7 @@ func (c *Client) traceOrder(ctx context.Context, key Key, leg *Leg) error {
 	if payee, err := c.standing(ctx, leg.To, true); err != nil || payee.Account == leg.treasury {
 		return err
 	}
-	leg.Via = c.homeOf(leg.treasury, leg.To)
+	leg.Via, leg.paidAt = c.homeOf(leg.treasury, leg.To), t.verdict.Time
 	return c.traceCredit(ctx, key, c.net.Tellers[leg.treasury], leg)
 }
 

@@ -7,6 +7,7 @@ would have to keep every note for ever. So with bounded disks there is no fix. T
 
 **A stranger's payment to a teller.** A teller holds 4,096 answers that cannot leave yet, and drops more. Keys are free, and a stranger can keep its own mailbox full. So the teller must
 drop answers, hold any number, or leave such payments in its mailbox until that is full and shuts out orders. Holding them in a chain of their own only moves the bound.
+What can be done is not to make that payment: a lone key now refuses to pay a teller that its network file lists, as a desk does (`TestALoneKeyPaysNoTellerThatItKnows`).
 
 **A direct note to a leaver, under a very slow clock.** It takes a desk that reaches fewer than three operators itself, which then [waits 6 s](bugs/direct-note-in-the-moment-of-closing.md) in place of asking a majority.
 Without that way the loss is gone, but such a desk can never leave, which was a bug before. A fix with neither fault is possible: a barrier for which a peer counts only once it knows of the leaving.

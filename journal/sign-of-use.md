@@ -18,5 +18,4 @@ only rises lets one fast clock delay every recall. So the period goes by two par
 A payer that lies gains only while the teller's clock is wrong too. The operators give no time that could settle that.
 
 **Strangers' questions.** "Claimed" for any open account told anybody that an address had been paid. One answer for all that has no record would call a payment
-that is still on its way arrived. So a wallet's payment to an open account now leaves a record, and the answer without one depends only on the `Ref`'s time.
-A host of 31ef0d4c that takes over after a newer one records nothing, and `fate` then calls such payments between wallets `waiting`.
+that is still on its way arrived. So a wallet's payment to an open account now leaves a record, and the answer without one depends only on [the payment's time](bugs/old-payment-waits-for-ever.md).

@@ -1,75 +1,88 @@
 package money
 
 import (
-	"math"
+	"slices"
 
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/slip"
 )
 
-// Whether a credit is unclaimed, and what its payer is told of that.
+// Whether a credit is unclaimed, and from when its payer can take it back.
 
 // recordCredit follows the credit of a transfer that a member has sent.
 func (d *Draft) recordCredit(by format.Address, t *slip.Transfer) {
 	open, byWallet := d.account(slip.WalletOf(t.Payee)).Holder != nil, t.Payer != by
-	if byWallet || len(d.before) == 0 {
-		d.beginRecording()
-	}
 	if open && !byWallet {
 		return
 	}
-	key, _ := creditKeys(&slip.Recall{Payer: t.Payer, Payee: t.Payee, Ref: t.Ref})
+	r := &slip.Recall{Payer: t.Payer, Payee: t.Payee, Ref: t.Ref}
+	key, _ := creditKeys(r)
 	if open {
 		d.set(key, []byte{1}) // which shows that its payer is no stranger
 		return
 	}
 	// The period begins by the latest of the clocks, so that one which is behind shortens nothing.
-	began := max(d.facts.Now, d.noteTime)
-	if byWallet { // whose own teller may share this one's clock
-		began = max(began, t.Ref.Time())
+	times := clocks{d.facts.Now, d.noteTime}
+	if byWallet && t.Ref.Time() != slip.Undated { // whose own teller may share this one's clock
+		times = append(times, t.Ref.Time())
 	}
-	d.put(key, &unclaimed{by, t.Asset, t.Amount, began + slip.Time(d.facts.Account.Tellers.ClaimPeriod().Milliseconds())})
+	d.put(key, &unclaimed{by, t.Asset, t.Amount, slices.Max(times) + d.claimPeriod()})
+	if slices.Max(times)-slices.Min(times) > maxSkewMs {
+		d.put(clocksKey(r), &times)
+	}
+}
+
+// clocks has the time of a credit by each party's clock. It is kept if they disagree.
+type clocks []slip.Time
+
+func (l *clocks) Code(c *codec.Coder) {
+	codec.Each(c, (*[]slip.Time)(l), 3, func(c *codec.Coder, t *slip.Time) { codec.Uint(c, t) })
+}
+
+func clocksKey(r *slip.Recall) string {
+	credit, _ := creditKeys(r)
+	return credit + "\x03"
+}
+
+func (d *Draft) claimPeriod() slip.Time {
+	return slip.Time(d.facts.Account.Tellers.ClaimPeriod().Milliseconds())
+}
+
+// isYetToCome reports a time that both this teller's clock and the note's are far from. If it is a payment's, a fast clock gave it.
+func (d *Draft) isYetToCome(t slip.Time) bool { return t > max(d.noteTime, d.facts.Now)+maxSkewMs }
+
+// endOfPeriod leaves out the clocks that have turned out to be fast.
+func (d *Draft) endOfPeriod(r *slip.Recall, credit unclaimed) slip.Time {
+	if !d.isYetToCome(credit.until - d.claimPeriod()) {
+		return credit.until
+	}
+	times, _ := load[clocks](d, clocksKey(r))
+	times = slices.DeleteFunc(times, d.isYetToCome)
+	if len(times) == 0 {
+		return credit.until
+	}
+	return slices.Max(times) + d.claimPeriod()
 }
 
 // barToRecall returns why the payer of a credit to an account that is not open cannot have it back now.
 // The period must have passed by the asker's clock too, so that one which is ahead shortens nothing.
-func (d *Draft) barToRecall(payee format.Address, credit unclaimed) slip.Reason {
+func (d *Draft) barToRecall(r *slip.Recall, credit unclaimed) slip.Reason {
 	switch {
-	case d.ask(Need{Question: UsedAsWallet, Desk: payee}).Yes:
+	case d.isFromBeforeTellers(r, credit), d.ask(Need{Question: UsedAsWallet, Desk: r.Payee}).Yes:
 		return slip.Claimed
-	case min(d.facts.Now, d.noteTime) < credit.until:
+	case min(d.facts.Now, d.noteTime) < d.endOfPeriod(r, credit):
 		return slip.TooSoon
 	}
 	return slip.None
 }
 
-// recordingKey holds the time from which a teller has recorded every credit that a wallet paid.
-const recordingKey = "G"
-
-// recordingSince is 0 for a teller that has never held money.
-func (d *Draft) recordingSince(otherwise slip.Time) slip.Time {
-	if since, found := load[ledger.Sum](d, recordingKey); found || len(d.before) == 0 {
-		return slip.Time(since.Lo)
+// isFromBeforeTellers reports a payee that was paid as a wallet then: its money was swept, or a desk has passed this payment on.
+// Those releases left no sign of use, so it counts as used, unless it has become a desk.
+func (d *Draft) isFromBeforeTellers(r *slip.Recall, credit unclaimed) bool {
+	passedOn := credit.by != r.Payer && !d.facts.Account.IsTeller(credit.by)
+	if !passedOn && len(d.account(slip.WalletOf(r.Payee)).Swept) == 0 {
+		return false
 	}
-	return otherwise
-}
-
-func (d *Draft) beginRecording() {
-	if d.get(recordingKey) == nil {
-		d.put(recordingKey, &ledger.Sum{Lo: uint64(d.recordingSince(d.facts.Now))})
-	}
-}
-
-// unrecorded is the answer about a payment that has no record. Only a member learns anything of the payee's account from it.
-// An earlier release recorded no claimed credit, so any other key is told that one of that time is claimed.
-func (d *Draft) unrecorded(r *slip.Recall, a *account) slip.Reason {
-	claimed := a.Funded && a.Holder != nil
-	if !d.facts.inRoster(r.Payer) {
-		claimed = r.Ref.Time() < d.recordingSince(math.MaxUint64)
-	}
-	if claimed {
-		return slip.Claimed
-	}
-	return slip.NoSuchCredit
+	return d.ask(Need{Question: Heirs, Desk: r.Payee}).Treasury == format.Hash{}
 }

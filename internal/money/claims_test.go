@@ -56,15 +56,15 @@ func TestOnlyItsPayerLearnsAnythingOfAnAccount(t *testing.T) {
 		c.book(t, Credited, wages(wallet, "USD", 5))
 	}
 	c.book(t, Read, &Note{From: bob, Slip: new(slip.Inquiry)})
-	delete(c.records, recordingKey) // as an earlier release left it
 	c.Now = 100
+	c.endTransition(t, 5) // the first since an earlier release
 	gift := purchase(alice, 150, bob, "USD", 1)
 	gift.Slip.(*slip.Order).Deadline = day
 	c.book(t, Paid, gift)
 
 	expect := func(payer, payee format.Address, at int, want slip.Reason) {
 		t.Helper()
-		question := &slip.Question{Recall: slip.Recall{Payer: payer, Payee: payee, Ref: refAt(at)}}
+		question := &slip.Question{Recall: slip.Recall{Payer: payer, Payee: payee, Ref: refAt(at)}, Asked: refAt(200)}
 		answer := only[*slip.Denial](t, c.book(t, Read, &Note{From: payer, Slip: question}))
 		advice := only[*slip.Advice](t, c.book(t, Read, &Note{From: payer, Slip: &question.Recall}))
 		if answer.Reason != want || advice.Reason != want {

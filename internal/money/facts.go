@@ -93,6 +93,16 @@ func (f *Facts) withinHorizon(key string) bool { return f.Horizon > 0 && IsVerdi
 
 func (f *Facts) isTeller() bool { return f.Account.IsTeller(f.Self) }
 
+// TrustsAsTeller reports a teller of one of the Trusted treasuries.
+func (f *Facts) TrustsAsTeller(a format.Address) bool {
+	for _, tellers := range f.Trusted {
+		if slices.Contains(tellers, a) {
+			return true
+		}
+	}
+	return false
+}
+
 func (f *Facts) inRoster(a format.Address) bool { return f.Account != nil && f.Account.Index(a) >= 0 }
 
 // isColleague reports the stamp of a member of this key's treasury. Operators vouch for that.

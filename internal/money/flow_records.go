@@ -59,6 +59,9 @@ func (d *Draft) RecordFlows(number, foldEvery uint64) {
 	if d.facts.Account == nil {
 		return
 	}
+	if d.facts.isTeller() {
+		d.goOnRecording(number)
+	}
 	state, begun := load[flowState](d, FlowTable)
 	if begun {
 		d.flowOfTheRest(d.before)

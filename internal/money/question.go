@@ -11,13 +11,13 @@ func (d *Draft) question(note *Note, q *slip.Question) Verdict {
 	if q.Payer != note.From || !d.facts.keeps(slip.WalletOf(q.Payee)) {
 		return because(Read, slip.Misrouted)
 	}
-	credit, reason := d.creditOf(&q.Recall)
+	credit, reason := d.askedCredit(q)
 	if to, _, _ := d.route(q.Payee); reason == slip.NoSuchCredit && to != d.facts.Self { // it is paid straight
 		reason = slip.Claimed
 	}
 	switch {
 	case reason == slip.None:
-		reason = cmp.Or(d.barToRecall(q.Payee, credit), slip.Unclaimed)
+		reason = cmp.Or(d.barToRecall(&q.Recall, credit), slip.Unclaimed)
 	case reason != slip.Claimed && reason != slip.NoSuchCredit, d.facts.inRoster(note.From):
 	case !d.paceStranger(): // nothing here shows that it ever paid
 		return because(Read, slip.Paced)

@@ -112,18 +112,19 @@ func (d *Draft) undoCredit(note *Note, r *slip.Recall, asker *format.Address) Ve
 	}
 	a := d.account(slip.WalletOf(r.Payee))
 	_, undoneKey := creditKeys(r)
+	by := credit.by
 	if home := d.facts.homeOf(r.Payer); asker != nil && *asker == home && credit.by != r.Payer {
-		credit.by = home // a desk may have passed it on for the wallet, whose money is now there
+		by = home // a desk may have passed it on for the wallet, whose money is now there
 	}
 	back := &slip.Return{
-		Treasury: d.facts.Treasury, By: credit.by, Why: slip.Why{Reason: slip.PayeeIsDesk},
+		Treasury: d.facts.Treasury, By: by, Why: slip.Why{Reason: slip.PayeeIsDesk},
 		Payment: slip.Payment{Payer: r.Payer, Payee: r.Payee, Ref: r.Ref, Asset: credit.asset, Amount: credit.amount},
 	}
 	switch {
-	case asker != nil && *asker != credit.by:
+	case asker != nil && *asker != by:
 		return because(Read, slip.NoSuchCredit)
-	case asker != nil && d.barToRecall(r.Payee, credit) != slip.None:
-		return because(Read, d.barToRecall(r.Payee, credit))
+	case asker != nil && d.barToRecall(r, credit) != slip.None:
+		return because(Read, d.barToRecall(r, credit))
 	case credit.amount == 0 || !d.debitAccount(a, credit.asset, amountOf(&back.Payment)):
 		return because(Read, slip.NoSuchCredit) // only a thief's record says so
 	case asker != nil:

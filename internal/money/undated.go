@@ -19,7 +19,7 @@ func payersPeriodKey(r *slip.Recall) string {
 // recordPayersClock follows the payment of an order.
 func (d *Draft) recordPayersClock(from format.Address, o *slip.Order) {
 	if o.Ref.Time() == slip.Undated && d.noteTime > d.facts.Now+farBehind && d.facts.homeOf(o.Payee) != d.facts.Self {
-		until := d.noteTime + slip.Time(d.facts.Account.Tellers.ClaimPeriod().Milliseconds())
+		until := d.noteTime + d.claimPeriod()
 		d.put(payersPeriodKey(&slip.Recall{Payer: from, Payee: o.Payee, Ref: o.Ref}), &ledger.Sum{Lo: uint64(until)})
 	}
 }
@@ -29,5 +29,5 @@ func (d *Draft) isTooSoonByPayersClock(r *slip.Recall) bool {
 		return false
 	}
 	until, _ := load[ledger.Sum](d, payersPeriodKey(r))
-	return d.noteTime < slip.Time(until.Lo)
+	return d.noteTime < slip.Time(until.Lo) && !d.isYetToCome(slip.Time(until.Lo)-d.claimPeriod())
 }

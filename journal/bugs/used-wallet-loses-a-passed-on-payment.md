@@ -11,4 +11,4 @@ Counting the payee's own chain as a use would be better, but a teller may not re
 
 **Cost.** A passed-on payment to a lost key cannot be recalled.
 
-**Still open.** A payment made after the upgrade can be recalled from such a wallet, as under `31ef0d4c`. The teller's rule is unchanged, so it still grants the recall of a passed-on payment to a program that builds the `Ref` itself.
+[The teller now refuses it too](wallet-from-before-tellers-loses-a-payment.md).

@@ -1,4 +1,5 @@
 // Makes one transition: it has the rules book each note and payment, keeps within a transition's limits, and signs.
+import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { encode, maxU64 } from "./codec.js";
 import { HeldReturn, heldTable, slipFor } from "./earlier/notes.js";
@@ -20,7 +21,7 @@ import { CameBack, Edits, Policy, records, type Register } from "./register.js";
 import { Unanswered } from "./request.js";
 import type { Origin } from "./route.js";
 import { Books, factsOf, Output, type Facts, type Verdict } from "./slips/book.js";
-import { reasonText } from "./slips/reasons.js";
+import { reasons, reasonText } from "./slips/reasons.js";
 import { sealSlip } from "./slips/sealing.js";
 import { noteIDOf, payoutKeyOf, refOf } from "./slips/source.js";
 import { draftSnapshot } from "./snapshot.js";
@@ -228,6 +229,8 @@ export class Draft {
 
   /** Books the draft's one payment, from the key's own balance. */
   pay({ to, asset, amount, memo }: Order, payout: Omit<Payout, "note">, id = ""): void {
+    const isTeller = [...this.#facts.trusted.values()].flat().some((teller) => equalBytes(teller, to));
+    check(amount === 0n || !isTeller, "bad_payment", reasonText(reasons.payeeIsTeller));
     const held = this.#books.balances.get(asset) ?? 0n;
     const { outcome } = this.#books.pay({ payee: to, ref: refOf(this.terms.network, this.terms.key, payout.key), asset, amount }, memo);
     const hasAccount = this.#edits.keys("W").length + duesIn(this.#edits).length > 0;

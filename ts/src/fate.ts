@@ -114,12 +114,13 @@ export class Tracer {
     if (back) return { state, reason: wordsOf({ reason: back.reason ?? reasons.none, words: back.memo ?? new Uint8Array() }) };
     const payee = parseAddress(to);
     const teller = network.homeOf(payee, hexToBytes(treasury));
-    if (!teller || !entries.some(({ kind }) => kind === "paid")) return { state: "unknown" };
+    const paid = entries.find(({ kind }) => kind === "paid");
+    if (!teller || !paid) return { state: "unknown" };
 
     if (bytesToHex((await standingsAt(this.pool)(payee)).account) === treasury) return { state: "arrived" }; // a desk has no account
     const arrival = `arrived/${treasury}/${ref}`; // only a return undoes that, and the statement has those
     if (await this.store.get(arrival)) return { state: "arrived" };
-    const reason = await this.tellers.question(teller, payee, hexToBytes(ref));
+    const reason = await this.tellers.question(teller, payee, hexToBytes(ref), paid.time);
     if (undone.includes(reason)) return { state: "returned", reason: reasonText(reason) };
     if (reason === reasons.tooSoon || reason === reasons.unclaimed) return { state: "unclaimed", recallable: reason === reasons.unclaimed };
     if (reason !== reasons.claimed) return { state: "waiting" };

@@ -89,9 +89,12 @@ export class Tellers {
     throw new TellerSilent();
   }
 
-  /** Returns the reason that a recall of this wallet's payment would come to at the payee's home. It changes nothing. */
-  async question(teller: Uint8Array, payee: Uint8Array, ref: Uint8Array): Promise<number> {
-    const asked = newRef();
+  /**
+   * Returns the reason that a recall of this wallet's payment would come to at the payee's home. It changes nothing.
+   * `paidAt` is the time of the payment's verdict.
+   */
+  async question(teller: Uint8Array, payee: Uint8Array, ref: Uint8Array, paidAt?: number): Promise<number> {
+    const asked = newRef(paidAt);
     const question = { type: "question", payer: this.pool.login.key.address, payee, ref, asked } as const;
     const isAnswer = (slip: Slip) => slip.type === "denial" && equalBytes(slip.ref, asked);
     const { slip } = await this.ask({ teller, slip: question, ref: asked, isAnswer });

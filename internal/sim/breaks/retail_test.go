@@ -7,7 +7,7 @@ func inRetail(name, symptom, file, old, replacement string) breakage {
 
 var retailRules = []breakage{
 	inRetail("a second payment of a request is credited", "rewritten", "sales.go", "if d.get(key) != nil {", "if false {"),
-	inRetail("a sale leaves no record", "a request paid twice", "sales.go", "if why.Reason == slip.None {", "if false {"),
+	inRetail("a sale leaves no record", "wrong sale", "sales.go", "if why.Reason == slip.None {", "if false {"),
 	inRetail("a shop does not search its archive", "rewritten", "draft.go", "value == nil && d.facts.Unread", "value == nil && d.facts.isTeller() && d.facts.Unread"),
 	inRetail("a refund ignores the earlier ones", "false refund", "sales.go", "p.Amount > sale.Amount-sale.Refunded", "p.Amount > sale.Amount"),
 	inRetail("a refund's total forgets the earlier ones", "wrong sale", "sales.go", "sale.Refunded + p.Amount", "p.Amount"),
@@ -21,5 +21,5 @@ var retailRules = []breakage{
 	inRetail("anybody can set controls", "controls broken", "controls.go", "!hmac.Equal(c.Tag[:], tag[:])", "len(tag) == 0"),
 	inRetail("a late control undoes a newer one", "controls broken", "controls.go", "c.Version == now.Version+1", "c.Version > 0"),
 	inRetail("a thaw beats its rival, a freeze", "controls broken", "controls.go", "c.Freezes() && !now.Frozen", "false"),
-	inRetail("a desk's day is not recorded", "controls broken", "controls.go", "d.put(spendingKey, &spent)", ""),
+	atALimit("a desk's day is not recorded", "TestASlowClockBeginsNoDayAgain", "want refused", "controls.go", "d.put(spendingKey, &spent)", ""),
 }

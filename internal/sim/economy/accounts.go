@@ -196,7 +196,7 @@ func (j judge) question(q *slip.Question) {
 		allowed = []slip.Reason{slip.NoSuchCredit, slip.Claimed}
 	case c.undone:
 		allowed = []slip.Reason{slip.Recalled, slip.PayeeIsDesk}
-	case a.open, a.givenUp, a.holder.usedAsWallet():
+	case a.open, a.givenUp, a.hasClaimed(c):
 		allowed = []slip.Reason{slip.Claimed}
 	case !j.isDue(c):
 		allowed = []slip.Reason{slip.TooSoon}
@@ -208,6 +208,12 @@ func (j judge) question(q *slip.Question) {
 		}
 	}
 	fail("false answer", "%v does not tell %v one of %q", j.p, from, allowed)
+}
+
+// hasClaimed reports a wallet that is in use, or may have been under the earlier release.
+func (a *account) hasClaimed(c *credit) bool {
+	passedOn := c.by.address != c.Payer && !c.by.isTeller()
+	return a.holder.usedAsWallet() || a.holder.treasury == nil && (passedOn || len(a.swept) > 0)
 }
 
 func (j judge) isDue(c *credit) bool {
@@ -350,13 +356,14 @@ func (j judge) recall(r *slip.Recall) {
 		asker = j.p
 	}
 	turnedDown := from == a.holder && j.arrival.stamp != nil || j.arrival.note.Stamp.IsBounce()
+	claimed := c != nil && a.hasClaimed(c)
 	if !turnedDown && c != nil && c.Payer != c.by.address && asker.keeps(c.Payer) && j.isColleague(asker) { // a wallet's home asks in place of the desk that passed it on
 		passedOnBy := c.by
 		defer func() { c.by = passedOnBy }()
 		c.by = asker
 	}
 	entitled := c != nil && (j.arrival.stamp != nil || r.Payer == from.address) && c.by == asker
-	allowed := c != nil && !c.undone && !a.open && (turnedDown || j.isDue(c) && entitled && !a.holder.usedAsWallet())
+	allowed := c != nil && !c.undone && !a.open && (turnedDown || j.isDue(c) && entitled && !claimed)
 	if turnedDown && c != nil && !c.undone && a.holder.treasury != nil && !j.isColleague(a.holder) { // it can give no order
 		allowed = len(a.verdicts) == 0 && !a.givenUp
 	}

@@ -186,6 +186,17 @@ func (e *economy) inquire(wallet *party, t *treasury) {
 	}
 }
 
+// askAfterRecalls has the payer of each credit that was undone ask about it, which few do by chance.
+func (e *economy) askAfterRecalls() {
+	for _, p := range e.payments {
+		name, home := slip.Recall{Payer: p.payer.address, Payee: p.payee.address, Ref: p.ref}, e.homeOf(p.treasury, p.payee.address)
+		if c := e.oracle.account(home, name.Payee).credits[name]; c != nil && c.undone {
+			e.post(&letter{from: p.payer, to: home, slip: &slip.Question{Recall: name, Asked: e.newRef(p.payer)}})
+		}
+	}
+	e.quiesce()
+}
+
 // recall has a payer take a payment back, or ask what that would come to.
 func (e *economy) recall() {
 	if len(e.payments) == 0 {

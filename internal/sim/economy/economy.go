@@ -168,6 +168,7 @@ func Run(config Config) (counts map[string]int, err error) {
 	e.tendClose() // which ends any close that waits
 	e.tendClose()
 	e.cashOut()
+	e.askAfterRecalls()
 	e.tendClose()
 	return e.counts, nil
 }
