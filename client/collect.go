@@ -155,12 +155,15 @@ func (w *wallet) look(ctx context.Context, limit int, atLeast uint64) (g glance,
 // survey is look, and then an inquiry at each teller that can tell more. It calls no wallet empty whose money the network file cannot see.
 func (w *wallet) survey(ctx context.Context, limit int, atLeast uint64) (State, glance, error) {
 	state, g, err := w.lookAndInquire(ctx, limit, atLeast)
-	if err != nil || len(g.silent) > 0 || !isNothing(state.Balances) || w.copy().desk {
-		return state, g, err
-	}
-	if c := w.client; c.mayMissAccounts(true) {
+	switch c := w.client; {
+	case err != nil, len(g.silent) > 0, w.copy().desk:
+	case !isNothing(state.Balances):
+		if w.hearsStrangers.Load() && !g.partial {
+			state.Unlisted, err = c.hasSignOfAccount(ctx, w.key, c.isUnlisted)
+		}
+	case c.mayMissAccounts(true):
 		state.Unlisted, err = c.checkAccountsListed(ctx, w.key)
-	} else if len(state.Dues) == 0 {
+	case len(state.Dues) == 0:
 		state.Unlisted, err = w.hasUnlistedAccount(ctx)
 	}
 	return state, g, err
@@ -195,7 +198,9 @@ func (w *wallet) lookAndInquire(ctx context.Context, limit int, atLeast uint64) 
 	w.doubt(silent, known.recovered)
 	p = w.copy()
 	state, err = p.state(ctx, w.client, w.key)
-	state.MayBeOld = len(g.silent) > 0 && (g.mayLackAdvices() || slices.ContainsFunc(state.Accounts, func(h Holding) bool { return h.stale }))
+	state.MayBeOld = slices.ContainsFunc(g.silent, func(treasury Hash) bool {
+		return g.mayLackAdvices() || !slices.ContainsFunc(state.Accounts, func(h Holding) bool { return h.Treasury == treasury && !h.stale })
+	})
 	return state, g, err
 }
 
@@ -292,6 +297,7 @@ type Collected struct {
 
 // Collect reads a wallet's advices, and opens its accounts, which makes their credits final. Money can be spent without it.
 // It makes a transition only once ClearAt advices wait, and then consumes only those. Receive consumes every note at once.
+// With a state folder it counts and consumes only advices that an earlier call has returned.
 // A fenced writer goes on collecting, and leaves that to its successor. If none runs, open the writer again.
 func (w *Writer) Collect(ctx context.Context) (Collected, error) {
 	w.wallet.reading.Lock()
@@ -300,14 +306,19 @@ func (w *Writer) Collect(ctx context.Context) (Collected, error) {
 	if err != nil {
 		return Collected{}, err
 	}
-	fresh := g.fresh
+	w.wallet.showUse(ctx)
+	fresh, remembers := g.fresh, w.options.State != ""
+	if remembers { // the next call can clear these, so none need be consumed before the application has it
+		w.clear(ctx, g.whole)
+	}
 	w.wallet.with(func(p *purse) {
 		for i := range fresh {
 			p.see(&fresh[i])
 		}
 	})
-	w.wallet.showUse(ctx)
-	w.clear(ctx, g.whole)
+	if !remembers {
+		w.clear(ctx, g.whole)
+	}
 	news := slices.DeleteFunc(fresh, func(n Incoming) bool { return n.Advice == nil || n.Silent() || n.Advice.Repeat })
 	if len(news) > 0 {
 		w.storePurse()

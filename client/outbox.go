@@ -106,7 +106,7 @@ func (o *Outbox) send(ctx context.Context, id string, p Payment, fresh bool) (Re
 	if keyed.IsForPayment(id) {
 		return refused(NoteID{}, usedOtherwise(id, true)).pair()
 	}
-	return o.alone(ctx, id, func(l *letter, err error) Result {
+	result := o.alone(ctx, id, func(l *letter, err error) Result {
 		fingerprint := p.fingerprint(o.client.net)
 		switch {
 		case keyed.IsBound(id) && !o.isBoundBy(o.key, id, &p) && !o.isBoundBy(KeyFromSeed(o.key.Seed()), id, &p):
@@ -120,7 +120,11 @@ func (o *Outbox) send(ctx context.Context, id string, p Payment, fresh bool) (Re
 		}
 		l.repeated = &p
 		return o.sendAgain(ctx, id, l)
-	}).pair()
+	})
+	if result.Outcome == Saved {
+		_ = o.client.ClaimPayments(ctx, o.key) // after a failure the next use tries again
+	}
+	return result.pair()
 }
 
 // Retry repeats Send for a stored note.

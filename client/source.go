@@ -61,7 +61,7 @@ func (e boundError) Error() string {
 // sourcing is what a wallet has read to choose sources. w.wallet.reading guards it.
 type sourcing struct {
 	look      sharedRead[bool]
-	survey    sharedRead[[]Hash]
+	survey    sharedRead[surveyed]
 	hasOldIDs bool // the store has every id that the chain paid without a record
 
 	recordsBind atomic.Bool
@@ -188,7 +188,7 @@ func (w *Writer) newSource(ctx context.Context, p *Payment, asked time.Time) (ke
 	if hasNoChoice || !partial && known.covers(c, w.key, p, treasury) {
 		return keyed.NewSource(treasury, c.now()), nil
 	}
-	silent, err := w.surveySince(ctx, asked)
+	silent, err := w.surveySince(ctx, asked, p.Asset)
 	if err != nil {
 		return keyed.Source{}, err
 	}
@@ -254,17 +254,24 @@ func (w *Writer) lookSince(ctx context.Context, asked time.Time) (partial bool, 
 	})
 }
 
-// surveySince is lookSince that also asks the tellers. It returns the treasuries whose tellers were silent.
-func (w *Writer) surveySince(ctx context.Context, asked time.Time) (silent []Hash, _ error) {
+// surveyed is what a wallet has, and the treasuries whose tellers were silent.
+type surveyed struct {
+	State
+	silent []Hash
+}
+
+// surveySince is lookSince that also asks the tellers. It returns those treasuries, or fails if only an unlisted one may have the asset.
+func (w *Writer) surveySince(ctx context.Context, asked time.Time, asset string) (silent []Hash, _ error) {
 	w.wallet.reading.Lock()
 	defer w.wallet.reading.Unlock()
-	return w.sourcing.survey.since(asked, func() ([]Hash, error) {
+	found, err := w.sourcing.survey.since(asked, func() (surveyed, error) {
 		state, g, err := w.wallet.survey(ctx, skimBytes, 0)
-		if err == nil && state.Unlisted {
-			err = invalid(fmt.Errorf("this wallet has money only in a treasury that the network file does not list: %w", errOldNetworkFile))
-		}
-		return g.silent, err
+		return surveyed{state, g.silent}, err
 	})
+	if err == nil && found.Unlisted && found.Balances.Of(asset).IsZero() {
+		err = invalid(fmt.Errorf("this wallet has such money only in a treasury that the network file does not list, if at all: %w", errOldNetworkFile))
+	}
+	return found.silent, err
 }
 
 // A sharedRead gives one read, or its failure, to all the payments that wait for it.

@@ -7,11 +7,8 @@ import (
 )
 
 func TestAnotherTreasurysNetworkFileCallsNoWalletEmptyOnceItHasReceived(t *testing.T) {
-	w := newWorld(t, withWeb)
-	elsewhere, tr := found(w, 1, 1), found(w, 1, 1)
-	id := elsewhere.account.ID(w.Network)
-	wallet, rent, other := client.GenerateKey(), usd(client.GenerateKey(), 50), tr.distrustful(id)
-	other.Network.Tellers = map[client.Hash][]client.Address{id: w.Network.Tellers[id]}
+	_, tr, other := withOnlyOneOfTwo(t)
+	wallet, rent := client.GenerateKey(), usd(client.GenerateKey(), 50)
 	tr.pay(tr.desks[0], usd(wallet, 100))
 	tr.awaitUSD(wallet, 100)
 	other.receive(wallet, 0)

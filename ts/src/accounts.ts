@@ -106,7 +106,8 @@ export class Accounts {
     const abandoned = dues.filter(({ desk }) => gone?.includes(desk));
     const onItsWay = dues.filter((due) => !abandoned.includes(due));
     const isEmpty = silent.length + dues.length === 0 && [...balances.values()].every((amount) => amount === 0n);
-    if (isEmpty && this.tellers.hearsStrangers) unlisted ||= await this.#hasUnlisted("hidden debts", isUnlisted);
+    if ((isEmpty || (look.whole && silent.length + dues.length === 0)) && this.tellers.hearsStrangers)
+      unlisted ||= await this.#hasUnlisted("hidden debts", isUnlisted);
     if (isEmpty) unlisted ||= await this.#hasConsumedUnlisted(look.head, books);
     return {
       number,
@@ -163,7 +164,8 @@ export class Accounts {
     if (!hasTellers(this.pool.login.network)) return this.#hasUnlisted("all debts");
     await this.tellers.waiting(true);
     if (!this.tellers.hearsStrangers && !(await this.#hasConsumedUnlisted(head, books))) return false;
-    return (await unlessRejected(this.holdings()))?.unlisted === true;
+    const held = await unlessRejected(this.holdings());
+    return held?.unlisted === true && !held.balances.get(asset);
   }
 
   /**
@@ -273,8 +275,8 @@ export class Accounts {
     if (silent.length === 0) return { ...trial, silent, mayBeOld: false };
     const read = look.whole ? trial : await this.#booksAt(await this.look(false));
     for (const treasury of silent) read.books.doubt(hexToBytes(treasury), mishaps.recovered);
-    const isStale = (treasury: string) => read.books.view(hexToBytes(treasury)).stale;
-    const mayBeOld = mishaps.heldBack || this.tellers.mayOmit || this.pool.login.network.trustedAccounts.some(isStale);
+    const views = silent.map((treasury) => read.books.view(hexToBytes(treasury)));
+    const mayBeOld = mishaps.heldBack || this.tellers.mayOmit || views.some(({ stale, number }) => stale || number === 0n);
     return { ...read, silent, mayBeOld };
   }
 

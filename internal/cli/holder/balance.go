@@ -44,7 +44,7 @@ is new, this opens it, and from then on no payer can recall what it paid.`,
 		}
 		if state.MayBeOld {
 			lines[0] = "The last known balance, which may be old:"
-			command.Progress(cmd, "The wallet's teller has not confirmed this, and cannot while the mailbox is full. 'noterelay receive' makes room.")
+			command.Progress(cmd, "The wallet's teller has not confirmed this. It may be down, or the mailbox full, in which 'noterelay receive' makes room.")
 		}
 		if slices.ContainsFunc(state.Accounts, func(h client.Holding) bool { return !h.Open }) {
 			command.Progress(cmd, "The wallet's teller has not answered, so its account is not open yet, and a payer may still recall this money. Run this again later.")

@@ -110,9 +110,6 @@ func asPayer(cmd *cobra.Command, write func(*session.Session, *order) (client.Re
 		if hasNoOutcome(err) {
 			return err
 		}
-		if result.Outcome == client.Saved && cmd.Name() == "send" { // a Writer does this by itself
-			_ = s.ClaimPayments(cmd.Context(), s.Key) // after a failure the next use tries again
-		}
 		return reportOutcome(cmd, o, result, err)
 	})
 }

@@ -26,11 +26,14 @@ func (st *statement) readPurse() *purse {
 	}
 	state, err := st.Balance(st.ctx, st.key)
 	st.unreached = err
-	if err != nil || len(state.Accounts) == 0 {
-		return nil
+	if state.Unlisted {
+		st.warn("This leaves out money in a treasury whose tellers the network file does not list.")
 	}
 	if state.MayBeOld {
 		st.warn("The last changes may be missing, since the wallet's teller has not confirmed its balance.")
+	}
+	if err != nil || len(state.Accounts) == 0 {
+		return nil
 	}
 	return &purse{State: state, listed: positionOf(0, nil), unsure: state.MayBeOld}
 }
