@@ -74,11 +74,13 @@ func TestALongWaitForAnAnswerCostsNoPingsAndOutlastsAFreeze(t *testing.T) {
 	r.reply = func(int, codec.Value) codec.Value { return nil }
 	r.grant = func(int) *wire.Grant { pongs++; return &wire.Grant{Windows: wire.Widest} }
 	await()
-	if r.run(wire.AwaitFor); pongs > 0 {
+	r.run(wire.AwaitFor)
+	if pongs > 0 {
 		t.Errorf("it pinged %d times while the operator held its wait", pongs)
 	}
 	r.frozen, r.reply = 1<<0, empty
-	if r.run(wire.AwaitFor / 2); answered <= 0 {
+	r.run(wire.AwaitFor / 2)
+	if answered <= 0 {
 		t.Error("it is still at the frozen operator")
 	}
 }
