@@ -11,11 +11,11 @@ import (
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-func TestAWriterOffersOthersTheTransitionForWhichTwoOperatorsHaveNoRoom(t *testing.T) {
+func TestAWriterOffersOthersTheTransitionForWhichFourOperatorsHaveNoRoom(t *testing.T) {
 	s, key, declined := newStage(t), client.GenerateKey(), 0
 	s.chain(key, func(*format.Transition) codec.Value {
 		declined++
-		if declined <= 2 {
+		if declined <= 4 {
 			return decline(wire.DiskFull)
 		}
 		return nil

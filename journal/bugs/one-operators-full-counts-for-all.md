@@ -6,8 +6,11 @@
 
 **Cause.** A writer dropped its transition at the first `DiskFull`. A replica that owes a chain's past counts consumed notes toward the quota, and clients stay with an operator that says `MailboxFull`.
 
-**Fix.** A writer believes `DiskFull` of a majority, or of all that it reaches in half its timeout. Such a replica says `NotReady` to a direct note, and takes payments up to twice the quota. To have clients move on after `MailboxFull` was rejected: each operator counts shares apart, so one sender would get five.
+**Fix.** A writer believes `DiskFull` once all within its reach have said it, or after half its timeout. Such a replica says `NotReady` to a direct note, and takes payments up to twice the quota. To have clients move on after `MailboxFull` was rejected: each operator counts shares apart, so one sender would get five.
 
-**Tests.** `TestAWriterOffersOthersTheTransitionForWhichTwoOperatorsHaveNoRoom`, and `TestAMailboxIsNotFullOfNotesThatOneReplicaCannotJudge` in the simulator.
+**Tests.** `TestAWriterOffersOthersTheTransitionForWhichFourOperatorsHaveNoRoom`, and `TestAMailboxIsNotFullOfNotesThatOneReplicaCannotJudge` in the simulator.
 
-**Cost.** When all disks are low, a writer learns that after three tries.
+**Cost.** When all disks are low, a writer learns that after five tries.
+
+**A wrong first fix** believed a majority, in Go and in TypeScript. A model checking a record showed that operators say `DiskFull` while they still vote, so three or four low disks refused what another would have taken.
+The TypeScript test is in `ts/test/lowdisks.test.ts`.

@@ -8,6 +8,7 @@ import { awaitMs, Problem, Reason, type Reply, type ReplyOf, type Request } from
 
 /** How long past its deadline a request waits to hear its last attempts declined. */
 const graceMs = 1000;
+const lostMs = 1000;
 const maxPauseMs = 1000;
 /** These turn down a transition for what it holds. Its writer must make another. */
 const rejections: number[] = [Reason.spent, Reason.unknownNote, Reason.recipientFull];
@@ -80,6 +81,7 @@ class OpenRequest<T> {
   readonly #trying = new Map<Link, number>(); // by when each attempt began, oldest first
   readonly #denying = new Set<Link>();
   readonly #full = new Set<Link>();
+  readonly #unreached = new Set<Link>();
   readonly #sent = new Set<Link>();
   readonly #left: Link[] = []; // once for each time that it failed
   #stayWith: Link | undefined; // it said that it is busy, and gets the next attempt
@@ -192,6 +194,7 @@ class OpenRequest<T> {
   #failed(link: Link, error: unknown): void {
     const problem = error instanceof Problem ? error : undefined;
     this.#blame(link, error);
+    if (!problem) this.#unreached.add(link);
     if (problem?.busy) link.heed(problem);
     const denies = problem?.reason === Reason.denied || (problem instanceof Unwelcome && problem.reason === Reason.invalid);
     if (denies) this.#denying.add(link);
@@ -203,17 +206,27 @@ class OpenRequest<T> {
     // A wallet believes it of a majority only, that its token or its version is no good.
     const final = denies ? this.#denying.size >= this.pool.login.network.majority : action === "stop";
     if (problem?.reason === Reason.diskFull && this.request.type === "submit") this.#full.add(link);
-    if (final || this.#full.size >= this.pool.login.network.majority || (problem && rejections.includes(problem.reason)))
-      return this.#giveUp(this.#cause);
+    if (final || (problem && rejections.includes(problem.reason))) return this.#giveUp(this.#cause);
     if (action !== "pause") {
       link.shun();
       this.#left.push(link);
     }
+    if (this.#nobodyHasRoom() && this.#problem?.reason === Reason.diskFull) return this.#giveUp(this.#cause);
     // Each operator gets one try at once. After that, tries slow down.
     this.#failures++;
     const repeats = this.#failures - (action === "pause" ? 1 : this.pool.links.length);
     const pause = repeats < 0 ? 0 : Math.min(25 * 2 ** repeats, maxPauseMs) * (0.5 + Math.random());
     this.#after(Math.min(pause, this.#deadline - performance.now()));
+  }
+
+  /** An operator with a low disk still votes for what another takes, so all that are within reach must say so. */
+  #nobodyHasRoom(): boolean {
+    return this.#full.size > 0 && this.pool.links.every((link) => this.#full.has(link) || this.#lost(link));
+  }
+
+  #lost(link: Link): boolean {
+    const began = this.#trying.get(link);
+    return this.#unreached.has(link) || (began !== undefined && performance.now() - began >= lostMs);
   }
 
   /** Keeps the best explanation so far. An operator's own answer says more than a failure to reach the next one. */

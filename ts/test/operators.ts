@@ -49,6 +49,8 @@ export class Operators {
   page: (cursor: Cursor) => Answer = () => ({ type: "pong", voting: true });
   /** Answers a lookup or a search. */
   fate: () => Answer = () => ({ type: "pong", voting: true });
+  /** Answers a transition. */
+  verdict: (operator: number) => Answer = () => ({ type: "pong", voting: true });
   /** What each operator grants, ahead of every reply after its greeting. */
   grant: (operator: number) => Reply | undefined = () => undefined;
   greet = (operator: number): Answer => ({ type: "welcome", challenge: { operator, nonce: new Uint8Array(32) } });
@@ -74,6 +76,7 @@ export class Operators {
         if (body.type === "fetch") reply(id, this.page(body.cursor));
         else if (body.type === "askStanding")
           reply(id, { type: "standing", account: new Uint8Array(32), closed: false, leaving: undefined });
+        else if (body.type === "submit") reply(id, this.verdict(operator));
         else if (body.type === "lookup" || body.type === "search") reply(id, this.fate());
         else reply(id, note ? this.answer(note, this.attempts.length) : { type: "pong", voting: true });
         if (note) this.attempts.push({ operator, noteID: bytesToHex(note.id), signed: key !== undefined, at: performance.now() });

@@ -166,8 +166,8 @@ func (m *Machine) failed(at int, a *pool.Attempt, answer pool.Answer) {
 	}
 }
 
-// nobodyHasRoom takes an operator's word that disks are too full for a transition. Until a majority has said so, another
-// may take it. A writer that reaches no majority itself believes those that it does reach, after it has tried the others for a while.
+// nobodyHasRoom takes an operator's word that disks are too full for a transition. One with a low disk still votes for what another takes,
+// so all that are within reach must say so. If one only ever fails in some other way, the rest are believed after a while.
 func (m *Machine) nobodyHasRoom(t *Transition, operator int) bool {
 	if len(t.noRoomAt) == 0 {
 		t.noRoomSince = m.Now
@@ -177,9 +177,9 @@ func (m *Machine) nobodyHasRoom(t *Transition, operator int) bool {
 	} else if m.since(t.noRoomSince) >= m.Timeout/2 {
 		return true
 	}
-	enough := m.Network.Majority()
-	m.host.Operators(func(p *pool.Pool) { enough = min(enough, len(p.Operators)) })
-	return len(t.noRoomAt) >= enough
+	var hope bool
+	m.host.Operators(func(p *pool.Pool) { hope = p.SeekOther(t.noRoomAt) })
+	return !hope
 }
 
 // Learn compares committed headers with the pipeline.
