@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -58,16 +59,25 @@ again to keep watching. It declines unless another of the operator's seeds runs 
 }
 
 // emitRetired leaves a node that serves browsers to its operator. Their address may be a proxy's, so no check can tell which nodes are behind it.
+// Nor can a node tell which others a gateway dials.
 func (n *managedNode) emitRetired(cmd *cobra.Command, holding admin.Holding) error {
 	answer := struct {
 		admin.Holding
 		Web string `json:"serves_browsers_at,omitempty"`
 	}{holding, n.config.Web}
-	if answer.Web == "" {
+	var duties []string
+	if answer.Web != "" {
+		duties = append(duties, "serves browsers at "+answer.Web+". Keep it running until a web address of yours in the\n"+
+			"network file leads to another node, and you have handed that file out.")
+	}
+	if holding.Gateways {
+		duties = append(duties, "serves a gateway. Keep it running until each gateway has been started with a node\n"+
+			"that stays, in its 'nodes' or among the seeds of its own network file.")
+	}
+	if len(duties) == 0 {
 		return command.Emit(cmd, answer, "The node holds no shards. It is safe to switch off.\n"+disableFirst)
 	}
-	return command.Emit(cmd, answer, fmt.Sprintf("The node holds no shards, but serves browsers at %s. Keep it running until a web address of yours in the\n"+
-		"network file leads to another node, and you have handed that file out. Then switch it off.\n%s", answer.Web, disableFirst))
+	return command.Emit(cmd, answer, "The node holds no shards, but "+strings.Join(duties, "\nIt also ")+" Then switch it off.\n"+disableFirst)
 }
 
 // checkSeeds fails unless clients could reach an operator of several nodes without this one, and without the others that retire.

@@ -26,6 +26,7 @@ type Holding struct {
 	SafeToStop bool `json:"safe_to_stop"`
 	Owes       bool `json:"owes_history,omitempty"`
 	Unchecked  bool `json:"archive_unchecked,omitempty"` // so it may owe history without knowing
+	Gateways   bool `json:"serves_gateways,omitempty"`
 
 	Copy outlook.Copy `json:"copy"` // of all the operator's nodes; the fields above are about this one
 }

@@ -116,6 +116,7 @@ func (n *Node) serveHolding(r *http.Request) (any, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), majorityPatience) // the loop may be stuck
 	defer cancel()
 	holding := admin.Holding{Operator: int(n.Self.Operator), Shards: shards, SafeToStop: safe, Unchecked: true, Copy: judged}
+	holding.Gateways = n.Server.GatewayLinks() > 0
 	if f := loop.Get(ctx, n.Loop, func(core *protocol.Core) *tier.Figures { return new(core.Archive()) }); f != nil {
 		holding.Owes, holding.Unchecked = f.Owed+f.Gone > 0, f.Unchecked
 	}

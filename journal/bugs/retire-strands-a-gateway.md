@@ -1,0 +1,11 @@
+# `node retire` called a gateway's only node safe to switch off
+
+**Found by** a model testing the operator's tools. The gateway then served nobody.
+
+**Cause.** A gateway dials only the nodes in its own files, and the command looked only at seeds and browsers.
+
+**Fix.** A node that has a gateway's link is not called safe, and the command says what to change first. A gateway still learns of no other node by itself.
+
+**Test.** `TestANodeThatServesAGatewayIsNotCalledSafeToSwitchOff`.
+
+**Cost.** It says so even if the gateway has other nodes.
