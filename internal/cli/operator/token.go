@@ -145,9 +145,14 @@ func warnUnlessIssued(cmd *cobra.Command, config, id string) {
 
 // revoke ends what has this name, and says which operators have saved that.
 func (n *managedNode) revoke(cmd *cobra.Command, name access.Name, what string) error {
-	spread, err := n.Revoke(cmd.Context(), access.Sign(n.config.Network, n.config.Key, name))
-	if err != nil {
-		return err
+	const tries = 4 // each waits a few seconds, which slow disks can outlast
+	var spread access.Spread
+	for try := 0; try < tries && !spread.Safe; try++ {
+		var err error
+		spread, err = n.Revoke(cmd.Context(), access.Sign(n.config.Network, n.config.Key, name))
+		if err != nil {
+			return err
+		}
 	}
 	operators := n.config.Network.Seats()
 	unconfirmed := slices.Sorted(slices.Values(slices.Concat(spread.Unconfirmed, spread.Partial)))
@@ -159,11 +164,12 @@ func (n *managedNode) revoke(cmd *cobra.Command, name access.Name, what string) 
 	for _, i := range spread.Partial {
 		text += fmt.Sprintf("\n%s has confirmed on only some of its nodes, so it does not count.", command.Printable(operators[i].Name))
 	}
-	if !spread.Safe {
-		text += "\nThat is no majority, so nodes that missed this could still admit the token. Repeat the command once more are up."
-	}
 	answer := map[string]any{"id": hex.EncodeToString(name.ID[:]), "majority": spread.Safe, "unconfirmed": append([]int{}, unconfirmed...)}
-	return command.Emit(cmd, answer, text)
+	if err := command.Emit(cmd, answer, text); err != nil || spread.Safe {
+		return err
+	}
+	return command.ExitWith(command.StatusInDoubt,
+		errors.New("that is no majority, so nodes that missed this could still admit the token. Repeat the command once more are up"))
 }
 
 // tokenName names one of the operator's own tokens, from its file, its issuer or its id.
