@@ -67,7 +67,7 @@ Four more pairs, of 2a796183 and 9702fc4b, were meant to show whether the cheape
 ## The fixes after 31ef0d4c
 
 `wallets-two-lost` was cut to 20,000 wallets, 8,000 notes a second and 25 s, since the whole one outlasted the time that it was given, for both commits. It ran three times on 32 quiet cores, in turn, with ten cores for the nodes.
-Every note was acknowledged, with no violation. The fixes were not timed apart, and `peak-two-lost` was not run.
+Every note was acknowledged, with no violation. The fixes were not timed apart.
 
 | | nodes' CPU a note, µs | verdicts' p50, ms | verdicts' p99, ms | purchases' p50, ms | purchases' p99, ms |
 | --- | --- | --- | --- | --- | --- |
@@ -75,3 +75,12 @@ Every note was acknowledged, with no violation. The fixes were not timed apart, 
 | d91218ff | 631, 649, 639 | 71, 71, 72 | 350, 384, 344 | 123, 124, 125 | 1,365, 1,465, 1,130 |
 
 So a note costs the nodes 7% more, and a verdict comes 14 ms later. The likely cause is that a verdict now waits until a majority has it.
+
+`peak-two-lost` ran whole, three times in turn, with ten cores for the nodes. Every note was acknowledged. The first run of 31ef0d4c and the last of 8c9c5a9c waited most for their host.
+
+| | ack p50, ms | ack p99, ms | worst window, ms | longest stall, ms | settle p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 31ef0d4c | 19, 14, 17 | 83, 47, 59 | 106, 63, 77 | 141, 104, 122 | 564, 380, 460 |
+| 8c9c5a9c | 27, 21, 44 | 101, 78, 147 | 118, 102, 179 | 150, 196, 225 | 648, 528, 1,409 |
+
+It is slower in every pair. In the quietest, the median is 7 ms longer and the p99 32 ms. That was not traced to a fix.

@@ -7,6 +7,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/lane"
 	"noterelay.example/noterelay/internal/sim"
 	"noterelay.example/noterelay/internal/sim/disk"
 )
@@ -95,6 +96,7 @@ func TestANodeWithNoRoomForHistoryStillFreesTheNotesThatThatConsumed(t *testing.
 	owner, notes := s.drainedWithout(n[4], 40)
 	n[4].Archive.Cramped = true
 	n[4].Start()
+	n[4].SetSpace(lane.Critical)
 	s.Run(ages)
 	s.want(owes(n[4]), "it has stored none of that history")
 	s.want(!slices.ContainsFunc(ids(notes), n[4].Durable.Holds), "it has deleted the notes")
