@@ -92,6 +92,10 @@ func (w *Writer) recallLeg(ctx context.Context, leg *Leg) (Reason, error) {
 	if err != nil || reason != slip.Unclaimed {
 		return reason, err
 	}
+	denial, err := w.watchDenials(ctx, leg)
+	if err != nil {
+		return reason, err
+	}
 	if err := w.sendRecall(ctx, tellers, leg); err != nil {
 		return reason, err
 	}
@@ -100,6 +104,9 @@ func (w *Writer) recallLeg(ctx context.Context, leg *Leg) (Reason, error) {
 	for wait := errandEvery; err == nil && reason == slip.Unclaimed; wait *= 2 { // each answer is a note in the mailbox
 		pause.For(ctx, wait)
 		reason, err = c.question(ctx, w.key, tellers, leg)
+		if err == nil && reason == slip.Unclaimed {
+			reason, err = denial(ctx)
+		}
 	}
 	if isUndone(reason) { // a caller who looks next should find the money, but it is on its way in any case
 		ctx, cancel := context.WithTimeout(ctx, inquiryPatience)
@@ -107,6 +114,30 @@ func (w *Writer) recallLeg(ctx context.Context, leg *Leg) (Reason, error) {
 		_ = pause.Until(ctx, errandEvery, func() (bool, error) { return w.isBack(ctx, leg.Ref) })
 	}
 	return reason, err
+}
+
+// watchDenials returns a function that gives the reason of a denial which has reached a wallet since, or else Unclaimed.
+// Its own home may deny a recall that the payee's would grant, and no question shows that.
+func (w *Writer) watchDenials(ctx context.Context, leg *Leg) (func(context.Context) (Reason, error), error) {
+	seen, opener, whole := map[NoteID]bool{}, lazyOpener(w.client.net, w.key), leg.treasury != Hash{}
+	look := func(ctx context.Context) (Reason, error) {
+		reason := slip.Unclaimed
+		if !whole { // so an earlier recall's denial could pass for this one's
+			return reason, nil
+		}
+		last, err := w.client.skim(ctx, w.key, skimBytes, func(page *wire.Page) {
+			for _, note := range openAll(opener, notesOf(page, func(n *Note) bool { return n.Stamp != nil && !seen[n.ID] })) {
+				seen[note.ID] = true
+				if a := note.Advice; a != nil && a.Event == slip.NotRecalled && a.Ref == leg.Ref {
+					reason = a.Reason
+				}
+			}
+		})
+		whole = err == nil && !last.More
+		return reason, err
+	}
+	_, err := look(ctx)
+	return look, err
 }
 
 func (w *Writer) sendRecall(ctx context.Context, tellers []Address, leg *Leg) error {

@@ -87,6 +87,7 @@ func TestTheDataOfTheReleaseWithTellersOpensWhole(t *testing.T) {
 	}
 	c.awaitFate("alice.key", "gift", "unclaimed")
 	c.atTill("refund", "lamp", "--id", "refund-1", "--amount", "30").exits(0)
+	c.awaitFate(shop, "refund-1", "arrived")
 	for _, state := range []string{".local/state/noterelay", "standby"} {
 		sale := object[struct{ Amount, Refunded string }](c.atTill("sale", "lamp", "--state", state).exits(0))
 		equal(t, "the sale and its refunds", sale.Amount+" "+sale.Refunded, "80 30")

@@ -17,7 +17,8 @@ export function hasLapsed(sent: Sent): boolean {
   if (sent.withdrawn || answerTo(sent) === "no") return true;
   const finishedAt = Number(answerTo(sent));
   const consentedAt = finishedAt || sent.time;
-  const mayBeReplaced = !finishedAt && sent.seen === undefined && sent.time < performance.timeOrigin;
+  const loadedAt = Date.now() - performance.now(); // by the clock as it is set now
+  const mayBeReplaced = !finishedAt && sent.seen === undefined && sent.time < loadedAt;
   return mayBeReplaced || Math.abs(Date.now() - consentedAt) > waitingMs;
 }
 

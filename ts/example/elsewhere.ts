@@ -11,11 +11,14 @@ const byAnother = "only the page or device that collected it knows why";
 
 export function paidElsewhere(entries: StatementEntry[], sent: Sent[]): SentElsewhere[] {
   const names = new Set(sent.flatMap(({ noteID, ref }) => [noteID, ref]));
-  const isKnown = ({ noteID, ref, asset, amount }: StatementEntry) =>
-    // The first release's transitions do not name their payments.
-    (noteID ?? ref)
-      ? names.has(noteID ?? ref)
-      : sent.some((paid) => !paid.direct && !paid.ref && paid.asset === asset && paid.amount === amount);
+  // The first release's transitions do not name their payments, so each stored one stands for one of its amount.
+  const unmatched = sent.filter(({ direct, ref, outcome }) => !direct && !ref && outcome !== "refused");
+  const named = new Set(entries.flatMap(({ noteID }) => noteID ?? []));
+  const isKnown = ({ noteID, ref, asset, amount }: StatementEntry) => {
+    if (noteID ?? ref) return names.has(noteID ?? ref);
+    const at = unmatched.findIndex((paid) => paid.asset === asset && paid.amount === amount && !named.has(paid.noteID ?? ""));
+    return at >= 0 && unmatched.splice(at, 1).length > 0;
+  };
   return entries
     .filter((entry) => ["paid", "refused"].includes(entry.kind) && !isKnown(entry))
     .map(({ kind, party, reason, cameBack, ...entry }) => {

@@ -1,5 +1,5 @@
 // Asks before the page sends anything that its user may since have given up. It asks nothing about money that may still move.
-import type { Sent } from "../src/index.js";
+import { requestOf, type Sent } from "../src/index.js";
 import { isLike } from "./activity.js";
 import { answerTo, isOnHold, noteAnswer } from "./consent.js";
 import { find, say } from "./dom.js";
@@ -25,9 +25,10 @@ const wordings = {
   },
 };
 
-function questionAbout(sent: Sent, payments: Sent[]): keyof typeof wordings | undefined {
+export function questionAbout(sent: Sent, payments: Sent[]): keyof typeof wordings | undefined {
   if (sent.outcome === "saved" || ["no", "yes"].includes(answerTo(sent) ?? "")) return undefined;
   if (sent.outcome === "in_doubt") return isOnHold(sent) ? "held" : undefined;
+  if (Date.now() > (requestOf(sent)?.expires ?? Infinity)) return undefined;
   if (sent.obstacle === "paid_since") return "replaced";
   return sent.withdrawn && !payments.some((other) => other.time > sent.time && isLike(other, sent, false)) ? "withdrawn" : undefined;
 }

@@ -7,7 +7,7 @@ import type { History } from "./history.js";
 import { RecordChain, recordKey } from "./keyed.js";
 import { formatAddress, parseAddress } from "./keys.js";
 import type { Sent } from "./outbox.js";
-import { failed, saved, unsent, type Obstacle, type Verdict } from "./outcome.js";
+import { failed, saved, type Obstacle, type Verdict } from "./outcome.js";
 import type { Pool } from "./pool.js";
 import { TellerSilent, Unanswered } from "./request.js";
 import { reasons, reasonText } from "./slips/reasons.js";
@@ -35,7 +35,6 @@ export class Recaller {
 
   async recall(payment: string | Recallable): Promise<Verdict> {
     const { network, key } = this.pool.login;
-    let hasLeft = false;
     try {
       const { to, treasury, ref } = typeof payment === "object" && payment !== null ? payment : await this.#find(payment);
       check(/^[0-9a-f]{64}$/.test(treasury ?? "") && /^[0-9a-f]{32}$/.test(ref ?? ""), "unknown_id", notFromAccount);
@@ -54,11 +53,7 @@ export class Recaller {
 
       const earlier = await this.#denials(slip.ref);
       let note = await sealSlip(network, key, teller, slip);
-      await post(this.pool, note).catch((error: unknown) => {
-        hasLeft = error instanceof Unanswered && error.doubt;
-        throw error;
-      });
-      hasLeft = true;
+      await post(this.pool, note);
       const deadline = performance.now() + this.pool.timeoutMs;
       for (let pauseMs = 25; performance.now() < deadline; pauseMs = Math.min(2 * pauseMs, 1000)) {
         await new Promise((resume) => setTimeout(resume, pauseMs));
@@ -74,7 +69,7 @@ export class Recaller {
       throw new TellerSilent();
     } catch (error) {
       if (!(error instanceof Unanswered)) throw error;
-      return hasLeft ? failed(error, true) : unsent(error);
+      return failed(error, true); // an earlier try may have moved the money
     }
   }
 

@@ -139,6 +139,12 @@ type foundNote struct {
 
 func trace(s *session.Session, records *client.Records, outbox *client.Outbox, id string) (foundNote, error) {
 	found, err := find(s, records, outbox, id)
+	if errors.Is(err, client.ErrUnknownKey) {
+		refund, refundErr := find(s, records, outbox, client.RefundID(id))
+		if !errors.Is(refundErr, client.ErrUnknownKey) && !errors.Is(refundErr, client.ErrInvalid) {
+			found, err = refund, refundErr
+		}
+	}
 	if err == nil {
 		err = records.Trace(s.Cmd.Context(), found.legs)
 	}

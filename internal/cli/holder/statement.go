@@ -63,6 +63,8 @@ type entry struct {
 	undated bool   // its Time is not by the clock of its chain or its account
 	refund  bool   // it is from the chain, and brings back a payment of this key
 	advice  uint64 // its entry in that account
+
+	sweptUntold bool // it stands for a sweep that no advice told of
 }
 
 func textOf(a client.Address) string {

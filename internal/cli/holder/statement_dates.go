@@ -32,7 +32,22 @@ func datesOf(entries []entry) []time.Time {
 	return dates
 }
 
-func (e entry) isSweep() bool { return e.Kind == kindRaised && e.advice > 0 }
+func (e entry) isSweep() bool { return e.Kind == kindRaised && (e.advice > 0 || e.sweptUntold) }
+
+// dateUntoldSweeps puts what an account held before its first advice no later than that. A sweep advises no account that is not open,
+// so its row has the time at which the wallet learned of the money, which may be after it has spent it.
+func dateUntoldSweeps(entries []entry) {
+	advised := slices.DeleteFunc(slices.Clone(entries), func(e entry) bool { return e.advice == 0 })
+	if len(advised) == 0 {
+		return
+	}
+	first := slices.MinFunc(advised, func(a, b entry) int { return cmp.Compare(a.advice, b.advice) })
+	for i, e := range entries {
+		if e.Kind == kindRaised && e.advice == 0 && first.advice > 1 && e.transition() <= first.transition() && e.Time.After(first.Time) {
+			entries[i].Time, entries[i].undated, entries[i].sweptUntold = first.Time, true, true
+		}
+	}
+}
 
 // transition returns the one that has an entry, or for a waiting one the next.
 func (e entry) transition() uint64 {

@@ -187,6 +187,7 @@ func (l *ledger) addUp(q *query) (*period, error) {
 		entries = append(entries, e)
 		return nil
 	})
+	dateUntoldSweeps(entries)
 	if err == nil && slices.ContainsFunc(entries, entry.isSweep) {
 		lastWithDues, err := l.LastWithDues(l.ctx, l.key)
 		if err != nil {
