@@ -25,6 +25,9 @@ func (c *Client) Unjoined(ctx context.Context, key Key, account *Account, root *
 	if desks == nil || own == 0 {
 		return desks, nil
 	}
+	if suspense, err := c.Suspended(ctx, key, own); err != nil || suspense.Entries > 0 { // one with no amount may be such a desk's money
+		return nil, err
+	}
 	if elder, err := c.isElder(ctx, root.Account, key.Address()); err != nil || !elder {
 		return desks, err
 	}

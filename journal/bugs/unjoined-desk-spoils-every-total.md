@@ -6,6 +6,7 @@
 
 **Fix.** Each member asks the operators as it discloses, and signs which of those desks have still not joined. It has paid those only at a teller. The total is final if all say so.
 A desk of an earlier release says so only once its chain knows of tellers, since what it paid such a key is in no books until it converts.
+Nor does any desk while it has an entry in suspense. The first version forgot those with no amount, and a model that tested it got a final total that was 400 short.
 
 **Tests.** `TestATotalIsFinalOnceAllSayThatADeskHasNotJoined`, `TestAMemberVouchesOnlyForADeskThatItCannotHavePaid`.
 
