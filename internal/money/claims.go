@@ -49,8 +49,11 @@ func (d *Draft) claimPeriod() slip.Time {
 	return slip.Time(d.facts.Account.Tellers.ClaimPeriod().Milliseconds())
 }
 
-// isYetToCome reports a time that both this teller's clock and the note's are far from. If it is a payment's, a fast clock gave it.
-func (d *Draft) isYetToCome(t slip.Time) bool { return t > max(d.noteTime, d.facts.Now)+maxSkewMs }
+// isYetToCome reports a time that is over a period ahead of both this teller's clock and the note's. If it is a payment's, a fast clock gave it.
+// A smaller error is waited out, or it would leave a slow payer's time to count alone.
+func (d *Draft) isYetToCome(t slip.Time) bool {
+	return t > max(d.noteTime, d.facts.Now)+d.claimPeriod()+maxSkewMs
+}
 
 // endOfPeriod leaves out the clocks that have turned out to be fast.
 func (d *Draft) endOfPeriod(r *slip.Recall, credit unclaimed) slip.Time {

@@ -23,6 +23,16 @@ func TestAFastClockThatIsSetRightStretchesNoPeriod(t *testing.T) {
 	}
 }
 
+func TestASlowPayerGainsNothingFromAFastTeller(t *testing.T) {
+	const paid = 100 * day
+	c := newChain(teller)
+	c.setUsed(alice, false)
+	c.Now = paid + 6*day
+	c.book(t, Credited, dated(paid-8*day, wages(alice, "USD", 5)))
+	c.Now = paid
+	c.book(t, Read, dated(paid, recallOfWages()))
+}
+
 func TestNothingIsRecalledFromAWalletFromBeforeTellers(t *testing.T) {
 	sweep := from(desk, &slip.Sweep{Debts: []slip.Holding{{Owner: slip.WalletOf(alice), Asset: "EUR", Amount: ledger.Sum{Lo: 1}}}})
 	passedOn := from(desk, &slip.Transfer{Payment: slip.Payment{Payer: bob, Payee: alice, Asset: "USD", Amount: 5}})

@@ -4,10 +4,12 @@
 
 **Cause.** The period begins by the latest of the clocks, so that a slow one shortens nothing. Only its end was stored.
 
-**Fix.** If the clocks are over an hour apart, the teller stores each time. A recall leaves out those that are still to come, by both its own clock and the teller's.
+**Fix.** If the clocks are over an hour apart, the teller stores each time. A recall leaves out those that are still over a period ahead, by both its own clock and the teller's.
 It takes the latest of the rest. With the earliest, a wallet could date its `Ref` ahead and its order back, and recall at once.
+The first version left out any that was an hour ahead. A model that tested it recalled at once, with the teller two hours fast and the payer eight days slow.
 
-**Test.** `TestAFastClockThatIsSetRightStretchesNoPeriod`.
+**Test.** `TestAFastClockThatIsSetRightStretchesNoPeriod`, `TestASlowPayerGainsNothingFromAFastTeller`.
 
-**Limits.** A clock that is ahead by less than the period still delays the recall by that much: its time has come by then, and the other clock may have been the wrong one.
+**Limits.** A clock that is ahead by less than two periods still delays the recall by that much, since the other clock may have been the wrong one.
+Two clocks that are each over a period wrong can allow it early.
 If all the clocks were ahead together, no record has the true time.
