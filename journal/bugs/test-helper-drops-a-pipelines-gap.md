@@ -8,3 +8,5 @@
 
 That was not enough: the next run ended with "another operator is taking over the chain". The test's 32 transitions are 38 MB, more than a node's queue holds, so the calls most likely scattered over operators.
 The helper now keeps about 1 MiB in flight, and the test runs with no other beside it. Its chain and its checks are unchanged.
+
+[A later check](../replaced/checked.md) had the old form fail alike on 31ef0d4c, each time just after the minute that a call may take. So the likelier cause is that the earlier calls timed out.
