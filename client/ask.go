@@ -14,6 +14,7 @@ import (
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
 	"noterelay.example/noterelay/internal/pause"
 )
 
@@ -155,7 +156,7 @@ func (p *petition) await(ctx context.Context) error {
 			return nil //nolint:nilerr // the caller knows why it ended
 		case err != nil:
 			return err
-		case p.take(page):
+		case p.take(page, 0):
 			return nil
 		case first:
 			chasing.Go(func() { p.chase(ctx) })
@@ -179,12 +180,12 @@ func (p *petition) chase(ctx context.Context) {
 		if consumed, _ := p.client.Consumed(ctx, p.teller, saved); !consumed { // an outage is for the wait to report
 			continue
 		}
-		read := 0
+		read, known := 0, p.client.mishapsOf(ctx, p.teller, p.key.Address())
 		_, err := p.client.skim(ctx, p.mailbox, skimBytes, func(page *wire.Page) {
 			read += mailbox.SizeOf(page)
-			p.take(page)
+			p.take(page, known.recovered)
 		})
-		if len(p.aborts) > 1 && p.spare == nil && (read >= crowdedBytes || p.client.mishapsOf(ctx, p.teller, p.key.Address()).heldBack) && ctx.Err() == nil {
+		if len(p.aborts) > 1 && p.spare == nil && (read >= crowdedBytes || known.heldBack) && ctx.Err() == nil {
 			p.askAtSpare(ctx)
 		}
 		if err == nil && ctx.Err() == nil {
@@ -193,12 +194,13 @@ func (p *petition) chase(ctx context.Context) {
 	}
 }
 
-// take ends the request if its answer is on a page, and reports whether it is.
-func (p *petition) take(page *wire.Page) bool {
+// take ends the request if its answer is on a page, and reports whether it is. A verdict from before a recovery is none.
+func (p *petition) take(page *wire.Page, recovered slip.Time) bool {
 	ticket := seal.Ticket(p.client.net, p.mailbox.Address(), p.ref)
 	notes := notesOf(page, func(n *Note) bool { return n.Bears(ticket) && n.Stamp.Partition == p.teller })
 	for _, note := range openAll(p.opener, notes) {
-		if note.Ref == p.ref && p.isDone(&note) {
+		mayBeLost := p.kind == KindOrder && p.spare == nil && money.MayBeLost(slip.At(note.ID.Time()), recovered)
+		if note.Ref == p.ref && !mayBeLost && p.isDone(&note) {
 			p.conclude(&note)
 			return true
 		}

@@ -3,7 +3,9 @@ package client_test
 import (
 	"errors"
 	"os"
+	"slices"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
@@ -11,6 +13,7 @@ import (
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/money"
+	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/node/admin"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
@@ -104,4 +107,17 @@ func TestAnOrderWhoseRecordIsLostIsNotPaidFromAnotherSource(t *testing.T) {
 	tr.expectBalance(key, 1000)
 	tr.newDevice().call("pay", key, "June", rent)
 	tr.expectBalance(key, 1000)
+}
+
+func TestAVerdictThatARecoveryMayHaveLostAnswersNoRepeat(t *testing.T) {
+	w := newWorld(t, withWeb, func(c *node.Config) { c.ClockShift = time.Hour }) // so that all advices are from before it
+	w.recoverFromThreeLostDisks()
+	tr := newTreasury(w, 1)
+	key, phone := tr.paidWallet(100), tr.newDevice()
+	for range 2 {
+		phone.call("pay", key, "tea", usd(tr.desks[0], 1))
+	}
+	tr.eventually("the teller's answer to the repeat", func() bool {
+		return slices.ContainsFunc(try.All(tr.client.Inbox(t.Context(), key)), func(n client.Incoming) bool { return n.Advice != nil && n.Advice.Repeat })
+	})
 }

@@ -26,10 +26,10 @@ func (c *Client) trailOf(ctx context.Context, key Key, source keyed.Source) (t t
 		switch {
 		case m.Treasury != source.Treasury, m.Ref != source.Ref:
 		case m.Kind == MovementPaid, m.Kind == MovementRefused:
-			if t.verdict != nil && t.verdict.Time.Before(m.Time) { // a repeat tells of it again
-				m.Time = t.verdict.Time
+			// The first word of a verdict dates it. A teller gives another only if a recovery has lost the earlier.
+			if t.verdict == nil || (m.Kind == t.verdict.Kind) == m.Time.Before(t.verdict.Time) {
+				t.verdict = &m
 			}
-			t.verdict = &m
 		case m.Kind == MovementRefunded && !slices.ContainsFunc(t.refunds, func(known Movement) bool { return known.Entry == m.Entry }):
 			t.refunds = append(t.refunds, m)
 		}

@@ -15,14 +15,14 @@ A day's end must be the same place whenever it is asked for.
 Rows after a drop keep the highest date until they have lasted longer than the stretch ahead of them. (A tie at first went to them, and a tester lost a payroll to one slow payment.) Then all of them move to the time of the row that decided it, and not to their own times.
 So a right clock never moves a row into a period that has ended. `internal/clientcore/dating` has the rule, for desks and for wallets' accounts.
 
-A tester then lost a payroll to two slow payments. It was the day's first transition, so the stretch ahead had no length. Now the rows behind must also last a day, but for two signs of a fast clock:
+A tester then lost a payroll to two slow payments. It was the day's first transition, so the stretch ahead had no length. Now the rows behind must also last four hours, but for two signs of a fast clock:
 they resume within an hour of the last row before the jump, or they are over a week behind. To doubt them costs little, since they then only come in a later statement.
-Asking a day of all was weighed. Then one fast moment would make that day's closing balance wrong.
+It was a day at first. A tester then emptied a whole day's statement with one fast payment in the morning.
 
 ## What cannot be fixed
 
 No rule by times alone is right for both a fast and a slow clock. Take the rows Monday 12:00, Tuesday 12:00, Monday 12:05, Monday 12:10. If the second was fast, Monday truly closes after the fourth.
-If the last two were slow, it closed after the first. The chains are the same. So a slow clock that shows one of the two signs still moves the rows ahead of it.
+If the last two were slow, it closed after the first. The chains are the same. So a slow clock that shows one of the two signs, or lasts four hours, still moves the rows ahead of it.
 
 A clock that is set back before the day's first row writes a chain that a right clock could have written yesterday. No reader can tell the two apart, so those rows count as yesterday's.
 The same goes for a slow stretch that outlasts all that it falls behind. They are in that period when it is exported again.

@@ -61,12 +61,17 @@ func (d *Draft) hearRanked(stamp *format.Stamp, a *slip.Advice) {
 // tellersLead is how far ahead a teller's clock can be, and still let it pay orders.
 const tellersLead slip.Time = 5 * 60 * 1000
 
+// MayBeLost reports whether an advice of some date may tell of a transition that the operators' last recovery has lost.
+func MayBeLost(dated, recovered slip.Time) bool {
+	return recovered > 0 && dated < recovered+tellersLead
+}
+
 // Doubt makes a View stale if it is from before the operators' last recovery, which may have lost the transition that it tells of.
 // The teller then uses its numbers again, so its next advice wins whatever its rank. Only a draft that is never committed may do this.
 func (d *Draft) Doubt(treasury format.Hash, recovered slip.Time) {
 	view := d.View(treasury)
 	r, _ := load[rank](d, RankKey(treasury))
-	if recovered > 0 && view.Number > 0 && r.dated < recovered+tellersLead {
+	if view.Number > 0 && MayBeLost(r.dated, recovered) {
 		view.Stale = true
 		d.put(ViewKey(treasury), &view)
 		d.put(RankKey(treasury), &rank{number: view.Number})

@@ -6,8 +6,8 @@
 
 **Cause.** Our rule for fast clocks. The wages were one transition, so two slow payments a moment apart outlasted them.
 
-**Fix.** Where a slow clock is as likely as a fast one, the rows behind must last a day. See [dating](../dating.md), also for what no rule can tell.
+**Fix.** Where a slow clock is as likely as a fast one, the rows behind must last four hours. See [dating](../dating.md), also for what no rule can tell.
 
 **Test.** `TestTheShorterStretchIsTheWrongOne`.
 
-**Cost.** If a day's first row is up to a week fast, that day's rows can come in the next day's statement.
+**Cost.** If a day's first row is up to a week fast, and the rest span under four hours, they come in the next day's statement.

@@ -16,6 +16,7 @@ import { failed, saved, type Obstacle, type Verdict } from "./outcome.js";
 import { paidSince, type Payer, type Paying, type Result } from "./payer.js";
 import type { Pool } from "./pool.js";
 import { TellerSilent } from "./request.js";
+import { mayBeLost } from "./slips/book.js";
 import { reasons, reasonText } from "./slips/reasons.js";
 import { enclose } from "./slips/sealing.js";
 import { answers, events, type Slip } from "./slips/slip.js";
@@ -84,9 +85,11 @@ export class Orders {
   /** Reports whether the chain or the mailbox has the verdict that a store remembers. Operators that resume from old disks can lose one. */
   async isOnRecord({ treasury, ref, outcome }: Pick<Result, "outcome"> & { treasury?: string; ref?: string }): Promise<boolean> {
     const { some } = await this.history.skim(); // if this misses it, the teller is asked
-    return some.some(
+    const verdicts = some.filter(
       (entry) => entry.treasury === treasury && entry.ref === ref && entry.kind === (outcome === "saved" ? "paid" : "refused"),
     );
+    const { recovered } = await this.accounts.mishaps();
+    return verdicts.some(({ time = 0 }) => !mayBeLost(time, recovered));
   }
 
   /** Rejects a new id that would be refused as an overdraft, if the network file cannot read the wallet's account. */

@@ -9,6 +9,8 @@ import { checkPage, type Sealed } from "./mailbox.js";
 import { Opener, type Waiting } from "./opening.js";
 import type { Pool } from "./pool.js";
 import { ask, TellerSilent, Unanswered } from "./request.js";
+import { timeOf } from "./seal.js";
+import { mayBeLost } from "./slips/book.js";
 import { reasons } from "./slips/reasons.js";
 import { sealSlip } from "./slips/sealing.js";
 import type { Slip, SlipOf } from "./slips/slip.js";
@@ -70,7 +72,7 @@ export class Tellers {
       for (let waits = 1; performance.now() < deadline; waits++) {
         // That operator may have missed the answer. Or another device has cleared it, and only a fresh try brings another.
         const missed = await among((await this.inbox.ofBalance(true)).notes);
-        if (missed) return missed;
+        if (missed && !(slip.type === "order" && mayBeLost(timeOf(missed.id), (await this.mishapsOf(teller)).recovered))) return missed;
         if (waits % 2 === 0 && (await isConsumed(this.pool, teller, note.id))) {
           const verdict =
             slip.type === "order" &&

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-const day = 24 * time.Hour
+const morning, week = 4 * time.Hour, 7 * 24 * time.Hour
 
 // InOrder returns dates that never go back, for steps whose clock said these times. A zero time takes the date before it.
 //
@@ -15,7 +15,7 @@ const day = 24 * time.Hour
 // present step's time. No date ever moves to before the time of the step that moves it, so a right clock changes no period that has ended.
 //
 // The first steps after a night or a weekend are a short stretch too, and a slow clock must not pull those into a period that was exported.
-// So the later steps must also last a day, unless they resume where the clock left off, or are over a week behind.
+// So the later steps must also last a morning, unless they resume where the clock left off, or are over a week behind.
 func InOrder(times []time.Time) []time.Time {
 	dates := make([]time.Time, len(times))
 	var since time.Time // when the present stretch that is behind began
@@ -37,8 +37,8 @@ func InOrder(times []time.Time) []time.Time {
 		}
 		needed := dates[i].Sub(dates[ahead])
 		resumes := ahead > 0 && since.Sub(dates[ahead-1]) <= time.Hour
-		if !resumes && dates[ahead].Sub(t) <= 7*day {
-			needed = max(needed, day)
+		if !resumes && dates[ahead].Sub(t) <= week {
+			needed = max(needed, morning)
 		}
 		if t.Sub(since) > needed {
 			for j := ahead; j <= i; j++ {

@@ -23,7 +23,7 @@ func TestTheShorterStretchIsTheWrongOne(t *testing.T) {
 		"slow for a while":   {hours(50, 60, 70, 1, 2, 73), hours(50, 60, 70, 70, 70, 73)},
 		"a slow moment":      {hours(9, 33, 13, 34), hours(9, 33, 33, 34)},
 		"slow after a night": {hours(12, 36, 16, 17, 20, 41), hours(12, 36, 36, 36, 36, 41)},
-		"fast after a night": {hours(12, 99, 33, 34, 58, 59), hours(12, 58, 58, 58, 58, 59)},
+		"fast after a night": {hours(12, 99, 33, 34, 38, 39), hours(12, 38, 38, 38, 38, 39)},
 		"a thief's":          {hours(9, 0, 10), hours(9, 9, 10)},
 	} {
 		if got := InOrder(c.times); !slices.Equal(got, c.want) {

@@ -63,6 +63,9 @@ const Rank = struct({ number: u64, from: u64, to: u64, dated: u64 });
 /** How far ahead a teller's clock can be, and still let it pay orders. */
 const tellersLeadMs = 300_000n;
 
+/** Reports whether an advice of some date may tell of a transition that the operators' last recovery has lost. */
+export const mayBeLost = (dated: bigint | number, recovered: bigint): boolean => recovered > 0n && dated < recovered + tellersLeadMs;
+
 const none = new Uint8Array();
 const read = (reason = 0): Verdict => ({ outcome: "read", reason });
 const half = (address: Uint8Array) => address.subarray(0, 16);
@@ -273,7 +276,7 @@ export class Books {
    */
   doubt(treasury: Uint8Array, recovered: bigint): boolean {
     const [view, dated = 0n] = [this.view(treasury), this.edits.read(recordName("E", treasury), Rank)?.dated];
-    if (recovered === 0n || view.number === 0n || dated >= recovered + tellersLeadMs) return false;
+    if (view.number === 0n || !mayBeLost(dated, recovered)) return false;
     this.edits.set(recordName("W", treasury), encode(View, { ...view, stale: true }));
     this.edits.set(recordName("E", treasury), encode(Rank, { number: view.number, from: 0n, to: 0n, dated: 0n }));
     return true;
