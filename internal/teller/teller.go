@@ -193,7 +193,7 @@ func (h *Host) look(ctx context.Context, watch *standby.Watch) (due bool, lastin
 	look := standby.Look{Began: time.Now()}
 	head, err := h.Client.Head(ctx, h.Key, h.Key.Address())
 	if err == nil && !watch.Moved(head.Number) {
-		look.Waiting, err = h.Client.HasMail(ctx, h.Key)
+		look.Waiting, err = h.Client.HasReadyMail(ctx, h.Key)
 	}
 	if ctx.Err() != nil {
 		return false, ctx.Err()

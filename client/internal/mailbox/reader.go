@@ -79,14 +79,20 @@ func (r *Reader) fetch(ctx context.Context, wait bool, floor uint64) (*wire.Page
 
 // HasAny reports whether a note waits.
 func (r *Reader) HasAny(ctx context.Context) (bool, error) {
-	const glanceBytes = 64 << 10 // so that consumed notes, which count until they are swept, take few pages
+	return r.has(ctx, 64<<10) // so that consumed notes, which count until they are swept, take few pages
+}
+
+// HasReady is HasAny without the old notes that an archive has yet to judge.
+func (r *Reader) HasReady(ctx context.Context) (bool, error) { return r.has(ctx, wire.Glance) }
+
+func (r *Reader) has(ctx context.Context, maxBytes uint32) (bool, error) {
 	for {
-		call := link.Call{Body: &wire.Fetch{Cursor: r.cursor, MaxBytes: glanceBytes}, Key: &r.key, Prefer: &r.Operator, Setback: &r.setback}
+		call := link.Call{Body: &wire.Fetch{Cursor: r.cursor, MaxBytes: maxBytes}, Key: &r.key, Prefer: &r.Operator, Setback: &r.setback}
 		page, operator, err := link.Do(ctx, r.pool, call, func(page *wire.Page) error { return r.check(page, 0) })
 		switch {
 		case err != nil:
 			return false, err
-		case len(page.Runs) > 0 || !page.More:
+		case len(page.Runs) > 0 || !page.More || maxBytes == wire.Glance && page.Cursor.Next >= page.Cursor.End:
 			return len(page.Runs) > 0, nil
 		case r.getsNowhere(page):
 			return false, r.whyStuck()

@@ -74,6 +74,10 @@ func (k *Cursor) Code(c *codec.Coder) {
 	codec.Uint(c, &k.End)
 }
 
+// Glance is the MaxBytes of a Fetch that wants just one run, and passes over the notes that the archive has yet to judge.
+// If there are any, its pages never cease to say More, so stop once a cursor's Next has reached its End.
+const Glance = 1<<32 - 2
+
 // Fetch asks for a Page of the mailbox of the request's Key. Pages from a zero
 // cursor up to the first without More hold every unconsumed note that was
 // acknowledged before the first Fetch. Going on from there yields newer notes.

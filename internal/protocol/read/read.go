@@ -100,6 +100,7 @@ type fetch struct {
 	omission
 	late arrears
 
+	glance   bool
 	cold     bool // the last page ended at a run that was not in memory
 	warmings int
 }
@@ -136,6 +137,7 @@ func (rs *Reads) Fetch(s *host.Replica, caller host.Caller, token format.TokenID
 		rs.h.ReplyNow(caller, wire.Problemf(wire.Invalid, "the cursor is past the mailbox's end: pass on a page's, or start again from zero"))
 		return
 	}
+	f.glance = f.MaxBytes == wire.Glance && !f.Wait
 	if f.MaxBytes == 0 || f.MaxBytes > wire.MaxPageBytes {
 		f.MaxBytes = wire.MaxPageBytes
 	}
@@ -244,12 +246,12 @@ func (f *fetch) build() {
 			return
 		}
 	}
-	f.leftOut = f.leftOut || len(unknown) > 0 && f.failure != nil
+	f.leftOut = f.leftOut || len(unknown) > 0 && (f.failure != nil || f.glance)
 	switch {
-	case len(unknown) > 0 && f.failure == nil && !f.Wait:
+	case len(unknown) > 0 && f.failure == nil && !f.Wait && !f.glance:
 		f.search(unknown)
 		return
-	case f.leftOut && len(page.Runs) == 0 && !page.More:
+	case f.leftOut && len(page.Runs) == 0 && !page.More && !f.glance:
 		f.goBack()
 		return
 	case len(page.Runs) > 0 || page.More && !blocked:
@@ -296,7 +298,7 @@ func (f *fetch) page() (page *wire.Page, blocked bool, unknown []format.NoteID) 
 	f.scan(page, func(r *mailbox.Stored) bool {
 		stable := f.lanes.Stable(f.shard, r.Position)
 		blocked = !stable && !f.lanes.Stranded(f.shard, r.Position)
-		page.More = blocked || bytes >= int(f.MaxBytes) || runs == wire.MaxPageRuns || len(unknown) >= chain.MaxUnknown
+		page.More = blocked || bytes >= int(f.MaxBytes) || runs == wire.MaxPageRuns || len(unknown) >= chain.MaxUnknown || f.glance && len(page.Runs) > 0
 		if page.More {
 			page.Cursor.Next = r.Arrival
 			return false

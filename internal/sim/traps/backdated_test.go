@@ -114,3 +114,16 @@ func TestAPassThatHasLeftANoteOutDoesNotEnd(t *testing.T) {
 	}
 	p.want(slices.Contains(ids(notesOf(given)), late.ID), "a follower goes back for the old one")
 }
+
+func TestAGlanceWaitsForNoArchive(t *testing.T) {
+	p, n := withPast(t, sim.Config{})
+	archivesDown(true, n...)
+	p.saved(p.Offer(n[0], p.unjudged(n[2])))
+	sees := func() bool {
+		return len(scene.Reply[*wire.Page](p.Scene, p.owner.Call(n[2], &wire.Fetch{MaxBytes: wire.Glance})).Runs) > 0
+	}
+	p.want(!sees(), "it passes over the old note")
+	archivesDown(false, n[2])
+	p.Run(ages)
+	p.want(sees(), "it sees the note once a sweep has judged it")
+}
