@@ -27,7 +27,7 @@ func (w *Writer) HasClaimed() (granted bool) {
 	return granted
 }
 
-// CheckCurrent returns nil if no other writer has added to the chain since this one's State. Unlike Confirm, that holds up no payment.
+// CheckCurrent returns nil if the chain still leads to the writer's State, and no other writer has added to it. Unlike Confirm, that holds up no payment.
 func (w *Writer) CheckCurrent(ctx context.Context) error {
 	if err := w.Err(); err != nil {
 		return err
@@ -36,11 +36,15 @@ func (w *Writer) CheckCurrent(ctx context.Context) error {
 		_, err := w.readRegister(ctx)
 		return err
 	}
+	before, _ := w.book.head()
 	head, err := w.client.Head(ctx, w.key, w.key.Address())
 	if err != nil {
 		return err
 	}
 	hash, known := head.Hash(w.client.net), false
+	if head.Number < before.Number || head.Number > 0 && head.Number == before.Number && hash != before.Hash {
+		return ErrAstray
+	}
 	w.inLoop(func() {
 		stored, _ := w.book.head()
 		known = head.Number <= stored.Number || slices.ContainsFunc(w.core.Pipeline(), func(t *writer.Transition) bool { return t.Hash == hash })

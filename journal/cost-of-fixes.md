@@ -37,7 +37,8 @@ One run of 148c9ff had a window of 167 ms, and one a stall of 537 ms. One of 224
 availability, and in writes that this workload does not make, is in each bug's file.
 
 Three more workloads ran in the same way, to see that the new limits on tokens refuse no ordinary use. `pay-run.json` had all the cores.
-Every note was acknowledged, with no violation. Beside a hot desk, the p99 is about 13 ms worse, and the longest stall has doubled. That was not traced to a fix.
+Every note was acknowledged, with no violation. Beside a hot desk, the p99 is about 13 ms worse, and the longest stall has doubled. That was not traced to a fix, but 70720c11 had it already:
+its nodes took 158, 156 and 152 µs a note against 141, 132 and 138, with an ack p99 of 104, 104 and 88 ms against 57, 49 and 55.
 
 | workload | commit | ack p99 | worst window | longest stall |
 | --- | --- | --- | --- | --- |
