@@ -32,7 +32,7 @@ A waiting wallet cost the nodes more each second than serving it would have.
 | rule | what it costs |
 | --- | --- |
 | An `Await` has a class of its own, which waits for no credit. | Nothing that was seen. |
-| A visitor, which is a client in its first four writes, 16 answers and 30 s, dials no spare and compares no operators under a delay of 500 ms. It leaves a busy one after half its timeout. | At the one slow operator of five, it waits up to 500 ms where it moved from 100. At the one busy operator it waits 2.5 s, and not 2. A failover costs it a handshake. |
+| A visitor, which is a client in its first four writes, 16 answers and 30 s, dials no spare and compares no operators under a delay of 500 ms. It leaves a queue after half its timeout, or 10 s. | At the one slow operator of five, it waits up to 500 ms where it moved from 100. At the one operator with a queue it waits 2.5 s by default, and not 2. A failover costs it a handshake. |
 | A visitor's patience is at least twice the wait that it was told of. An `Await` that follows an empty one, or meets a queue, pings only once it is overdue. | Such a wallet notices a freeze in about 1.2 s, and not 0.5. |
 | A visitor sends no second copy while it is told of a queue. | One stalled write in a queue is not hedged. |
 
@@ -52,6 +52,8 @@ Wallets have their verdicts within 4.4 s at the p99. Where a purchase spends the
 ## Wrong guesses
 
 - That dropped handshakes were the cause, and then that most dials went to the killed operator. A third did. Half went to live nodes, from clients that had a connection already.
+- That half a timeout should pass between any two dials, and for any "busy". A model testing the fix had a token over its rate at one operator, and froze another. The one further dial went to the frozen one, and 6 of 80 sends were refused.
+  The time now runs from the visit's start, and only a queue holds a visitor (`TestAVisitorGetsPastABusyOperatorAndAFrozenOne`).
 - A first copy, with a quarter of the rate and all 60 desks on one core, was too slow even to set up. Desks cost much the same at any rate.
 - Not built: to accept connections only as fast as the queue empties. One token's flood would then keep out all others, and the peers too.
 

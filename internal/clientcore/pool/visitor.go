@@ -3,6 +3,8 @@ package pool
 import (
 	"slices"
 	"time"
+
+	"noterelay.example/noterelay/internal/clientcore/retry"
 )
 
 // A visitor is a client that has come for a call or two, as a wallet does. Its handshake is most of what it costs a node.
@@ -32,13 +34,13 @@ func (p *Pool) visiting() bool {
 // servesAVisit reports whether the client is a visitor, and the operator's delay is not worth another handshake to it.
 func (o *operator) servesAVisit() bool { return o.pool.visiting() && o.grant.Delay() < visitDelay }
 
-// keepsItsPlace reports whether a visitor should go on waiting at a busy operator, where the others most likely have the same queue.
-// One alone may be slow, so it still has the time to try another.
+// keepsItsPlace reports whether a visitor should go on waiting at an operator that tells of a queue, which the others most likely have too.
+// One alone may be slow, so the second half of its time is for trying the others.
 func (p *Pool) keepsItsPlace() bool {
 	queues := func(o *operator) bool {
-		return o.servesAVisit() && o.up() && !o.isUnable() && (o.busyWriting() || o.busy(readClass))
+		return o.servesAVisit() && o.up() && !o.isUnable() && slices.ContainsFunc(o.grant.Queued[:], retry.Queued)
 	}
-	return p.since(p.lastDial) < min(busyDialEvery, p.Timeout/2) && slices.ContainsFunc(p.operators, queues)
+	return p.since(p.began) < min(busyDialEvery, p.Timeout/2) && slices.ContainsFunc(p.operators, queues)
 }
 
 // answersAreLate reports whether an Await is likely to last, as are those of a crowd of other wallets.

@@ -26,17 +26,27 @@ func TestAVisitorWaitsOutASurgeOnOneHandshake(t *testing.T) {
 	}
 }
 
-func TestAVisitorGetsPastAnOperatorThatAloneIsBusy(t *testing.T) {
-	for _, timeout := range []time.Duration{5 * time.Second, 30 * time.Second} {
-		r := newRig(t, 5, timeout)
-		r.reply = func(operator int, body codec.Value) codec.Value {
+func TestAVisitorGetsPastABusyOperatorAndAFrozenOne(t *testing.T) {
+	for _, c := range []struct {
+		grant           func(int) *wire.Grant
+		timeout, within time.Duration
+	}{
+		{nil, 5 * time.Second, 3 * time.Second}, // as for a token's rate, which each node counts for itself
+		{nil, 30 * time.Second, 3 * time.Second},
+		{crowded, 5 * time.Second, 4 * time.Second},
+		{crowded, 7 * time.Second, 6 * time.Second},
+		{crowded, 30 * time.Second, 15 * time.Second},
+	} {
+		r := newRig(t, 5, c.timeout)
+		r.frozen, r.grant, r.reply = 1<<1, c.grant, func(operator int, body codec.Value) codec.Value {
 			if operator == 0 {
 				return wire.Busy(200*time.Millisecond, "busy")
 			}
 			return saveAll(operator, body)
 		}
-		if v := r.send(); v.Err != nil {
-			t.Errorf("within %v: %v", timeout, v.Err)
+		began := r.Now
+		if v := r.send(); v.Err != nil || r.since(began) > c.within {
+			t.Errorf("with a timeout of %v, it ended with %v after %v", c.timeout, v.Err, r.since(began))
 		}
 	}
 }
