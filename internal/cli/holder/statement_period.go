@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"noterelay.example/noterelay/client"
@@ -176,7 +177,24 @@ func (l *ledger) locate(q *query, head uint64) (first, last uint64, undated bool
 	if !q.from.IsZero() && !undated && err == nil {
 		first, undated, err = l.SignedBefore(l.ctx, l.key, q.from, head) // as for the end of the period before
 	}
+	if err == nil && !undated && last+2 <= head {
+		err = l.checkOutside(q, last+2)
+	}
 	return max(min(first, last), q.after), max(last, q.after), undated, err
+}
+
+const countedLater = "A clock was wrong near this period's end, so some rows with earlier times count in a later period. Use --after for an exact cut."
+
+// checkOutside warns if a transition that follows the period is dated before its end.
+func (l *ledger) checkOutside(q *query, number uint64) error {
+	for posting, err := range l.Postings(l.ctx, l.key, number-1, number) {
+		if err != nil {
+			return err
+		} else if !posting.Time.IsZero() && posting.Time.Before(q.to) {
+			l.warn(countedLater)
+		}
+	}
+	return nil
 }
 
 // addUp reads the whole statement, and goes by each row's date.
@@ -195,12 +213,16 @@ func (l *ledger) addUp(q *query) (*period, error) {
 		}
 		entries = pairSweeps(entries, lastWithDues)
 	}
+	warnOnce := sync.OnceFunc(func() { l.warn(countedLater) })
 	for i, date := range datesOf(entries) {
 		e := entries[i]
 		switch {
 		case e.Kind == kindGap:
 			whole, p.gathered = false, append(p.gathered, e)
 		case !q.to.IsZero() && !date.Before(q.to):
+			if e.Time.Before(q.to) {
+				warnOnce()
+			}
 			continue
 		case date.Before(q.from), e.Number <= q.after && !e.Waiting:
 			p.opening.add(&e)
