@@ -11,6 +11,7 @@ import (
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/money"
 )
@@ -116,12 +117,15 @@ func (w *Writer) sourceOf(ctx context.Context, id string, p *Payment, terms Hash
 	return c.recordedSource(id, record, terms)
 }
 
+// repeatedWithin is how long after a recovery a wallet looks for such orders. That reads its whole history, and so needs an archive.
+const repeatedWithin = 7 * 24 * time.Hour
+
 // unlessOrderedBefore returns the source that was chosen for an id, unless a recovery has lost its record, and an account has its verdict.
 func (w *Writer) unlessOrderedBefore(ctx context.Context, id string, chosen Hash) (Hash, error) {
 	known := w.wallet.copy()
 	d, _ := w.client.trial(w.key, known.records, nil)
 	isOther := func(treasury Hash) bool { return treasury != chosen && d.View(treasury).Open }
-	if !slices.ContainsFunc(w.client.treasuries(), isOther) || w.wallet.mishaps(ctx).recovered == 0 {
+	if !slices.ContainsFunc(w.client.treasuries(), isOther) || w.wallet.mishaps(ctx).recovered < slip.At(w.client.now().Add(-repeatedWithin)) {
 		return chosen, nil
 	}
 	sent, err := w.client.findUnrecorded(ctx, w.key, id)

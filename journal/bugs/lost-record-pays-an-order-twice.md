@@ -4,7 +4,7 @@
 
 **Cause.** Only the id's record, on a side chain, knew the order's random `Ref`. The recovery lost that shard, and kept the teller's.
 
-**Fix.** The `Ref` follows from the key and the id, so the teller's verdict is enough. After a recovery, a wallet with several sources looks in its history for the one that has that verdict. See [the design](../half-recovered-payments.md).
+**Fix.** The `Ref` follows from the key and the id, so the teller's verdict is enough. For a week after a recovery, a wallet with several sources looks in its history for the one that has that verdict. Its own ids then need an archive. (At first that had no end, which a tester found.) See [the design](../half-recovered-payments.md).
 
 **Test.** `TestAnOrderWhoseRecordIsLostIsNotPaidAgain`, `TestTwoSlowTellersDoNotShortenAnUndatedPaymentsPeriod`.
 

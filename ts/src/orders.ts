@@ -27,6 +27,8 @@ import { checkListed, hasTellers } from "./unlisted.js";
 
 /** A teller refuses an order that is older, so that nobody is charged long after leaving the till. */
 const lifeMs = 5 * 60_000;
+/** How long after a recovery a wallet looks for orders whose records it has lost. That reads its whole history, and so needs an archive. */
+const repeatedWithinMs = 7 * 24 * 3_600_000;
 
 const obstacles: Record<number, Obstacle> = {
   [reasons.lowBalance]: "overdraft",
@@ -128,7 +130,7 @@ export class Orders {
   /** Returns the account that has a verdict on a ref, if a recovery may have lost its record, and the wallet could now choose another source. */
   async #orderedBefore(ref: Uint8Array, head: Head): Promise<Uint8Array | undefined> {
     const hasChoice = this.pool.login.network.tellers.size > 1 || head.balances.size > 0;
-    if (!hasChoice || (await this.accounts.mishaps()).recovered === 0n) return undefined;
+    if (!hasChoice || (await this.accounts.mishaps()).recovered < Date.now() - repeatedWithinMs) return undefined;
     const verdicts = (await this.history.statement()).entries.filter(({ kind }) => kind === "paid" || kind === "refused");
     const treasury = verdicts.find((entry) => entry.treasury && entry.ref === bytesToHex(ref))?.treasury;
     return treasury ? hexToBytes(treasury) : undefined;
