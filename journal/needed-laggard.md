@@ -69,6 +69,27 @@ So orders would have to be admitted only as fast as tellers finish them, and not
 - That a fetch's lanes should be sent first, like a chain's head. That wait grows with the time for which the laggard was behind, so it was not built.
 - Load seed 1000 took over 10 s to recover with these rules, 1 of 250 loads. Another change then drew all seeds anew, and it was not traced.
 
+## A third try, which failed
+
+A throwaway build logged every desk's attempts, answers and moves, on two fifths of `ailing-needed` with opaque notes, on six shared cores.
+Two runs had longest stalls of 15.3 and 6.1 s. The median desk's longest was 4.4 and 3.1 s. The stalled request waits in two places.
+
+- **In the admission queue of a healthy operator.** Together they commit 45 to 90 transitions a second, and 60 desks with two each take turns. A turn and its commit take 2 to 4 s. So no routing reaches the goal of 2 s.
+- **At the lossy operator,** in five of the seven longest stalls of the first run. It admits the transition, and gives up after 3 to 4 s. If it then says "busy", the desk tries there again.
+  Desks go there when its delay is briefly the shorter, when their own is cut off, or when they shun their own, as refused reads make them do.
+
+| tried | longest stall of a desk | saved a second |
+| --- | --- | --- |
+| On real processes, one run: leave an operator that admitted in vain, and stay longer at one that keeps the turn | 9.9 s, which is within the noise. The median was 3.4 s. | |
+| The scene `ailing-needed` with 60 desks, 1,000 notes a second of 4 KiB, and faults 5 s longer; four seeds, unchanged | 2.4, 3.5, 11.5, 2.5 s | 936, 910, 827, 870 |
+| There, a transition shrinks in proportion to the time that the last one took | 2.3, 2.7, 10.8, 2.6 s | 805, 828, 837, 907 |
+| The same, with only one in flight from a turn of 1 s | 2.9, 3.7, 11.4, 3.6 s | 834, 751, 811, 819 |
+
+None was kept. Staying longer was also a wrong guess: refusals that come a second apart do not add up to the 2 s after which a client leaves.
+Seed 3 of that scene repeats the long stall exactly, and was not traced. It is the place to start.
+
+Seed 56360 is unchanged. Its five wallets hold notes for up to 14 s, and the network saves about 140 a second of them while the backlog drains.
+
 ## An older stall that the new schedules found
 
 In seed 9169 a restored disk brought back a move's ticket, after its node had claimed that shard. The node would not claim again, since it had a ticket and its source was frozen. Nor would it move, since the table named

@@ -41,6 +41,7 @@ The first three were not timed apart.
 ## At full size
 
 Three runs on 32 quiet cores, with five for the nodes. No run had a violation, and every payment was acknowledged.
+They were made before the last three changes: the end of a visit after 16 answers, the usual patience from a delay of 500 ms, and the second wrong guess below.
 
 | | dials a visit | last second with an ack p99 over 2 s | worst ack p99 from second 60 | purchases' p99 | "busy" replies |
 | --- | --- | --- | --- | --- | --- |
