@@ -33,6 +33,17 @@ func TestASlowPayerGainsNothingFromAFastTeller(t *testing.T) {
 	c.book(t, Read, dated(paid, recallOfWages()))
 }
 
+func TestAWalletGainsNothingByMisdatingItsOrderBothWays(t *testing.T) {
+	const paid = 100 * day
+	c, gift := newChain(teller), purchase(bob, 0, alice, "USD", 1)
+	order := gift.Slip.(*slip.Order)
+	c.Now, order.Deadline, order.Ref[0] = paid, paid, 1
+	c.setUsed(alice, false)
+	c.book(t, Credited, wages(bob, "USD", 5))
+	c.book(t, Paid, dated(paid-8*day, gift))
+	c.book(t, Read, dated(paid, &Note{From: bob, Slip: &slip.Recall{Payer: bob, Payee: alice, Ref: order.Ref}}))
+}
+
 func TestNothingIsRecalledFromAWalletFromBeforeTellers(t *testing.T) {
 	sweep := from(desk, &slip.Sweep{Debts: []slip.Holding{{Owner: slip.WalletOf(alice), Asset: "EUR", Amount: ledger.Sum{Lo: 1}}}})
 	passedOn := from(desk, &slip.Transfer{Payment: slip.Payment{Payer: bob, Payee: alice, Asset: "USD", Amount: 5}})

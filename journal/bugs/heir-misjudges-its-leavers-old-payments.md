@@ -16,6 +16,6 @@ The heir finds the transition of its own that consumed the estate. A bequest tha
 **What the records do not allow.**
 
 - A leaver that settled its entry and one that dismissed it leave the same estate: decisions stay in the leaver's chain, and any balance could have come from trade. So a dismissal stands once its desk has left.
-- If one elder left to another, their sums are added up. The last heir then asks about both.
+- If one elder left to another, or one transition took two elders' estates, their sums are added up. The last heir then asks about both.
 
 **Not covered.** A desk that leaves with the program of `31ef0d4c` after its heir has been reviewed. Upgrade a desk before it leaves.

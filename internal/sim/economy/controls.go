@@ -59,7 +59,7 @@ func (j judge) control(c *slip.Control) {
 	case c.Tag != money.ControlTag(j.facts.OutputKey, j.arrival.from.address, *c):
 	case c.Version == a.Version+1:
 		a.Controls = c.Controls
-	case c.Version == a.Version && c.Freezes() && !a.Frozen:
+	case c.Version == a.Version && c.Frozen && c.Ref[6] < 0x80 && !a.Frozen:
 		a.Frozen, a.Version = true, a.Version+1
 	}
 }
