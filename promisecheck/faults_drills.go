@@ -89,6 +89,7 @@ func (s *saboteur) changeKey(ctx context.Context, operators []int, end func(...i
 		operators[0], operators[1] = operators[1], operators[0]
 	}
 	seat := operators[0]
+	s.do(s.nodesOf(operators[1:]), s.readyWithin(patience)) // nobody signs while the last fault's history is owed
 	end(seat)
 	if s.err == nil {
 		s.err = s.handOver(seat, s.run.network.Seat(seat).Seeds, operators[1:4])
