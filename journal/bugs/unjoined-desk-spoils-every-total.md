@@ -5,8 +5,8 @@
 **Cause.** `verify --total` took it that money may be on its way to any desk whose leaf is empty. That is right as far as the root goes, which can hold a payment and lack its payee's join.
 
 **Fix.** Each member asks the operators as it discloses, and signs which of those desks have still not joined. It has paid those only at a teller. The total is final if all say so.
-A desk of an earlier release says so only once its chain knows of tellers, since what it paid such a key is in no books until it converts.
-Nor does any desk while it has an entry in suspense. The first version forgot those with no amount, and a model that tested it got a final total that was 400 short.
+In a treasury from before tellers, that holds only of a key that was listed after those. Two tries to cover the others by the payer's suspense failed:
+an entry may have no amount, and a payment of the first release may have no entry. A model that tested them got a final total that was 400 short each time.
 
 **Tests.** `TestATotalIsFinalOnceAllSayThatADeskHasNotJoined`, `TestAMemberVouchesOnlyForADeskThatItCannotHavePaid`.
 

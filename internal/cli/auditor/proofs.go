@@ -205,7 +205,7 @@ states, or other desks' money. 'verify --total' adds up the disclosures of all d
 		}
 		unsettled := &evidence.Unsettled{Payments: underway.Count, Amounts: underway.Amounts, Unknown: underway.Unknown, Suspense: suspense.Amounts}
 		unsettled.Teller = account.IsTeller(s.Key.Address())
-		unsettled.Unjoined, err = s.Unjoined(cmd.Context(), s.Key, account, root)
+		unsettled.Unjoined, err = s.Unjoined(cmd.Context(), account, root)
 		if err != nil {
 			return nil, err
 		}
