@@ -323,8 +323,8 @@ func (t *taking) setAside(a *arrivals, need money.Need) {
 		t.asides = map[money.Need]*aside{}
 	}
 	s := cmp.Or(t.asides[question], new(aside))
-	s.opened, s.places, s.sizes = append(s.opened, a.opened[0]), append(s.places, a.places[0]), append(s.sizes, a.sizes[0])
-	s.needs, t.asides[question] = append(s.needs, need), s
+	s.add(a, 0, need)
+	t.asides[question] = s
 }
 
 // committed keeps ids out until a page shows that its operator knows of this transition.

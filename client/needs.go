@@ -1,7 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -124,36 +128,80 @@ type aside struct {
 func (w *Writer) askForNotes(pass context.Context, asides map[money.Need]*aside) {
 	var group errgroup.Group
 	group.SetLimit(keyQuestionsAtOnce)
-	for need, waiting := range asides {
+	for need, all := range asides {
 		group.Go(func() error {
-			answer, err := w.answerAside(pass, need, waiting)
-			for i := range waiting.opened {
-				note := &waiting.opened[i]
-				if note.answers == nil {
-					note.answers = answers{}
-				}
-				note.answers[waiting.needs[i]] = answer
+			var parts sync.WaitGroup
+			for _, waiting := range w.split(pass, need, all) {
+				parts.Go(func() { w.askForAside(pass, need, waiting) })
 			}
-			w.post(func() {
-				if err == nil {
-					w.asking.learn(need, answer)
-				}
-				w.intake.offerAgain(pass, &waiting.arrivals, err)
-				w.retryPostponedLater()
-			})
+			parts.Wait()
 			return nil
 		})
 	}
 	_ = group.Wait() // each has reported its own error
 }
 
+func (w *Writer) askForAside(pass context.Context, need money.Need, waiting *aside) {
+	answer, err := w.answerAside(pass, need, waiting)
+	for i := range waiting.opened {
+		note := &waiting.opened[i]
+		if note.answers == nil {
+			note.answers = answers{}
+		}
+		note.answers[waiting.needs[i]] = answer
+	}
+	w.post(func() {
+		if err == nil {
+			w.asking.learn(need, answer)
+		}
+		w.intake.offerAgain(pass, &waiting.arrivals, err)
+		w.retryPostponedLater()
+	})
+}
+
+// split parts the notes whose records the archive's index lacks from the others, which need old history that may be out of reach.
+func (w *Writer) split(ctx context.Context, need money.Need, all *aside) []*aside {
+	if need.Question != money.Archived || len(all.needs) < 2 || !w.isIndexed(ctx, all.needs...) {
+		return []*aside{all}
+	}
+	parts := map[bool]*aside{}
+	for i, need := range all.needs {
+		indexed := w.isIndexed(ctx, need) // from the pages that were just read
+		parts[indexed] = cmp.Or(parts[indexed], new(aside))
+		parts[indexed].add(&all.arrivals, i, need)
+	}
+	return slices.Collect(maps.Values(parts))
+}
+
+// isIndexed reports whether the archive's index is known to have any of some records. An error is for their search to report.
+func (w *Writer) isIndexed(ctx context.Context, needs ...money.Need) bool {
+	w.book.forgetting.turning.RLock()
+	defer w.book.forgetting.turning.RUnlock()
+	_, end := w.book.gap.bounds()
+	finder, err := w.finder(ctx, end)
+	if err != nil || finder == nil {
+		return false
+	}
+	numbers, err := finder.Find(ctx, w.shelf().hashesOf(neededKeys(needs)))
+	return err == nil && len(numbers) > 0
+}
+
+func neededKeys(needs []money.Need) []string {
+	keys := make([]string, len(needs))
+	for i, need := range needs {
+		keys[i] = layout.RecordPrefix + need.Key
+	}
+	return keys
+}
+
+func (s *aside) add(a *arrivals, i int, need money.Need) {
+	s.opened, s.places, s.sizes = append(s.opened, a.opened[i]), append(s.places, a.places[i]), append(s.sizes, a.sizes[i])
+	s.needs = append(s.needs, need)
+}
+
 func (w *Writer) answerAside(ctx context.Context, need money.Need, waiting *aside) (money.Answer, error) {
 	if need.Question != money.Archived {
 		return w.answer(ctx, need)
 	}
-	keys := make([]string, len(waiting.needs))
-	for i, need := range waiting.needs {
-		keys[i] = layout.RecordPrefix + need.Key
-	}
-	return money.Answer{}, w.lookUp(ctx, keys...) // which puts into the register what it finds
+	return money.Answer{}, w.lookUp(ctx, neededKeys(waiting.needs)...) // which puts into the register what it finds
 }
