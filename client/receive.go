@@ -217,7 +217,7 @@ func (w *Writer) fetch(ctx, pass context.Context, box *mailbox.Reader, follow bo
 		if !page.More && !follow {
 			return nil
 		}
-		if follow && !box.Behind {
+		if follow && !box.Behind && box.Whole {
 			pause.For(ctx, w.pollEvery()-time.Since(began))
 		}
 	}

@@ -8,4 +8,8 @@
 
 **Tests.** `TestBackdatedNotesDelayNoFreshOne` and the others in backdated_test.go, in internal/sim/traps.
 
-**Cost.** A running desk gets an old note after fresh ones that came later, and searches for 16 dates at a time. Old notes wait behind a flood of others.
+**Cost.** A running desk gets an old note after fresh ones that came later. Old notes wait behind a flood of others.
+
+**A fault of the fix.** It searched for 16 dates at a time, and the client paused after each page. A model found that 20,000 old notes then took over 30 s, and not 2.
+The searches now grow while they are quick, and the client does not pause while notes are owed. `TestManyOldNotesTakeFewSearches` shows it.
+A sender who follows cheap dates with costly ones can make one search time out, and the reader then turns to another operator.

@@ -17,8 +17,10 @@ import (
 
 const (
 	maxHandles = 4096
-	// A search reads about one page of an index for each date, and must end long before it is taken for hung.
+	// A search may read one page of an index for each date, and must end before it is taken for hung.
+	// So it begins with a few dates, and takes twice as many for as long as it is quick.
 	searchDates = 16
+	quickSearch = wire.DoubtAfter / 6
 )
 
 // arrears is a follower's second cursor.
@@ -46,7 +48,8 @@ type follower struct {
 
 type followers struct {
 	handles  *simplelru.LRU[uint64, follower]
-	searches map[format.Address]*lateSearch // that are under way, or have just failed
+	dates    *simplelru.LRU[format.Address, int] // for a mailbox's next search
+	searches map[format.Address]*lateSearch      // that are under way, or have just failed
 }
 
 type lateSearch struct {
@@ -56,7 +59,8 @@ type lateSearch struct {
 
 func newFollowers() followers {
 	handles, _ := simplelru.NewLRU[uint64, follower](maxHandles, nil) // fails only for a size below 1
-	return followers{handles, map[format.Address]*lateSearch{}}
+	dates, _ := simplelru.NewLRU[format.Address, int](maxHandles, nil)
+	return followers{handles, dates, map[format.Address]*lateSearch{}}
 }
 
 // readArrears takes the handle off the caller's cursor. A pass may begin or cease to follow at any page.
@@ -115,7 +119,8 @@ func (f *fetch) serveLate(idle bool) (replied bool) {
 // surveyArrears returns the arrival before which they are judged, and the next ids that are not. It reads at most a page.
 func (f *fetch) surveyArrears() (judged uint64, unknown []format.NoteID) {
 	consumed, dates, bytes, runs := f.chains.Consumed(f.shard, f.mailbox), map[int64]bool{}, 0, 0
-	enough := func() bool { return len(dates) >= searchDates || len(unknown) >= chain.MaxUnknown }
+	most := f.datesFor(f.mailbox)
+	enough := func() bool { return len(dates) >= most || len(unknown) >= chain.MaxUnknown }
 	judged = min(f.late.to, f.Cursor.Next) // a page that was built and dropped has added more
 	f.boxes.Scan(f.mailbox, f.late.from, judged, func(r *mailbox.Stored) bool {
 		if bytes >= int(f.MaxBytes) || runs == wire.MaxPageRuns {
@@ -151,6 +156,22 @@ func (f *fetch) latePage(until uint64) *wire.Page {
 	return page
 }
 
+func (fs *followers) datesFor(name format.Address) int {
+	dates, _ := fs.dates.Get(name)
+	return max(dates, searchDates)
+}
+
+// fitDates takes how long a search for some ids took. A few ids say nothing of many.
+func (fs *followers) fitDates(name format.Address, ids int, took time.Duration) {
+	dates := min(fs.datesFor(name), ids)
+	switch {
+	case took < quickSearch:
+		fs.dates.Add(name, 2*dates)
+	case took > 2*quickSearch:
+		fs.dates.Remove(name)
+	}
+}
+
 // searchLate has the archive judge some ids, unless it is busy with this mailbox. The reader did not choose these notes,
 // so they use up a second allowance of its token, and not that of its calls.
 func (f *fetch) searchLate(unknown []format.NoteID) {
@@ -165,13 +186,16 @@ func (f *fetch) searchLate(unknown []format.NoteID) {
 			rs.OnArrival(name)
 		}
 	}
+	began := rs.h.Now
 	rs.chains.Search(f.shard, name, unknown, payer, func(problem *wire.Problem) {
 		switch {
 		case problem == nil:
+			rs.fitDates(name, len(unknown), rs.h.Now-began)
 			end()
 		case problem.Reason == wire.Overloaded:
 			rs.h.After(max(problem.RetryAfter(), stableAfter), end)
 		default:
+			rs.dates.Remove(name)
 			search.failure, search.failed = problem, rs.h.Now
 			rs.OnArrival(name)
 			rs.h.After(wire.DoubtAfter, end)

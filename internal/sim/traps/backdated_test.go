@@ -127,3 +127,18 @@ func TestAGlanceWaitsForNoArchive(t *testing.T) {
 	p.Run(ages)
 	p.want(sees(), "it sees the note once a sweep has judged it")
 }
+
+func TestManyOldNotesTakeFewSearches(t *testing.T) {
+	p, n := withPast(t, sim.Config{})
+	for range 100 { // so that no sweep reaches the old ones
+		p.Save(n[0], p.owner.Address)
+	}
+	for range 500 {
+		p.saved(p.Offer(n[0], p.backdated(p.owner.Address)))
+	}
+	pages := 1
+	for cursor := new(wire.Cursor); p.follow(n[0], cursor).More; {
+		pages++
+	}
+	p.want(pages < 12, "the searches grow")
+}
