@@ -36,8 +36,8 @@ func (p *petition) askAtSpare(ctx context.Context) {
 // Only they know their quotas. It takes one's word, which may lag, so a crowded mailbox counts as full too.
 func (c *Client) mishapsOf(ctx context.Context, teller, wallet Address) mishaps {
 	standing, _, err := link.Do[*wire.Standing](ctx, c.pool, link.Call{Body: &wire.AskStanding{Mailbox: teller, Start: true, Towards: &wallet}}, nil)
-	if err != nil {
-		return mishaps{heldBack: true}
+	if err != nil { // so the worst may be true
+		return mishaps{true, slip.At(c.now())}
 	}
 	return mishaps{standing.Blocked, slip.Time(standing.Recovered)}
 }

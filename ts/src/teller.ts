@@ -111,7 +111,7 @@ export class Tellers {
     const question = { flags: standingFlags.isBlocked, about: this.pool.login.key.address };
     return ask(this.pool, { type: "askStanding", mailbox: teller, question }, "standing", (standing) => standing).then(
       ({ blocked = false, recovered = 0n }) => ({ heldBack: blocked, recovered }),
-      () => ({ heldBack: true, recovered: 0n }),
+      () => ({ heldBack: true, recovered: BigInt(Date.now()) }), // the worst may be true
     );
   }
 
