@@ -48,7 +48,10 @@ They were made before the last three changes: the end of a visit after 16 answer
 | before, on another day | 5.6, 5.3, 5.1 | the run's last | over 9.2, 6.1, 4.4 s | 63, 61, 58 s | 770,000, 591,000, 558,000 |
 | with the rules | 1.40, 1.43, 1.46 | 31, 30, 31 | 0.2, 0.1, 0.2 s | 11, 12, 13 s | 55,000, 51,000, 60,000 |
 
-Wallets have their verdicts within 4.4 s at the p99. Where a purchase spends the other 8 s before its shop has it was not traced.
+Three more runs had the final rules, on a host that held the cores back for 947, 231 and 86 s in all. The first was stopped at 200 s and gave no figures, so whether it recovered is not known.
+The others had 1.41 and 1.42 dials a visit, an ack p99 under 2 s from second 35, and a purchases' p99 of 14 and 11 s. The old code was not run again beside any of the six.
+
+In the first three, wallets have their verdicts within 4.4 s at the p99. Where a purchase spends the other 8 s before its shop has it was not traced.
 
 ## Wrong guesses
 

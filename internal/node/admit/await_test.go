@@ -20,6 +20,10 @@ func TestTheWaitForAVerdictIsAdmittedWhateverHoldsUpOrders(t *testing.T) {
 			t.Errorf("under %+v it waits behind the orders", load)
 		}
 	}
+	wait, order := policies[PriceOf(&wire.Await{}).Class], policies[Send]
+	if wait.elastic || wait.patience < order.patience || wait.weight < order.weight {
+		t.Errorf("it is treated as %+v, and its order as %+v", wait, order)
+	}
 	if units := PriceOf(&wire.Await{}).Units; units != 0 {
 		t.Errorf("it takes %d of a window", units)
 	}
