@@ -62,6 +62,11 @@ func (w *world) recoverFromThreeLostDisks() {
 		}
 		return all
 	})
+	for operator := range w.Nodes {
+		if !w.connect(patient, operator).HearsOfRecovery(w.t.Context()) {
+			w.t.Fatalf("operator %d does not tell of the recovery", operator)
+		}
+	}
 }
 
 func TestNoWalletShowsABalanceThatARecoveryHasLost(t *testing.T) {

@@ -116,6 +116,9 @@ func (tr *treasury) earlierWallet(desks ...client.Key) client.Key {
 		shares = append(shares, ledger.Share{Desk: desk.Address(), Amount: 100})
 	}
 	tr.record(wallet, ledger.Edit{Key: ledger.BackingKey("USD"), Value: codec.Encode(&shares)})
+	for operator := range tr.Nodes { // a new writer builds on one operator's head, and a stale one refuses a payment with no id
+		try.Value(tr.connect(patient, operator).Head(tr.t.Context(), wallet, wallet.Address()))
+	}
 	return wallet
 }
 

@@ -13,6 +13,7 @@ A model that wrote none of these changes judged them. A verdict is by reading, u
 | `TestAWipedReplicaNeedsNoArchiveForARecentNote` waits a second more | Stricter: without that, its break went uncaught. Run with the break, it fails. |
 | `TestTheWaitForAVerdictIsAdmittedWhateverHoldsUpOrders`, and the standby's model | As strict. The first tests the queue instead of a price, and the second keeps its limits. |
 | The economy's oracle, for wallets from before tellers | As strict: it demands the refusal where it demanded the recall. |
+| promisecheck's handovers wait for `node ready` | As strict. The manual demands that step, and it must pass in time. |
 | `TestANodeWithNoRoomForHistoryStillFreesTheNotesThatThatConsumed` fills the disk too | The same checks, of a narrower case. The case that it lost, a cramped node with a roomy disk, now has the opposite rule, and `TestACrampedNodeFetchesTheHistoryThatItMissed` checks that. |
 
 ## Between 871c664 and 31ef0d4c

@@ -67,6 +67,7 @@ func (u *CatchUp) vouch(r *shard, to wire.NodeID, page *wire.Feed) bool {
 	got := u.gather(r)
 	if got == agreed {
 		page.Ticket = wire.AgreesToMerge
+		u.noteRecovery(uint64(max(u.h.Clock(), 0))) // a node that stays current may read no feed that would tell it
 	}
 	return r.Current() || got != notYet
 }
