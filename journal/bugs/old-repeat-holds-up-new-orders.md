@@ -6,6 +6,6 @@
 
 **Fix.** The notes whose records the index lacks get a search of their own.
 
-**Test.** Only the tester's script.
+**Test.** `TestAnOldRepeatHoldsUpNoNewOrderOfItsDraft`. A store that fails stands in for the archives.
 
 **Cost.** A second look at cached pages.

@@ -6,6 +6,6 @@
 
 **Fix.** A waiting advice marks any balance, and `statement` says so. A payment keeps its id if the wallet shows none of that asset.
 
-**Test.** `TestOtherMoneyDoesNotHideAnUnlistedTreasury`. The statement's warning has none.
+**Test.** `TestOtherMoneyDoesNotHideAnUnlistedTreasury`, `TestAStatementSaysThatItLeavesOutAnUnlistedTreasury`.
 
 **Cost.** A stranger's advice marks a balance while it waits, and each read then takes a second pass. It stops no payment that the wallet can cover.

@@ -10,6 +10,6 @@ The wrong guess was that the command always makes its freeze again.
 **Fix.** The slip says when it only changes limits. Tellers of `31ef0d4c` could not read a new field, so the mark is a spare bit of its `Ref`, which the tag covers.
 A slip with no mark is a freeze, so an earlier program's freeze still stands. Go programs mark a change by calling `SetLimits`.
 
-**Tests.** `TestOnlyAFreezeStandsBesideAThaw`, `TestAFreezeTakesBackAThawThatItHasNotSeen`.
+**Tests.** `TestOnlyAFreezeStandsBesideAThaw`, `TestAFreezeTakesBackAThawThatItHasNotSeen`, `TestAChangeOfLimitsAloneAsksForNoFreeze`.
 
 **Cost.** None.

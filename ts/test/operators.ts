@@ -36,6 +36,8 @@ export const problem = (reason: number): ReplyOf<"problem"> => ({
 
 export const busy = (retryAfterMs: number): Reply => ({ ...problem(Reason.overloaded), waitMs: retryAfterMs });
 
+export const loneKey: ReplyOf<"standing"> = { type: "standing", account: new Uint8Array(32), closed: false, leaving: undefined };
+
 export class Operators {
   /** How many sockets were opened to them. */
   dials = 0;
@@ -47,6 +49,10 @@ export class Operators {
   answer: (note: Note, before: number) => Answer = (note) => receiptOf(note);
   /** Answers a fetch. */
   page: (cursor: Cursor) => Answer = () => ({ type: "pong", voting: true });
+  /** Answers a wait for a teller's answer. */
+  awaited: () => Answer = () => ({ type: "pong", voting: true });
+  /** Answers a question about a key's standing. */
+  standing: () => Answer = () => loneKey;
   /** Answers a lookup or a search. */
   fate: () => Answer = () => ({ type: "pong", voting: true });
   /** Answers a transition. */
@@ -74,8 +80,8 @@ export class Operators {
         reply(0n, this.grant(operator) ?? "silence");
         const note = body.type === "send" ? body.notes[0] : undefined;
         if (body.type === "fetch") reply(id, this.page(body.cursor));
-        else if (body.type === "askStanding")
-          reply(id, { type: "standing", account: new Uint8Array(32), closed: false, leaving: undefined });
+        else if (body.type === "await") reply(id, this.awaited());
+        else if (body.type === "askStanding") reply(id, this.standing());
         else if (body.type === "submit") reply(id, this.verdict(operator));
         else if (body.type === "lookup" || body.type === "search") reply(id, this.fate());
         else reply(id, note ? this.answer(note, this.attempts.length) : { type: "pong", voting: true });

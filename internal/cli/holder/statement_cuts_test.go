@@ -45,6 +45,7 @@ func (tr *trader) note(kind string, p client.Payment) {
 type market struct {
 	*testing.T
 	*rand.Rand
+	cluster      *testnet.Cluster
 	client       *client.Client
 	shift        atomic.Int64
 	desk, wallet *trader
@@ -59,6 +60,7 @@ func newMarket(t *testing.T, seed uint64) *market {
 	m := &market{T: t, Rand: rand.New(rand.NewPCG(seed, 0))}
 	cluster, teller, bank := testnet.Start(3), client.GenerateKey(), client.GenerateKey()
 	t.Cleanup(cluster.Close)
+	m.cluster = cluster
 	m.desk = &trader{name: "desk", key: client.GenerateKey(), held: map[string]int64{}}
 	m.wallet = &trader{name: "wallet", key: client.GenerateKey(), held: map[string]int64{}}
 	account := &client.Account{Partitions: []client.Address{m.desk.key.Address(), teller.Address()}}
