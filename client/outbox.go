@@ -121,6 +121,10 @@ func (o *Outbox) send(ctx context.Context, id string, p Payment, fresh bool) (Re
 		l.repeated = &p
 		return o.sendAgain(ctx, id, l)
 	})
+	return o.afterUse(ctx, result)
+}
+
+func (o *Outbox) afterUse(ctx context.Context, result Result) (Result, error) {
 	if result.Outcome == Saved {
 		_ = o.client.ClaimPayments(ctx, o.key) // after a failure the next use tries again
 	}
@@ -129,12 +133,12 @@ func (o *Outbox) send(ctx context.Context, id string, p Payment, fresh bool) (Re
 
 // Retry repeats Send for a stored note.
 func (o *Outbox) Retry(ctx context.Context, id string) (Result, error) {
-	return o.alone(ctx, id, func(l *letter, err error) Result {
+	return o.afterUse(ctx, o.alone(ctx, id, func(l *letter, err error) Result {
 		if err != nil {
 			return Result{Err: err}
 		}
 		return o.sendAgain(ctx, id, l)
-	}).pair()
+	}))
 }
 
 // alone runs do on id's letter while no other call can.

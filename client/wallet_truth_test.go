@@ -62,3 +62,17 @@ func TestSendingANoteClaimsAWalletsMoney(t *testing.T) {
 		t.Error("its teller finds no sign of use")
 	}
 }
+
+func TestRetryingANoteClaimsAWalletsMoney(t *testing.T) {
+	w, ctx, key, folder := newWorld(t), t.Context(), client.GenerateKey(), t.TempDir()
+	before := try.Value(w.connect(patient).OpenOutbox(ctx, key, folder))
+	expect(t, result(before.Send(ctx, "thanks", usd(client.GenerateKey(), 0))), client.Saved)
+	try.OK(t, before.Close())
+	tr := found(w, 1, 1)
+	after := try.Value(tr.client.OpenOutbox(ctx, key, folder))
+	expect(t, result(after.Retry(ctx, "thanks")), client.Saved)
+	try.OK(t, after.Close())
+	if !try.Value(client.WasUsedAsWallet(tr.client, ctx, tr.tellers[0], key.Address())) {
+		t.Error("its teller finds no sign of use")
+	}
+}

@@ -21,4 +21,5 @@ Four other things had to change with it:
 - The searches use a second allowance of the reader's token. With the first, the flood made the teller's other calls busy. With one for each mailbox, a token could take all the archive's places.
 - The replica tells the term's owner which old notes it found unspent. Voters already take one operator's word for that.
 - A standby's look passes over unjudged notes, which the sweep then judges. A model testing the fix found that it still waited, so that a takeover took 10.5 s and not 1.8.
+  Another then found that one failing archive hid a lone old payment from it. So a look that meets only unjudged notes asks the other operators too.
 - A desk's sweep of old money waited for a page that was not cut short. It now also needs one that has passed over nothing.

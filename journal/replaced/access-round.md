@@ -4,3 +4,5 @@
 - `TestAWriterOffersOthersTheTransitionForWhichFourOperatorsHaveNoRoom` had two operators decline, and now has four.
 - The break "a pass that has left a note out ends" is caught by `TestAPassThatHasLeftANoteOutDoesNotEnd`, since a fetch that follows no longer uses that mark.
   Its old test is unchanged, and catches the new break "a follower forgets the notes that it has passed".
+
+Two breaks of how revocations spread went uncaught, since the digest on each envelope now spreads them too. Both take that out as well. Their traps are unchanged.

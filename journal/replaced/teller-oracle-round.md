@@ -8,3 +8,5 @@ The booking vectors are drawn from such runs, so they were written anew.
 
 The new rules of recalls and freezes shift what the seeds meet. "Any member recalls a payment" and "a desk's day is not recorded" were no longer met, and now have tests that always meet them.
 "A sale leaves no record" is first caught as a wrong sale.
+
+`TestAMemberDoesNotVouchWhileAnEntryHasNoAmount` went with its rule, which 64be69b2 replaced by a wider one: nobody vouches for an unjoined desk that an earlier release may have paid.

@@ -65,9 +65,8 @@ export function showBalances(reading: Reading<Holdings>): void {
   show("#on-its-way", onItsWay(value?.onItsWay ?? [], value?.abandoned ?? []));
   const old = !current || value?.mayBeOld === true;
   say("#balance-title", value && old ? "Last known balance" : "Balance");
-  const doubt = value?.unlisted
-    ? obstacles.unlisted_treasury
-    : old && "Your teller has not confirmed it. If notes wait, press Collect to make room.";
+  const unlisted = amounts.length > 0 ? "This leaves out money in a treasury that this page does not list." : obstacles.unlisted_treasury;
+  const doubt = value?.unlisted ? unlisted : old && "Your teller has not confirmed it. If notes wait, press Collect to make room.";
   say("#balance-age", (current && doubt) || age(reading));
   find(".purse").classList.toggle("old", old);
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"noterelay.example/noterelay/client/internal/link"
@@ -79,23 +80,37 @@ func (r *Reader) fetch(ctx context.Context, wait bool, floor uint64) (*wire.Page
 
 // HasAny reports whether a note waits.
 func (r *Reader) HasAny(ctx context.Context) (bool, error) {
-	return r.has(ctx, 64<<10) // so that consumed notes, which count until they are swept, take few pages
+	has, _, err := r.has(ctx, 64<<10) // so that consumed notes, which count until they are swept, take few pages
+	return has, err
 }
 
-// HasReady is HasAny without the old notes that an archive has yet to judge.
-func (r *Reader) HasReady(ctx context.Context) (bool, error) { return r.has(ctx, wire.Glance) }
+// HasReady is HasAny without the old notes that no operator's archive has judged yet.
+func (r *Reader) HasReady(ctx context.Context) (bool, error) {
+	left := slices.Clone(r.pool.Operators)
+	for {
+		has, unjudged, err := r.has(ctx, wire.Glance)
+		left = slices.DeleteFunc(left, func(operator int) bool { return operator == r.Operator })
+		if !unjudged || len(left) == 0 {
+			return has, err
+		}
+		r.Operator, r.cursor, left = left[0], wire.Cursor{}, left[1:]
+	}
+}
 
-func (r *Reader) has(ctx context.Context, maxBytes uint32) (bool, error) {
+func (r *Reader) has(ctx context.Context, maxBytes uint32) (has, onlyUnjudged bool, _ error) {
 	for {
 		call := link.Call{Body: &wire.Fetch{Cursor: r.cursor, MaxBytes: maxBytes}, Key: &r.key, Prefer: &r.Operator, Setback: &r.setback}
 		page, operator, err := link.Do(ctx, r.pool, call, func(page *wire.Page) error { return r.check(page, 0) })
 		switch {
 		case err != nil:
-			return false, err
-		case len(page.Runs) > 0 || !page.More || maxBytes == wire.Glance && page.Cursor.Next >= page.Cursor.End:
-			return len(page.Runs) > 0, nil
+			return false, false, err
+		case len(page.Runs) > 0 || !page.More:
+			return len(page.Runs) > 0, false, nil
+		case maxBytes == wire.Glance && page.Cursor.Next >= page.Cursor.End:
+			r.Operator = operator
+			return false, true, nil
 		case r.getsNowhere(page):
-			return false, r.whyStuck()
+			return false, false, r.whyStuck()
 		}
 		r.Operator, r.cursor = operator, page.Cursor
 	}
