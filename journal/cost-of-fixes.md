@@ -85,3 +85,10 @@ So a note costs the nodes 7% more, and a verdict comes 14 ms later. The likely c
 | 8c9c5a9c | 27, 21, 44 | 101, 78, 147 | 118, 102, 179 | 150, 196, 225 | 648, 528, 1,409 |
 
 It is slower in every pair. In the quietest, the median is 7 ms longer and the p99 32 ms. That was not traced to a fix.
+
+At ae309f49, the cut `wallets-two-lost` ran again for 35 s, three times in turn. Every note was acknowledged, with no violation.
+
+| | nodes' CPU a note, µs | verdicts' p50, ms | verdicts' p99, ms | purchases' p50, ms | purchases' p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 31ef0d4c | 558, 543, 494 | 60, 57, 54 | 151, 120, 114 | 127, 122, 115 | 282, 224, 218 |
+| ae309f49 | 593, 538, 593 | 76, 70, 76 | 164, 134, 166 | 129, 119, 128 | 269, 214, 258 |
