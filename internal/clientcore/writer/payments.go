@@ -120,7 +120,7 @@ func (m *Machine) Pay(p *Payment, done func(Result)) {
 	}
 	p.waiters, p.asked = append(p.waiters, done), m.moment()
 	open.waiters++
-	m.Want()
+	m.wantFor(p)
 	if len(p.waiters) == 1 { // repeats share the first caller's deadline, or they could put its answer off for ever
 		m.renew(p)
 	}

@@ -11,6 +11,16 @@ package writer
 // Want has the writer get ready to write, if it has not. A payment does so too.
 func (m *Machine) Want() { m.claim.wanted = true }
 
+// wantFor gets ready for a payment. One with no key cannot be signed again once it is beaten, since no claim
+// tells whether the winner has made it. So it is never staked on a guess.
+func (m *Machine) wantFor(p *Payment) {
+	if p.ID == "" {
+		m.Claim()
+	} else {
+		m.Want()
+	}
+}
+
 // Confirmed reports whether the writer is Writable, and operators have shown that it knows the head.
 func (m *Machine) Confirmed() bool { return m.Writable() && !m.claim.presumed }
 

@@ -68,16 +68,23 @@ func TestOnlyAWalletGetsAHeadThatMayBeStale(t *testing.T) {
 }
 
 func TestAStaleHeadJustifiesNoRefusal(t *testing.T) {
-	s, _ := five(t)
-	key := s.NewKey()
-	_, news := s.staleOperator(key, &oracle.Order{Name: "wages"})
-	late, outcome := s.rider(key, 4), writer.InDoubt
-	late.Overdraws = func(*oracle.Order) bool { return late.Head().Number < 2 }
-	late.Pay(&oracle.Order{Name: "rent"}, false, key.Address(), func(r writer.Result) { outcome = r.Outcome })
-	s.Run(moment)
-	news.Release()
-	s.Run(ages)
-	s.want(outcome == writer.Saved, "it is saved")
+	for name, c := range map[string]struct{ keyed, needsWages bool }{
+		"funded since": {needsWages: true}, "funded since, with a key": {keyed: true, needsWages: true},
+		"funded before": {}, "funded before, with a key": {keyed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, _ := five(t)
+			key := s.NewKey()
+			_, news := s.staleOperator(key, &oracle.Order{Name: "wages"})
+			late, outcome := s.rider(key, 4), writer.InDoubt
+			late.Overdraws = func(*oracle.Order) bool { return c.needsWages && late.Head().Number < 2 }
+			late.Pay(&oracle.Order{Name: "rent"}, c.keyed, key.Address(), func(r writer.Result) { outcome = r.Outcome })
+			s.Run(moment)
+			news.Release()
+			s.Run(ages)
+			s.want(outcome == writer.Saved, "it is saved")
+		})
+	}
 }
 
 func TestARiderOnAStaleHeadPaysNoKeyAgain(t *testing.T) {
