@@ -20,29 +20,43 @@ const (
 // only counts as earlier: an earlier release wrote it, or a thief. The search leaps back, so its reads grow with the logarithm of the distance.
 // Transitions that a wrong clock has dated count with those around them, so give the chain's head as the number.
 func (c *Client) SignedBefore(ctx context.Context, key Key, t time.Time, upTo uint64) (number uint64, undated bool, _ error) {
+	cut, err := c.CutAt(ctx, key, t, upTo)
+	return cut.Number, cut.Undated, err
+}
+
+// A Cut is where a time divides a chain.
+type Cut struct {
+	Number  uint64
+	Undated bool
+	Blurred bool // a clock was wrong, so some transitions that follow have earlier times
+}
+
+// CutAt is SignedBefore that also tells whether the cut is clean.
+func (c *Client) CutAt(ctx context.Context, key Key, t time.Time, upTo uint64) (cut Cut, _ error) {
 	line := timeline{client: c, key: key, times: map[uint64]time.Time{}}
 	for low, high := uint64(0), upTo; low < high; {
 		place, err := line.passes(ctx, t, low, high)
 		if err != nil {
-			return 0, false, err
+			return Cut{}, err
 		}
 		first, times, err := line.near(ctx, place, upTo)
 		if err != nil {
-			return 0, false, err
+			return Cut{}, err
 		}
 		before, _ := slices.BinarySearchFunc(dating.InOrder(times), t, time.Time.Compare)
-		number = first - 1 + uint64(before)
+		cut.Number = first - 1 + uint64(before)
 		switch before {
 		case 0: // a slow clock misled the search
-			high = number
+			high = cut.Number
 		case len(times): // or a fast one
-			low = number
+			low = cut.Number
 		default:
 			low = high
 		}
 	}
-	signed, read := line.times[number]
-	return number, read && signed.IsZero(), nil
+	signed, read := line.times[cut.Number]
+	cut.Undated, cut.Blurred = read && signed.IsZero(), line.hasEarlier(t, cut.Number+1, min(cut.Number+around, upTo))
+	return cut, nil
 }
 
 // A timeline has the times of the transitions that it has read.
@@ -108,4 +122,14 @@ func (l *timeline) between(ctx context.Context, first, last uint64) (times []tim
 		times = append(times, signed)
 	}
 	return times, nil
+}
+
+// hasEarlier reports whether it has read a time before t, from one transition to another.
+func (l *timeline) hasEarlier(t time.Time, first, last uint64) bool {
+	for number := first; number <= last; number++ {
+		if signed := l.times[number]; !signed.IsZero() && signed.Before(t) {
+			return true
+		}
+	}
+	return false
 }

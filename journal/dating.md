@@ -33,3 +33,16 @@ The search applies the rule to 8,192 transitions on each side of the place that 
 
 A transition that is signed before midnight and commits after yesterday was exported is in neither statement, although every clock is right. A model testing the clients showed that with a line that hung.
 The chain is the same as after a timely commit, so no reader can tell. It would take the operators' time of the commit, or an export that fences the writer. An export by number has no such gap.
+
+No rule that reads only the chain can close that gap. Take a payment signed at 23:59, and Monday's export at 00:01. If it commits at 00:00, Monday's export has it, so Tuesday's must not.
+If it commits at 00:02, Monday's lacks it, so Tuesday's must have it. On Tuesday night the two chains are the same. These ways round that were weighed, and none was built:
+
+| Option | What goes wrong |
+| --- | --- |
+| The writer signs a late transition anew | Its bytes may be on the line already, and commit whatever the writer does. |
+| The export claims the chain | It stops a running desk. A stopped one sends the same transition under its next claim. |
+| The export fails until a later transition exists | A desk that rests over the weekend has no Friday's statement. |
+| The folder remembers where each export ended | A second look at Monday moves Tuesday's start, and another machine gives another Tuesday. |
+
+So the command warns when no transition follows a desk's or a teller's period, and names the `--after` with which to go on. A later transition rules a late one out, since the chain is linear.
+The API has no place for that warning. A wallet's rows are in its teller's order, which it cannot read, so it gets none either.

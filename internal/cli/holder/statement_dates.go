@@ -2,6 +2,7 @@ package holder
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -37,16 +38,30 @@ func (e entry) isSweep() bool { return e.Kind == kindRaised && (e.advice > 0 || 
 // dateUntoldSweeps puts what an account held before its first advice no later than that. A sweep advises no account that is not open,
 // so its row has the time at which the wallet learned of the money, which may be after it has spent it.
 func dateUntoldSweeps(entries []entry) {
-	advised := slices.DeleteFunc(slices.Clone(entries), func(e entry) bool { return e.advice == 0 })
-	if len(advised) == 0 {
-		return
-	}
-	first := slices.MinFunc(advised, func(a, b entry) int { return cmp.Compare(a.advice, b.advice) })
+	firsts := slices.DeleteFunc(firstAdvices(entries), func(e entry) bool { return e.advice == 1 })
 	for i, e := range entries {
-		if e.Kind == kindRaised && e.advice == 0 && first.advice > 1 && e.transition() <= first.transition() && e.Time.After(first.Time) {
-			entries[i].Time, entries[i].undated, entries[i].sweptUntold = first.Time, true, true
+		if e.Kind != kindRaised || e.advice > 0 {
+			continue
+		}
+		// The row names no treasury, so it goes with the next account that had money before its advices.
+		at := slices.IndexFunc(firsts, func(first entry) bool { return e.transition() <= first.transition() })
+		if at >= 0 && e.Time.After(firsts[at].Time) {
+			entries[i].Time, entries[i].undated, entries[i].sweptUntold = firsts[at].Time, true, true
 		}
 	}
+}
+
+// firstAdvices returns that of each account, in the order in which the chain has them.
+func firstAdvices(entries []entry) []entry {
+	firsts := map[client.Hash]entry{}
+	for _, e := range entries {
+		if first, has := firsts[e.Treasury]; e.advice > 0 && (!has || e.advice < first.advice) {
+			firsts[e.Treasury] = e
+		}
+	}
+	return slices.SortedFunc(maps.Values(firsts), func(a, b entry) int {
+		return cmp.Or(cmp.Compare(a.transition(), b.transition()), a.Time.Compare(b.Time))
+	})
 }
 
 // transition returns the one that has an entry, or for a waiting one the next.

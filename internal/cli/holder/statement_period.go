@@ -7,7 +7,7 @@ import (
 	"math/big"
 	"slices"
 	"strconv"
-	"sync"
+	"strings"
 	"time"
 
 	"noterelay.example/noterelay/client"
@@ -17,6 +17,11 @@ import (
 // A period of a desk or a teller is a row of its transitions, and its chain has the balances at both ends.
 // A wallet's rows have their teller's times, and an earlier release's have their senders'. So those are added up from the start.
 
+const (
+	countedLater = "A clock was wrong near this period's end, so some rows with earlier times count in a later period. Use --after for an exact cut."
+	stillOpen    = "Nothing later is saved yet, so this period can still gain rows. To miss none, begin the next with --after %d in place of --from."
+)
+
 // A balanceRow is what was held of one asset at one end of a period.
 type balanceRow struct {
 	Number  uint64    `json:"number"`
@@ -25,13 +30,14 @@ type balanceRow struct {
 	Amount  string    `json:"amount"`
 	Asset   string    `json:"asset"`
 	Waiting bool      `json:"waiting,omitempty"` // it counts such rows, so it is not the balance at Number
+	Reason  string    `json:"reason,omitempty"`
 }
 
 func (b balanceRow) remark() string {
 	if b.Waiting {
-		return "waiting: it counts the rows that are marked so"
+		return strings.TrimSuffix("waiting: it counts the rows that are marked so; "+b.Reason, "; ")
 	}
-	return ""
+	return b.Reason
 }
 
 func (b balanceRow) when() string {
@@ -50,8 +56,8 @@ func (b balanceRow) record() []string {
 
 func (b balanceRow) String() string {
 	text := fmt.Sprintf("%d  %-10s  %*s  %s %s", b.Number, b.Kind, len(command.TimeLayout), b.when(), b.Amount, command.Printable(b.Asset))
-	if b.Waiting {
-		text += "  (" + b.remark() + ")"
+	if remark := b.remark(); remark != "" {
+		text += "  (" + remark + ")"
 	}
 	return text
 }
@@ -109,15 +115,23 @@ func (l *ledger) answer(q *query, out func(row) error) error {
 	if err != nil {
 		return err
 	}
-	balances := func(kind string, at time.Time, end *position) error {
+	var flaw string
+	if p.blurred {
+		flaw = "a clock was wrong, so some rows with earlier times count in a later period"
+		l.warn(countedLater)
+	}
+	if p.mayGrow && q.after == 0 {
+		l.warn(stillOpen, p.closing.number)
+	}
+	balances := func(kind string, at time.Time, end *position, reason string) error {
 		for _, asset := range p.opening.assetsWith(p.closing) {
-			if err := out(balanceRow{end.number, kind, at, end.of(asset).String(), asset, end.waiting}); err != nil {
+			if err := out(balanceRow{end.number, kind, at, end.of(asset).String(), asset, end.waiting, reason}); err != nil {
 				return err
 			}
 		}
 		return nil
 	}
-	if err := balances(kindOpening, q.from, p.opening); err != nil {
+	if err := balances(kindOpening, q.from, p.opening, ""); err != nil {
 		return err
 	}
 	for _, e := range p.gathered {
@@ -130,7 +144,7 @@ func (l *ledger) answer(q *query, out func(row) error) error {
 			return err
 		}
 	}
-	return balances(kindClosing, q.to, p.closing)
+	return balances(kindClosing, q.to, p.closing, flaw)
 }
 
 // A period has its rows gathered already, or else streams those of the transitions between its ends.
@@ -138,6 +152,8 @@ type period struct {
 	opening, closing *position
 	gathered         []entry
 	streams          bool
+	blurred          bool // some rows with times before its end count in a later one
+	mayGrow          bool // only a later transition rules out that one which was signed in it is still on its way
 }
 
 func (l *ledger) periodOf(q *query) (*period, error) {
@@ -151,15 +167,26 @@ func (l *ledger) periodOf(q *query) (*period, error) {
 	case head.Account == client.Hash{} && !ofTeller:
 		return l.addUp(q)
 	}
-	first, last, undated, err := l.locate(q, head.Number)
+	first, end, err := l.locate(q, head.Number)
+	var p *period
 	switch {
 	case err != nil:
-		return nil, err
 	case ofTeller:
-		return l.walletsPeriod(q.wallet, first, last)
-	case undated:
-		return l.addUp(q)
+		p, err = l.walletsPeriod(q.wallet, first, end.Number)
+	case end.Undated:
+		p, err = l.addUp(q)
+	default:
+		p, err = l.ownPeriod(first, end.Number)
 	}
+	if err != nil {
+		return nil, err
+	}
+	p.blurred = p.blurred || end.Blurred
+	p.mayGrow = !q.to.IsZero() && end.Number == head.Number
+	return p, nil
+}
+
+func (l *ledger) ownPeriod(first, last uint64) (*period, error) {
 	opening, err := l.BalancesAfter(l.ctx, l.key, first)
 	if err != nil {
 		return nil, err
@@ -168,33 +195,19 @@ func (l *ledger) periodOf(q *query) (*period, error) {
 	return &period{opening: positionOf(first, opening), closing: positionOf(last, closing), streams: first < last}, err
 }
 
-// locate returns the transition before the period, and its last.
-func (l *ledger) locate(q *query, head uint64) (first, last uint64, undated bool, err error) {
-	last = head
+// locate returns the transition before the period, and its end.
+func (l *ledger) locate(q *query, head uint64) (first uint64, end client.Cut, err error) {
+	var start client.Cut
+	end.Number = head
 	if !q.to.IsZero() {
-		last, undated, err = l.SignedBefore(l.ctx, l.key, q.to, head)
+		end, err = l.CutAt(l.ctx, l.key, q.to, head)
 	}
-	if !q.from.IsZero() && !undated && err == nil {
-		first, undated, err = l.SignedBefore(l.ctx, l.key, q.from, head) // as for the end of the period before
+	if !q.from.IsZero() && !end.Undated && err == nil {
+		start, err = l.CutAt(l.ctx, l.key, q.from, head) // as for the end of the period before
 	}
-	if err == nil && !undated && last+2 <= head {
-		err = l.checkOutside(q, last+2)
-	}
-	return max(min(first, last), q.after), max(last, q.after), undated, err
-}
-
-const countedLater = "A clock was wrong near this period's end, so some rows with earlier times count in a later period. Use --after for an exact cut."
-
-// checkOutside warns if a transition that follows the period is dated before its end.
-func (l *ledger) checkOutside(q *query, number uint64) error {
-	for posting, err := range l.Postings(l.ctx, l.key, number-1, number) {
-		if err != nil {
-			return err
-		} else if !posting.Time.IsZero() && posting.Time.Before(q.to) {
-			l.warn(countedLater)
-		}
-	}
-	return nil
+	first = max(min(start.Number, end.Number), q.after)
+	end.Number, end.Undated = max(end.Number, q.after), end.Undated || start.Undated
+	return first, end, err
 }
 
 // addUp reads the whole statement, and goes by each row's date.
@@ -213,16 +226,13 @@ func (l *ledger) addUp(q *query) (*period, error) {
 		}
 		entries = pairSweeps(entries, lastWithDues)
 	}
-	warnOnce := sync.OnceFunc(func() { l.warn(countedLater) })
 	for i, date := range datesOf(entries) {
 		e := entries[i]
 		switch {
 		case e.Kind == kindGap:
 			whole, p.gathered = false, append(p.gathered, e)
 		case !q.to.IsZero() && !date.Before(q.to):
-			if e.Time.Before(q.to) {
-				warnOnce()
-			}
+			p.blurred = p.blurred || e.Time.Before(q.to)
 			continue
 		case date.Before(q.from), e.Number <= q.after && !e.Waiting:
 			p.opening.add(&e)

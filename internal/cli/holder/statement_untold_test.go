@@ -20,3 +20,26 @@ func TestSweptMoneyCountsBeforeThePaymentThatSpendsIt(t *testing.T) {
 		t.Errorf("the rows are dated %v", dates)
 	}
 }
+
+func TestAnotherTreasuryDoesNotMoveASweep(t *testing.T) {
+	noon := time.Date(2027, 1, 31, 12, 0, 0, 0, time.UTC)
+	row := func(number uint64, kind string, days time.Duration, treasury byte, advice uint64) entry {
+		return entry{Number: number, Kind: kind, Time: noon.Add(days * day), Note: &deskd.Note{Amount: 100, Asset: "USD"}, Treasury: client.Hash{treasury}, advice: advice}
+	}
+	for name, c := range map[string]struct {
+		later []entry
+		days  []time.Duration
+	}{
+		"it pays the wallet":       {[]entry{row(2, kindReceived, 3, 2, 1)}, []time.Duration{0, 0, 3}},
+		"it had paid it before":    {[]entry{row(1, kindReceived, -3, 2, 1)}, []time.Duration{0, 0, -3}},
+		"it sweeps the wallet too": {[]entry{row(2, kindPaid, 3, 2, 2), row(2, kindRaised, 4, 0, 0)}, []time.Duration{0, 0, 3, 3}},
+	} {
+		entries := append([]entry{row(1, kindPaid, 0, 1, 3), row(1, kindRaised, 1, 0, 0)}, c.later...)
+		dateUntoldSweeps(entries)
+		for i, date := range datesOf(entries) {
+			if want := noon.Add(c.days[i] * day); !date.Equal(want) {
+				t.Errorf("%s: row %d is dated %v, want %v", name, i, date, want)
+			}
+		}
+	}
+}
