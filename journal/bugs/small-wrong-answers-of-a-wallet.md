@@ -12,4 +12,4 @@
 
 **Cost.** `fate` of an unknown id searches twice.
 
-**Still open.** The page's saved history credits nothing for a payment that waited at the upgrade to tellers. The page cannot simply count that note, since a stranger's treasury can send one that looks the same.
+The same tester found [a payment missing from the page's saved history](saved-history-omits-an-old-payment.md).

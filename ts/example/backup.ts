@@ -1,20 +1,23 @@
 // Gets the key and the history out of the browser.
 import { Key, toText } from "../src/index.js";
-import { describe, effectOf, stateOf, type Entry } from "./activity.js";
+import { describe, stateOf, type Entry } from "./activity.js";
 import { download, find, say, tell } from "./dom.js";
 import { savedKeyFile, type Login } from "./entry.js";
 import type { Keyring } from "./keyring.js";
 import { decimal, unitOf } from "./money.js";
 import type { Session } from "./session.js";
+import { changeOf, untoldChanges } from "./untold.js";
 import { whyFailed } from "./words.js";
 
 /** Quotes a cell. A spreadsheet would run a stranger's memo that starts like a formula, so such a one gets an apostrophe. */
 const cell = (text: string) => `"${text.replace(/^(?=\s*[=+\-@])/, "'").replaceAll('"', '""')}"`;
 
-/** Only what is saved counts, so that the columns add up to the balance. */
-const changeOf = (entry: Entry) => (entry.outcome === "saved" ? effectOf(entry) : 0n);
+function untoldRow([asset, change]: [string, bigint]): string[] {
+  const columns = [change, -change].map((amount) => decimal(amount > 0n ? amount : 0n, asset));
+  return ["", "", ...columns, unitOf(asset), "The balance changed with no payment on record", "", "", ""];
+}
 
-function historyCSV(entries: Entry[]): string {
+function historyCSV(entries: Entry[], untold: [string, bigint][] = []): string {
   const rows = entries.map((entry) => [
     entry.time ? new Date(entry.time).toISOString() : "",
     describe(entry).party,
@@ -27,7 +30,7 @@ function historyCSV(entries: Entry[]): string {
     entry.noteID ?? "",
   ]);
   const titles = ["time", "address", "credited", "debited", "asset", "remark", "state", "memo", "note id"];
-  return "\ufeff" + [titles, ...rows].map((row) => row.map(cell).join(",") + "\r\n").join("");
+  return "\ufeff" + [titles, ...rows, ...untold.map(untoldRow)].map((row) => row.map(cell).join(",") + "\r\n").join("");
 }
 
 export async function wireBackup(session: Session, keyring: Keyring, login: Login): Promise<void> {
@@ -46,13 +49,20 @@ export async function wireBackup(session: Session, keyring: Keyring, login: Logi
   };
   find("#reveal").onclick = () => say("#exported", Key.parse(login.keyFile).export());
   find("#backup").ontoggle = () => say("#exported", "");
+  const readBalance = () => session.wallet.balance().catch(() => undefined); // it may need a teller, which the history does not
   find("#save-history").onclick = async () => {
     tell("#history-state", "Reading your history…");
     try {
+      const before = await readBalance();
       await session.readStatement();
       await session.readActivity();
-      download(`${name}.csv`, historyCSV(session.activity));
-      tell("#history-state", "");
+      const entries = session.activity;
+      const untold = untoldChanges(before, entries, before && (await readBalance()));
+      download(`${name}.csv`, historyCSV(entries, untold));
+      tell(
+        "#history-state",
+        untold ? "" : "The file could not be checked against your balance, so it may not add up. Save it again later.",
+      );
     } catch (error) {
       tell("#history-state", `No file was saved, since it could lack payments. ${whyFailed(error)}`, "refused");
     }

@@ -16,6 +16,7 @@ import { allReceived, paidElsewhere } from "./elsewhere.js";
 import { Fates } from "./fates.js";
 import { formatMoney } from "./money.js";
 import { everyMs, Reading } from "./reading.js";
+import { versionOf } from "./untold.js";
 import { showActivity, showBalances, showInbox, showLag, showOperators, type Inbox } from "./view.js";
 import { Withdrawals } from "./withdrawals.js";
 import { why, whyFailed } from "./words.js";
@@ -138,7 +139,7 @@ export class Session {
 
   async #readBalances(): Promise<Holdings> {
     const holdings = await this.wallet.balance();
-    const version = [holdings.number, ...holdings.accounts.map(({ changes }) => changes)].join();
+    const version = versionOf(holdings);
     if (version !== this.#versions.balances) {
       this.#versions.balances = version;
       this.onBalances();

@@ -231,7 +231,10 @@ export class Wallet {
     return holdings;
   }
 
-  /** Lists the key's whole history, oldest first, on any device. What moved in an account has its party and its memo. */
+  /**
+   * Lists the key's history, oldest first, on any device. What moved in an account has its party and its memo.
+   * It lacks what no advice told of: what moved while the mailbox was full, or was swept before the account was open.
+   */
   async statement(): Promise<Statement> {
     const statement = await this.#history.statement();
     await this.#use.show(statement.entries.filter(({ kind }) => kind === "paid").map(({ treasury }) => treasury));
