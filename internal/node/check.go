@@ -20,6 +20,11 @@ func (cfg Config) Check() (setting string, err error) {
 	if err := cfg.checkArchive(); err != nil {
 		return "archive", err
 	}
+	if cfg.Network != nil { // a node that is only being set up has none
+		if err := unlessHung(cfg.checkMove); err != nil {
+			return "archive", err
+		}
+	}
 	if setting, err := cfg.checkPorts(); err != nil {
 		return setting, err
 	}

@@ -82,6 +82,7 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 	if err != nil {
 		return err
 	}
+	cfg.recordPlace()
 	l, err := loop.New(rules, d, process.Meter)
 	if err != nil {
 		return err

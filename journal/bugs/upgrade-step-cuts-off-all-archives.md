@@ -4,6 +4,11 @@
 
 **Cause.** The steps were written for releases with no archive, and had each operator choose a new place for one.
 
-**Fix.** They say to leave the fifth release's setting alone. A node whose setting is changed without a copy still starts, and fails `node ready`. Its old files stay where they were.
+**Fix.** They say to leave the fifth release's setting alone. A node also records its archive's place in the data folder. When the setting differs, it compares the old place's first packs with the new place, and refuses to start if none is there.
+An old place that is empty, gone or silent for 3 s refuses nothing, since the runbook gives a node whose bucket is gone a new one.
 
-**Test.** None: it was a wrong sentence. The tester's run with the setting left alone passed.
+**Left.** With no record, as after 31ef0d4c, only the usual place is compared. Nor is a bucket at another service, which would be shown the new one's keys.
+
+**Test.** `TestAnArchiveThatWasNotCopiedIsABadSetting`.
+
+**Cost.** Up to 3 s, at the first start after the setting has changed.

@@ -63,3 +63,27 @@ func (a *Archive) Find(needed []Pack) (packs []Pack, err error) {
 	}
 	return packs, nil
 }
+
+// comparedPacks is enough to tell an unfinished copy from none.
+const comparedPacks = 8
+
+// UncopiedTo reports whether another archive is seen to have none of this one's first packs.
+func (a *Archive) UncopiedTo(other *Archive) bool {
+	lacking := 0
+	for first := 0; first < 1<<8 && lacking < comparedPacks; first++ {
+		own, err := a.bucket.List(a.folder(byte(first)))
+		if err != nil {
+			return false
+		} else if len(own) == 0 {
+			continue
+		}
+		theirs, err := other.bucket.List(a.folder(byte(first)))
+		for name := range own {
+			if _, copied := theirs[name]; copied || err != nil {
+				return false
+			}
+		}
+		lacking += len(own)
+	}
+	return lacking > 0
+}
