@@ -5,7 +5,8 @@
 **Cause.** A gateway dials only the nodes in its own files, and the command looked only at seeds and browsers.
 
 **Fix.** A node that has a gateway's link is not called safe, and the command says what to change first. A gateway still learns of no other node by itself.
+Nothing can tell what a stopped gateway dials, so the command also warns whenever the node's network file lists a gateway of its operator.
 
-**Test.** `TestANodeThatServesAGatewayIsNotCalledSafeToSwitchOff`.
+**Test.** `TestANodeThatServesAGatewayIsNotCalledSafeToSwitchOff` and `TestARetiringNodeWarnsOfAGatewayThatIsStopped`.
 
 **Cost.** It says so even if the gateway has other nodes.

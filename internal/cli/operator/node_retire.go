@@ -21,6 +21,7 @@ import (
 const (
 	seedPatience = 5 * time.Second
 	addASeed     = "First add another node to your seeds in the network file, and hand that out"
+	thatStays    = "that stays, in its 'nodes' or among the seeds of its own network file."
 	disableFirst = "Disable its service before you delete its data: on an empty disk it would run again, under an index that a new node may get."
 )
 
@@ -59,7 +60,7 @@ again to keep watching. It declines unless another of the operator's seeds runs 
 }
 
 // emitRetired leaves a node that serves browsers to its operator. Their address may be a proxy's, so no check can tell which nodes are behind it.
-// Nor can a node tell which others a gateway dials.
+// Nor can a node tell which others a gateway dials, or whether a stopped one dials this one.
 func (n *managedNode) emitRetired(cmd *cobra.Command, holding admin.Holding) error {
 	answer := struct {
 		admin.Holding
@@ -71,8 +72,9 @@ func (n *managedNode) emitRetired(cmd *cobra.Command, holding admin.Holding) err
 			"network file leads to another node, and you have handed that file out.")
 	}
 	if holding.Gateways {
-		duties = append(duties, "serves a gateway. Keep it running until each gateway has been started with a node\n"+
-			"that stays, in its 'nodes' or among the seeds of its own network file.")
+		duties = append(duties, "serves a gateway. Keep it running until each gateway has been started with a node\n"+thatStays)
+	} else if len(n.config.Network.Gateways[n.config.Key.Address()]) > 0 {
+		duties = append(duties, "may be the only one that a stopped gateway dials. See that each gateway has a node\n"+thatStays)
 	}
 	if len(duties) == 0 {
 		return command.Emit(cmd, answer, "The node holds no shards. It is safe to switch off.\n"+disableFirst)
