@@ -104,6 +104,9 @@ func (n *Node) Pause() {
 	}
 }
 
+// LoseTime takes some of a Pause off the node's clock, as when a virtual machine is suspended.
+func (n *Node) LoseTime(d time.Duration) { n.epoch += d }
+
 // Resume ends a Pause.
 func (n *Node) Resume() {
 	if !n.paused {
