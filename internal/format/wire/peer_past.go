@@ -14,7 +14,7 @@ import (
 type AskPast struct {
 	Partition format.Address
 	From      uint64
-	Aside     uint64 // it holds so many from there with no certificate, so an answer may begin that much later
+	Aside     uint64 // an answer may begin so much later, since it holds those with no certificate, or owes the later ones too
 	Shared    bool   // it asks instead where they are in the archive, which a sibling may share
 }
 

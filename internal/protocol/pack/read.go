@@ -83,6 +83,28 @@ func (r *Reading) Block(refs Forest, number uint64) (b *Block, err error) {
 	return nil, err
 }
 
+// SoundAfter returns where the first undamaged block after a number begins, or 0. It gives up at an error that is not damage.
+func (r *Reading) SoundAfter(ref Ref, number uint64) (first uint64, err error) {
+	var children Forest
+	switch {
+	case ref.Last <= number:
+	case ref.kind != blockKind:
+		children, err = r.children(ref)
+	case ref.First > number:
+		_, err = r.block(ref)
+		if err == nil {
+			return ref.First, nil
+		}
+	}
+	for i := 0; i < len(children) && first == 0 && err == nil; i++ {
+		first, err = r.SoundAfter(children[i], number)
+	}
+	if _, damaged := errors.AsType[*Fault](err); damaged {
+		return 0, nil
+	}
+	return first, err
+}
+
 // Spent returns those of the ids that the forest's transitions consumed. It fails unless it has read all that could hold one.
 func (r *Reading) Spent(f Forest, ids []format.NoteID) (map[format.NoteID]bool, error) {
 	s := search{r, map[format.NoteID]bool{}}

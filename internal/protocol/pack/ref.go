@@ -124,17 +124,21 @@ func (f Forest) Owed(after uint64) *Ref {
 	return nil
 }
 
-// with returns the forest with an extent that goes on from its end, or replaces the start of a lost Ref. Otherwise it returns nil.
+// with returns the forest with an extent that goes on from its end, or replaces part of a lost Ref. Otherwise it returns nil.
 func (f Forest) with(extent Ref) Forest {
 	f = slices.Clone(f)
 	if extent.First == f.Last()+1 {
 		return append(f, extent)
 	}
-	i := slices.IndexFunc(f, func(r Ref) bool { return r.Lost && r.First == extent.First })
-	switch {
-	case i < 0:
+	i := slices.IndexFunc(f, func(r Ref) bool { return r.Lost && r.First <= extent.First && extent.First <= r.Last })
+	if i < 0 {
 		return nil
-	case extent.Last >= f[i].Last: // a peer's certificates are at other numbers
+	}
+	if before := f[i]; before.First < extent.First {
+		before.Last = extent.First - 1
+		f, i = slices.Insert(f, i, before), i+1
+	}
+	if extent.Last >= f[i].Last { // a peer's certificates are at other numbers
 		extent.Last = f[i].Last
 		f[i] = extent
 		return f

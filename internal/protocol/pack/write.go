@@ -18,7 +18,7 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// A Part is what a pack is to hold of one chain. Its blocks go on from the forest's end, or from the start of a lost Ref.
+// A Part is what a pack is to hold of one chain. Its blocks go on from the forest's end, or from anywhere in a lost Ref.
 type Part struct {
 	Chain  format.Address
 	Forest Forest

@@ -43,6 +43,8 @@ type debt struct {
 	next, last uint64
 	part       int
 	sources    []source // that have not failed yet
+	offers     []uint64 // where those that have failed could go on
+	unpaid     bool     // all were asked for the next block, and none gave it
 }
 
 // A source is a node that may have a chain's history.
@@ -107,9 +109,10 @@ func (m *mending) takeNext() {
 	}
 	m.mendFrom = host.TableOwed.Key(m.h.Net.ShardOf(name)).Name(name).End()
 	forest := m.chains.Forest(name)
-	if s, lost := m.h.ShardOf(name), forest.Owed(0); s != nil && lost != nil {
+	next, last := m.nextHole(name, forest)
+	if s := m.h.ShardOf(name); s != nil && next > 0 {
 		m.open++
-		(&debt{mending: m, shard: s, name: name, forest: forest, next: lost.First, last: lost.Last, part: -1, sources: m.sourcesOf(s, name)}).soon()
+		(&debt{mending: m, shard: s, name: name, forest: forest, next: next, last: last, part: -1, sources: m.sourcesOf(s, name)}).soon()
 	}
 }
 
@@ -143,6 +146,10 @@ func (k *Keeper) sourcesOf(s *host.Replica, name format.Address) (sources []sour
 }
 
 func (d *debt) step() (cost int) {
+	if d.unpaid {
+		d.stepOver()
+		return 0
+	}
 	if d.next > d.last || d.full() || d.shard.Erased() || len(d.sources) == 0 {
 		d.open--
 		d.fill()
@@ -153,12 +160,12 @@ func (d *debt) step() (cost int) {
 	case from.shared && from.NodeID == d.h.Self:
 		d.reuse()
 	case from.shared:
-		d.ask(from, d.name, d.next, d.share)
+		d.ask(from, d.name, d.next, d.next, d.share)
 	case d.lacksRoom():
 		d.lookDeeper(d.shard.ID)
 		d.skim(from)
 	default:
-		d.fetch(from, d.next, d.take)
+		d.fetch(from, d.next, d.last, d.takeOffer)
 	}
 	return d.bytes - before
 }
@@ -180,15 +187,16 @@ func (d *debt) lacksRoom() bool {
 // putOff leaves the rest of the debt to a later mending.
 func (d *debt) putOff() {
 	d.sources = nil
+	delete(d.resumeAt, d.name)
 	d.soon()
 }
 
-// fetch gives then a source's block from a number on, or a later one, or nil.
-func (d *debt) fetch(from source, number uint64, then func(*pack.Block)) {
+// fetch gives then a source's block from a number on, or a later one, or nil. Latest is as in ask.
+func (d *debt) fetch(from source, number, latest uint64, then func(*pack.Block)) {
 	if from.NodeID == d.h.Self {
 		d.chains.Block(d.name, number, then)
 	} else {
-		d.ask(from, d.name, number, func(m *wire.Past) { then(blockOf(m)) })
+		d.ask(from, d.name, number, latest, func(m *wire.Past) { then(blockOf(m)) })
 	}
 }
 
@@ -219,9 +227,9 @@ func (d *debt) take(block *pack.Block) {
 	d.next = block.Certificate.Number + 1
 }
 
-// ask gives then a source's answer about a chain's history from a number on, or nil.
-func (k *Keeper) ask(from source, name format.Address, number uint64, then func(*wire.Past)) {
-	asked, q := wire.AskPast{Partition: name, From: number, Aside: k.chains.Aside(name, number), Shared: from.shared}, new(question)
+// ask gives then a source's answer about a chain's history from a number on, or nil. A source that owes that may begin as late as latest.
+func (k *Keeper) ask(from source, name format.Address, number, latest uint64, then func(*wire.Past)) {
+	asked, q := wire.AskPast{Partition: name, From: number, Aside: max(k.chains.Aside(name, number), latest-number), Shared: from.shared}, new(question)
 	q.answered = func(m *wire.Past) {
 		q.answered = func(*wire.Past) {}
 		if k.asked[asked] == q {

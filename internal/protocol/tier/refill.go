@@ -65,7 +65,7 @@ func (r *refill) step() (cost int) {
 			r.goOn(next)
 		})
 	default:
-		r.ask(r.sources[0], r.name, next, func(*wire.Past) { r.goOn(next) }) // OnPast has offered it
+		r.ask(r.sources[0], r.name, next, next, func(*wire.Past) { r.goOn(next) }) // OnPast has offered it
 	}
 	return host.KeyCost
 }

@@ -37,7 +37,7 @@ func (d *debt) findHash(number uint64, sources []source, then func(format.Hash))
 		return
 	}
 	asked := min(number+1, d.chains.Committed(d.name))
-	d.fetch(sources[0], asked, func(b *pack.Block) {
+	d.fetch(sources[0], asked, asked, func(b *pack.Block) {
 		switch {
 		case b == nil || b.First() != asked:
 			d.findHash(number, sources[1:], then)

@@ -29,7 +29,7 @@ func (d *debt) skim(from source) {
 		return
 	}
 	next = max(next, lost.First)
-	d.fetch(from, next, func(b *pack.Block) {
+	d.fetch(from, next, next, func(b *pack.Block) {
 		if b == nil || b.Certificate.Number < next || d.shard.Erased() {
 			d.take(nil)
 			return

@@ -9,6 +9,7 @@
 //	check.go  finding packs that are gone, and the history that is owed for them
 //	glance.go noticing between checks that all of it is gone
 //	mend.go   getting that back
+//	holes.go  stepping over what nobody gives
 //	share.go  finding it in the archive that a sibling shares
 //	survey.go finding it in the packs that an earlier store wrote
 //	reuse.go  taking those over
@@ -69,6 +70,7 @@ type Keeper struct {
 	mendAt   time.Duration
 	mendWait time.Duration // after the last try that gained nothing
 	mendFrom host.Key
+	resumeAt map[format.Address]uint64 // past what nobody gave
 	asked    map[wire.AskPast]*question
 	refills  refills
 
@@ -114,7 +116,7 @@ func New(h *host.Host, chains *chain.Chains, lanes *lane.Lanes) *Keeper {
 		h: h, chains: chains, lanes: lanes, gone: map[pack.ID]bool{}, suspects: map[pack.ID]suspect{}, owed: map[format.Shard]int{},
 		verifyFrom: packKey(pack.ID{byte(h.Session >> 8), byte(h.Session >> 16)}), // so that frequent starts do not read the same ones
 		mendFrom:   host.TableOwed.Key(0), asked: map[wire.AskPast]*question{}, lenders: map[format.Shard]wire.NodeID{},
-		strays: map[format.Shard]*strays{}, skimmed: map[format.Address]uint64{},
+		strays: map[format.Shard]*strays{}, skimmed: map[format.Address]uint64{}, resumeAt: map[format.Address]uint64{},
 		refills: refills{listed: map[format.Address]bool{}},
 	}
 	h.Disk.Load(recordKey(), &k.record)
@@ -308,6 +310,7 @@ func (k *Keeper) reckon(s *host.Replica, name format.Address) {
 		k.owed[s.ID]++
 	case listed && !owed:
 		k.h.Disk.Delete(key)
+		delete(k.resumeAt, name)
 		k.owed[s.ID]--
 		if k.owed[s.ID] == 0 {
 			delete(k.owed, s.ID)

@@ -59,6 +59,8 @@ var tiers = []breakage{
 		edit{"protocol/tier/tier.go", "k.owed[h.Net.ShardOf(name)]++", ""}),
 	broken("the last copy is dropped while it is owed", "TestWhatIsOwedIsNeitherDeniedNorDropped", "the store keeps",
 		edit{"protocol/chain/tidy.go", "if c.Forest(c.name).Owed(c.Cold.Dropped) != nil {", "if false {"}),
+	broken("a lost block stops a chain's mending", "TestNewDisksGetTheHistoryAroundABlockThatIsLostEverywhere", "all that is left",
+		edit{"protocol/tier/holes.go", "d.resumeAt[d.name] = resume", "_ = resume"}),
 	broken("two operators share an archive", "TestANodeWritesNothingToAnotherOperatorsArchive", "whose the archive is",
 		edit{"protocol/pack/pack.go", "err == nil && !bytes.Equal(found, mark)", "false && !bytes.Equal(found, mark)"}),
 	broken("a lane with a note passes for drained", "TestAWipedReplicaAsksForNoDrainedLane", "the note that waits",

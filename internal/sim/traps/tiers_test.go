@@ -308,7 +308,7 @@ func TestAnArchiveThatHasLostSomethingGetsItBack(t *testing.T) {
 func TestWhatIsOwedIsNeitherDeniedNorDropped(t *testing.T) {
 	p, n := withPast(t, sim.Config{})
 	archivesDown(true, n[1:]...)
-	n[0].Archive.Files = sim.Files{}
+	*n[0].Archive = sim.Archive{Files: sim.Files{}, Full: true, Cramped: true} // so it can archive nothing again, and drops all that it may
 	p.Run(ages)
 	p.fails(p.lookUp(n[0], p.notes[0].ID), wire.NotReady)
 	p.fails(p.readChain(n[0], 1), wire.NotReady)
@@ -316,6 +316,17 @@ func TestWhatIsOwedIsNeitherDeniedNorDropped(t *testing.T) {
 	p.grow(p.owner, 6)
 	after, _ := n[0].Durable.Tiers(p.owner.Address)
 	p.want(after == dropped, "the store keeps what the archive has lost")
+
+	n[0].Archive.Full, n[0].Archive.Cramped = false, false
+	for range 6 {
+		p.grow(p.owner, 1)
+		for number := dropped + 1; number <= p.owner.Last.Number; number++ {
+			_, given := p.Await(p.readChain(n[0], number)).(*wire.History)
+			p.want(given, "the store keeps it until the archive has it again")
+		}
+	}
+	p.fails(p.lookUp(n[0], p.notes[0].ID), wire.NotReady)
+	p.fails(p.readChain(n[0], 1), wire.NotReady)
 }
 
 func TestAnArchiveThatWasOnlyAwayIsMendedWithNoPeer(t *testing.T) {
