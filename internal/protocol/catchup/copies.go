@@ -136,7 +136,7 @@ func (u *CatchUp) lastVoter(r *shard, operator uint8) *host.Count {
 }
 
 func (u *CatchUp) noteVoter(r *shard, home wire.NodeID) {
-	if len(u.h.Met(home.Operator)) < 2 || u.h.SessionOf(home) == 0 || !u.h.Votes(home, r.ID) {
+	if len(u.h.Met(home.Operator)) < 2 || u.h.SessionOf(home) == 0 || !u.h.Votes(home, r.ID) || u.h.Succeeded(home, r.Replica) {
 		return
 	}
 	if last := u.lastVoter(r, home.Operator); last == nil || uint32(*last) != home.Index {

@@ -32,6 +32,13 @@ func (h *Host) NoteSpeaker(from wire.NodeID, s *Replica) {
 	*h.speaker(from.Operator, s.ID) = speaker{epoch: s.Epochs()[from.Operator], node: from.Index}
 }
 
+// Succeeded reports whether another operator's node has fallen quiet, and a sibling of it has the newest epoch.
+// Its last word may still be that it votes, since a node that hands a shard over need not speak again.
+func (h *Host) Succeeded(id wire.NodeID, s *Replica) bool {
+	known := h.speaker(id.Operator, s.ID)
+	return known.epoch == s.Epochs()[id.Operator] && known.node != id.Index && !h.heard(h.peer(id))
+}
+
 // Successor returns the number of the node whose epoch has outranked a replica, if a peer has told. Otherwise it asks them.
 func (h *Host) Successor(s *Replica) (node uint32, told bool) {
 	newest := s.Epochs()[h.Self.Operator]

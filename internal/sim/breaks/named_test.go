@@ -9,4 +9,6 @@ var named = []breakage{
 		edit{"protocol/catchup/recover.go", "r.forgetNamed()", ""}),
 	broken("a late answer names the siblings again", "TestARecoveryDoesNotWaitForARetiredSiblingThatALateAnswerNamed", "never happened: the recovery ends",
 		edit{"protocol/catchup/leap.go", "if !r.Current() { // the last peer", "if true { // the last peer"}),
+	broken("a retired node's last word makes it the last voter", "TestAWrongLayoutDoesNotBringARetiredNodeBack", "never happened: it takes itself for alone",
+		edit{"protocol/catchup/copies.go", " || u.h.Succeeded(home, r.Replica)", ""}),
 }

@@ -3,6 +3,7 @@ package traps
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/catchup"
@@ -38,4 +39,29 @@ func TestThreeListsDoNotOutvoteTheOneThatHasASibling(t *testing.T) {
 	}
 	wait := n[0].Core.Waiting()
 	s.want(unclaimed(n[0]) && wait != nil && slices.Equal(wait.Absent, []uint32{1}), "it waits, and names its sibling")
+}
+
+// The last that the peers heard from node 0.0 is that it votes. A node that has claimed only some shards names node 0 for the rest.
+func TestAWrongLayoutDoesNotBringARetiredNodeBack(t *testing.T) {
+	s, n, spare := pairs(t)
+	each(knowsItsSibling, n[0], spare[0])
+	s.Run(ages)
+	for _, peer := range n[1:] {
+		s.Cut(n[0], peer)
+	}
+	move(n[0], spare[0])
+	s.untilVoting(spare[0])
+	n[0].Crash()
+	spare[0].Steer(func(core *protocol.Core) { core.SetSiblings([]uint32{1}) })
+	s.Run(ages)
+
+	spare[0].Wipe()
+	for _, peer := range n[1:] {
+		peer.SetHome(0, n[0].ID)
+	}
+	s.Run(ages)
+	planner := placement.Planner{Self: 1, Grace: time.Hour, Table: placement.NewTable(1), Joins: true}
+	s.plan(spare[0], &planner, map[uint32]placement.Member{1: {}})
+	spare[0].Start()
+	s.Until("it takes itself for alone, and votes", func() bool { return votes(spare[0]) })
 }
