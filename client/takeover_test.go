@@ -19,13 +19,28 @@ func (w *world) desk(amount uint64) client.Key {
 	return key
 }
 
+// payInTurn is payAll with a bounded queue. A payment's timeout runs while it is queued, so one timeout would have to last for them all.
+func payInTurn(writer *client.Writer, to client.Key, n int) <-chan client.Result {
+	results, queued := make(chan client.Result, n), make(chan struct{}, 256)
+	go func() {
+		for i := range n {
+			queued <- struct{}{}
+			writer.PayAsync(fmt.Sprint(i), usd(to, 1), func(r client.Result) {
+				<-queued
+				results <- r
+			})
+		}
+	}()
+	return results
+}
+
 func TestAStandbyPaysNoKeyAgain(t *testing.T) {
 	const count = 3000 // transitions, so that they take more than one span
 	w, ctx := newWorld(t), t.Context()
 	key, payee := w.desk(count+1), client.GenerateKey()
 	first := w.writer(w.client, key, client.WriterOptions{MaxNotes: 1})
 	standby := w.writer(w.client, key, client.WriterOptions{})
-	notes, results := map[client.NoteID]uint64{}, payAll(first, payee, count)
+	notes, results := map[client.NoteID]uint64{}, payInTurn(first, payee, count)
 	for i := range count {
 		r := expect(t, <-results, client.Saved)
 		notes[r.NoteID] = r.Number

@@ -17,3 +17,9 @@ A grace of 60 s after 10 s of waiting for siblings also makes 70 s, but an opera
 One way for a base to fail again and again [has since been fixed](a-fast-clock-makes-islands-need-an-archive.md). Nothing shows that it was this one.
 
 The test now prints each node's latest warnings when it fails.
+
+**A second try,** in scratch builds of the simulator, found nothing either. One ran ten minutes of seeds whose clients went on until every node voted.
+Another wiped two operators at once under steady load, for 70 s of seeds.
+
+- [A retired node that is listed again](a-retired-node-is-listed-again.md) looks alike. But that needs an operator with several nodes, and does not end with the load.
+- A status says "voting" only if the node is also level (`Core.Voting`). So this node may have voted all along, and lagged.
