@@ -35,6 +35,9 @@ func (w *world) losing(writes func()) {
 		n.Runtime += ".rebooted"
 	}
 	w.Restart(all...)
+	if len(w.Nodes[0]) > 1 { // only each first node is restored, and the others can tell
+		w.agreeToRecover()
+	}
 	w.AwaitVoting()
 }
 

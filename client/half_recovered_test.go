@@ -50,18 +50,24 @@ func (w *world) replaceDisks(operators ...int) {
 	w.Restart(operators...)
 }
 
-// recoverFromThreeLostDisks follows the runbook.
-func (w *world) recoverFromThreeLostDisks() {
-	w.replaceDisks(0, 1, 2)
+func (w *world) agreeToRecover() {
 	w.eventually("the recovery", func() bool {
 		all := true
 		for operator, nodes := range w.Nodes {
-			n := nodes[0]
-			_, err := (&admin.Client{Address: n.Admin, Secret: admin.Secret(n.Network, n.Key, n.Index)}).AgreeToRecover(w.t.Context())
-			all = all && err == nil && w.Votes(w.t.Context(), operator)
+			for _, n := range nodes {
+				_, err := (&admin.Client{Address: n.Admin, Secret: admin.Secret(n.Network, n.Key, n.Index)}).AgreeToRecover(w.t.Context())
+				all = all && err == nil
+			}
+			all = all && w.Votes(w.t.Context(), operator)
 		}
 		return all
 	})
+}
+
+// recoverFromThreeLostDisks follows the runbook.
+func (w *world) recoverFromThreeLostDisks() {
+	w.replaceDisks(0, 1, 2)
+	w.agreeToRecover()
 	for operator := range w.Nodes {
 		if !w.connect(patient, operator).HearsOfRecovery(w.t.Context()) {
 			w.t.Fatalf("operator %d does not tell of the recovery", operator)

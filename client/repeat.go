@@ -41,7 +41,7 @@ func newRepeats(tokenRate uint32) repeats {
 // A privateRefusal is the cause of a refusal that no transition holds, so no loss can undo it.
 type privateRefusal struct{ error }
 
-// tellAgain passes on a stored outcome, once the chain has been asked. It calls tell in the loop.
+// tellAgain passes on a stored outcome, once the chain has been asked. It calls tell in the loop, unless the id is in doubt.
 func (w *Writer) tellAgain(id string, stored writer.Result, tell func(writer.Result)) {
 	if _, private := errors.AsType[privateRefusal](stored.Cause); private || stored.Outcome == writer.InDoubt {
 		tell(stored)
@@ -79,7 +79,13 @@ func (w *Writer) endRepeats(count int, err error) {
 	if err == nil && w.recheck.end > 0 {
 		w.reviseRepeats(r.waiting[:count])
 	}
-	r.end(count, err)
+	if errors.Is(err, ErrAstray) {
+		for _, waiting := range r.take(count) {
+			w.tellAstray(waiting, err)
+		}
+	} else {
+		r.end(count, err)
+	}
 	if len(r.waiting) > 0 {
 		w.checkRepeats()
 	}
@@ -98,11 +104,15 @@ func (w *Writer) reviseRepeats(repeats []repeat) {
 
 // end gives the first so many their stored outcomes, unless there is a cause for doubt.
 func (r *repeats) end(count int, doubt error) {
-	for _, waiting := range r.waiting[:count] {
+	for _, waiting := range r.take(count) {
 		if doubt != nil {
 			waiting.stored = writer.Result{Outcome: writer.InDoubt, Cause: doubt}
 		}
 		waiting.tell(waiting.stored)
 	}
-	r.waiting = append([]repeat(nil), r.waiting[count:]...)
+}
+
+func (r *repeats) take(count int) (first []repeat) {
+	first, r.waiting = r.waiting[:count], append([]repeat(nil), r.waiting[count:]...)
+	return first
 }

@@ -170,9 +170,17 @@ func newTreasury(w *world, desks int) *treasury { return found(w, desks, 2) }
 func newBareTreasury(w *world, desks int) *treasury { return found(w, desks, 0) }
 
 func found(w *world, desks, tellers int) *treasury {
+	keys := make([]client.Key, desks+tellers)
+	for i := range keys {
+		keys[i] = client.GenerateKey()
+	}
+	return foundWith(w, desks, keys...)
+}
+
+// foundWith makes desks of the first so many keys, and tellers of the rest.
+func foundWith(w *world, desks int, keys ...client.Key) *treasury {
 	tr := &treasury{world: w, account: &client.Account{Name: "treasury"}, bank: client.GenerateKey()}
-	for i := range desks + tellers {
-		key := client.GenerateKey()
+	for i, key := range keys {
 		tr.account.Partitions = append(tr.account.Partitions, key.Address())
 		if i < desks {
 			tr.desks = append(tr.desks, key)

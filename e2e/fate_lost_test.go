@@ -1,12 +1,16 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/protocol/placement"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -32,9 +36,22 @@ func (n *network) losing(writes func()) {
 	}
 	try.OK(n.T, os.RemoveAll(filepath.Join(n.tellers(), "state"))) // which is ahead of their chains
 	n.restart(all...)
+	if len(n.nodes()) > len(all) { // only each first node is restored, and the others can tell
+		n.agreeToRecover()
+	}
 	n.awaitVoters(all...)
 	try.OK(n.T, os.RemoveAll(filepath.Join(n.tellers(), "state"))) // which is ahead of the operators
 	n.startTellers()
+}
+
+func (n *network) agreeToRecover() {
+	var agreeing []*process
+	for _, config := range try.Value(filepath.Glob(filepath.Join(n.dir, "operators", "*", "*", "node.toml"))) {
+		agreeing = append(agreeing, n.start("node", "recover", "--config", config))
+	}
+	for _, p := range agreeing {
+		p.wait().exits(0)
+	}
 }
 
 func TestALostPaymentIsNeitherWaitingNorSaved(t *testing.T) {
@@ -183,4 +200,39 @@ func TestALostOrderIsPaidByItsRepeatAndOnlyOnce(t *testing.T) {
 	pay("kept")
 	pay("lost")
 	n.holds(n.wallet, 50)
+}
+
+func TestTheFolderThatPaidSaysNotToRepeatWhatItsPayeeHas(t *testing.T) {
+	u := newUser(t)
+	n := &network{u, filepath.Join(u.home, "net"), ""}
+	n.up("--desks", "1", "--tellers", "1", "--nodes-per-operator", "2", "--shards", "16")
+	net, drawn := try.Value(client.LoadNetwork(filepath.Join(n.dir, "network.toml"))), 0
+	walletOn := func(node uint32) string {
+		for {
+			drawn++
+			key := n.newWallet(fmt.Sprint(drawn, ".key"))
+			if placement.First(net.Shards, 2)[net.ShardOf(try.Value(client.ParseAddress(n.address(key))))].Node == node {
+				return key
+			}
+		}
+	}
+	payer, spared, restored := walletOn(0), walletOn(1), walletOn(0) // losing restores each operator's node 0
+	n.mint(payer, 100)
+	n.transfer("pay", payer, spared, 1, "--id", "kept")
+	n.losing(func() {
+		n.transfer("pay", payer, spared, 7, "--id", "half")
+		n.transfer("pay", payer, restored, 2, "--id", "lost")
+		eventually(t, "the note arrives", func() bool { return len(n.inbox(spared)) == 2 })
+	})
+
+	type answer struct{ Fate, Outcome string }
+	fate := func(id string) result { return n.client("fate", "--key", payer, "--id", id) }
+	equal(t, "the payment that survived", object[answer](fate("kept").exits(0)), answer{"waiting", "saved"})
+	equal(t, "the one with no debit", object[answer](fate("half").exits(0, "Do not repeat it")), answer{"waiting", "in_doubt"})
+	if lost := fate("lost"); strings.Contains(lost.stdout, "waiting") {
+		t.Errorf("of the one that is lost whole, fate says %s", lost.stdout)
+	}
+	n.startTransfer("pay", payer, spared, 7, "--id", "half").wait().exits(4, "do not repeat it")
+	n.transfer("pay", payer, spared, 7, "--id", "half", "--state", "new")
+	fate("half").exits(0, "paid twice")
 }

@@ -7,7 +7,7 @@ A model testing the operator's tools showed each of these on real processes.
 | --- | --- | --- | --- |
 | The debit | The note | A repeat said `saved`. | [Fixed](bugs/repeat-calls-a-lost-note-saved.md), but for a wallet's order |
 | The root | A transition | `audit` passed. | [Fixed](bugs/audit-misses-a-lost-transition.md) |
-| The note | The debit | The repeat pays again. | Open |
+| The note | The debit | The repeat pays again. | Open in a new folder, and at a teller. [The folder that paid it now tells](bugs/old-folder-advises-paying-twice.md). |
 | An order's payment | Its id's record | The repeat drew a new order, and paid again. | [Fixed](bugs/lost-record-pays-an-order-twice.md), unless the wallet has several sources, and its advice is lost too |
 | Advices | The teller's transitions | The teller used their numbers again, and the wallet ignored its new advices. | [Fixed](bugs/wallet-shows-a-lost-balance.md) for the balance. The history keeps the lost rows, beside the new ones. |
 
@@ -31,16 +31,42 @@ Comparing with the teller's head works only until that has passed the lost numbe
 
 ## What is left
 
-**A desk's note without its debit.** The payer cannot tell. Its chain and its folder are the same whether the note survived or not, and it may not open the payee's mailbox. So a repeat must pay in both cases, or in neither.
+**A desk's note without its debit.** A new folder cannot tell. The chain is the same whether the note survived or not, and a payer may not open the payee's mailbox. So a repeat there must pay in both cases, or in neither.
+(We first thought that the old folder could not tell either. But it has the note's id, and can search for that.)
 Operators cannot tell either: if the note is consumed, only the payee's key can take the credit back. So only the payee could turn the repeat down, by its `Ref`.
 
 | Option | Why it was not built |
 | --- | --- |
-| Payees refuse a `Ref` that they have had | No chain records the `Ref`s of credits, so it mends nothing that exists. Every desk and teller would keep a lasting record of each payment, and search its archive for each new one. |
 | A recovery drops each waiting output whose transition is lost | A running desk or teller consumes within milliseconds, so it helps only absent payees. It is a new protocol across shards that deletes notes. |
 | An operator that has lost one disk gives up all | It throws away saved writes, and the other two operators' shards lag unevenly too. |
 
+**Built, and taken out: a payee credits each `Ref` once.** A member wrote a lasting record of each colleague's transfer that it credited, under its payer, payee and `Ref`. A second one went to suspense, since an
+id of an earlier release can be paid again with both debits standing. That is 20 lines in `money.Draft.transfer`. The tester's script then passed, with 600 and 400, and so did the tests of `money` and `sim/economy`.
+
+| Variant | A desk's credits a second | Its folder after 60,000 credits and a trim | A new credit at a teller whose archive searches are held |
+| --- | --- | --- | --- |
+| No record | 61,000 to 117,000 | 1 KB | is made |
+| It searches the archive for the record | 49,000 to 52,000 | 1,261 KB | **waits** |
+| It looks only in its folder | 39,000 to 49,000 | 1,261 KB | is made |
+
+These are three runs each, with five operators in the same process, on three cores. The script and those tests ran only on the first variant.
+
+- The first variant makes every credit wait for an archive, at any teller that has dropped a generation. A desk's `Ref` has no time, so no horizon can spare that search, as one does for orders.
+- By the code, the second forgets a credit two archives later, or at once on a new host, and a repeat can come days later. It would hold at a desk that has filled its gap.
+- Both grow a desk's folder by 21 bytes for each credit, for ever, where trimming now leaves nothing.
+- Neither covers a payout, or a credit from before the upgrade. And no person could dismiss that entry of suspense, so the surplus would be paid on in the end.
+
+Speed alone would not have stopped it. A next try needs a way to write such an entry off in a close, and records that a desk can forget. It could put the `Ref` in each credit's movement, and read those only after a recovery.
+
 **A wallet's debit without its note.** The repeat says `saved`, since the teller has the verdict. A note can be searched for only by its id, and that depends on a random salt which no chain keeps.
 Calling every order from before a recovery in doubt would be true, but the runbook's repeats could then settle none. A fix needs the transfer's id in each verdict, which is written before that note is sealed.
+
+A `Question` to the payee's home would help only between wallets, and its answer is the same for a transfer that is lost, on its way, or sent back. This was not built.
+
+**A wallet's `fate` and statement.** They go by advices, which can outlast the teller's transition. Calling every verdict from before a recovery `unknown` was not built either:
+the runbook takes that for lost, and the page's user would then pay a sound order anew, under another id.
+
+**The week in which a wallet with several sources needs an archive.** A new id looks just like one whose record is lost, and that record can be of any age. To go on when the history cannot be read would risk paying twice.
+An inquiry that names a `Ref` would spare the wallet that read, but the other teller would then need its own archive. This was not built.
 
 The runbook has payers compare with their payees before they repeat. That is no fix.

@@ -10,6 +10,11 @@ const calls = {
     const { outcome, reason, notes } = await wallet.collect();
     return { outcome, reason, credited: notes.filter((note) => !note.discarded && !note.returns).map((note) => note.amount) };
   },
+  reopen(wallet, { seed }) {
+    wallet.close();
+    wallets.delete(seed);
+    return Promise.resolve({});
+  },
   clear: (wallet) => wallet.clear(),
   pay: (wallet, { id, to, amount }) => wallet.pay(id, { to, asset: "USD", amount: BigInt(amount) }),
   payUnlessPaid: (wallet, { id, to, amount }) => wallet.pay(id, { to, asset: "USD", amount: BigInt(amount) }, 0n),

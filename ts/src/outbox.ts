@@ -70,6 +70,11 @@ const taken: Verdict = { outcome: "in_doubt", reason: "another tab is still at w
 
 const untraced: Verdict = { outcome: "in_doubt", reason: "the operators have no trace of it, and this store cannot safely make it again" };
 
+const lostDebit: Verdict = {
+  outcome: "in_doubt",
+  reason: "the operators have lost its debit, and its payee has its note: do not pay it again",
+};
+
 const samePayment = (a: Sent, b: Sent) =>
   a.direct === b.direct && a.to === b.to && a.asset === b.asset && a.amount === b.amount && equalBytes(a.memo, b.memo);
 
@@ -245,6 +250,7 @@ export class Outbox {
         ((sent.direct || unlisted) && (await held()))
       )
         return sent;
+      if (await this.#isDelivered(sent)) return { ...sent, ...lostDebit };
       if (sent.direct) reopened.note = await this.sender.remake(sent.id, orderOf(sent), noteID);
     } catch (error) {
       return { ...sent, ...failed(error, true) };
@@ -253,6 +259,13 @@ export class Outbox {
     delete reopened.sent.receipt;
     await this.store.put(placeOf(sent.id), reopened);
     return this.#attempt(reopened, "repeat");
+  }
+
+  /** Reports whether a payee has a note that this store paid from the key's own balance. A recovery can keep that, and lose its debit. */
+  async #isDelivered({ outcome, treasury, parts = [] }: Sent): Promise<boolean> {
+    if (treasury || outcome !== "saved") return false;
+    const found = await Promise.all(parts.map(({ via, noteID }) => search(this.pool, parseAddress(via), hexToBytes(noteID))));
+    return found.some(Boolean);
   }
 
   /** Takes a letter as far as it will go. */

@@ -110,6 +110,9 @@ func emitFate(cmd *cobra.Command, found foundNote) error {
 	answer.Returned = answer.Fate == client.Returned || answer.Fate == client.PartlyReturned
 	lost := found.Outcome == client.Saved && slices.ContainsFunc(found.legs, func(leg client.Leg) bool { return !leg.Saved && leg.Fate == client.Unknown })
 	switch {
+	case found.undebited:
+		answer.Outcome = client.InDoubt
+		command.Progress(cmd, "The network has lost its debit, and a payee has its note. Do not repeat it: that pays again. See \"Too many old disks\" in docs/runbook.md.")
 	case lost && found.legs[0].Direct():
 		answer.Outcome = client.InDoubt
 		command.Progress(cmd, "The network has lost it. Repeating its command with this --id sends it again.")
@@ -135,6 +138,8 @@ type foundNote struct {
 	viaDesks bool // a wallet paid it under an earlier release
 	// astray says that the events have a transition which the chain has lost, so that they prove nothing.
 	astray bool
+	// undebited says that such a transition paid it, and that a note has outlasted that. Its legs have their fates.
+	undebited bool
 }
 
 func trace(s *session.Session, records *client.Records, outbox *client.Outbox, id string) (foundNote, error) {
@@ -145,7 +150,7 @@ func trace(s *session.Session, records *client.Records, outbox *client.Outbox, i
 			found, err = refund, refundErr
 		}
 	}
-	if err == nil {
+	if err == nil && !found.undebited {
 		err = records.Trace(s.Cmd.Context(), found.legs)
 	}
 	if err == nil && found.NoteID != (client.NoteID{}) && !found.astray {
@@ -169,21 +174,61 @@ func find(s *session.Session, records *client.Records, outbox *client.Outbox, id
 	astray, err := s.Lacks(s.Cmd.Context(), s.Key, records.Last())
 	switch {
 	case astray:
-		command.Progress(s.Cmd, "Only the operators are asked, since %v.", errFolderAstray)
-		found = foundNote{}
+		return findAstray(s, records, outbox, id)
 	case err == nil:
 		found, err = findPaid(records, id)
 	}
 	if len(found.legs) > 0 || err != nil {
 		return found, err
 	}
+	return findAtOperators(s, records, outbox, id)
+}
+
+func findAtOperators(s *session.Session, records *client.Records, outbox *client.Outbox, id string) (foundNote, error) {
 	sent, err := records.Find(s.Cmd.Context(), outbox, id)
 	if errors.Is(err, client.ErrUnknownKey) {
 		err = fmt.Errorf("%w\nIf 'pay' left it in doubt, repeat that command to settle it", err)
 	}
-	found = foundOf(sent)
-	found.astray = astray
+	return foundOf(sent), err
+}
+
+// findAstray is find for a folder with a transition that the chain has lost. Only that folder knows the notes which may be left of it.
+func findAstray(s *session.Session, records *client.Records, outbox *client.Outbox, id string) (foundNote, error) {
+	here, err := findDelivered(s, records, id)
+	if err != nil {
+		return here, err
+	}
+	found, err := findAtOperators(s, records, outbox, id)
+	switch {
+	case here.legs == nil, err != nil && !errors.Is(err, client.ErrUnknownKey):
+	case found.Outcome != client.Saved:
+		here.astray, here.undebited = true, true
+		return here, nil
+	case found.NoteID != here.NoteID:
+		command.Progress(s.Cmd, "It was paid twice: a payee also has the note %v, whose debit is lost.", here.NoteID)
+	}
+	command.Progress(s.Cmd, "Only the operators are asked, since %v.", errFolderAstray)
+	found.astray = true
 	return found, err
+}
+
+// findDelivered returns the folder's payment under an id, with each note's fate, unless the operators have none of those.
+func findDelivered(s *session.Session, records *client.Records, id string) (found foundNote, _ error) {
+	event, err := records.EventOf(id)
+	if event == nil {
+		return found, err
+	}
+	found.addLegs(deskd.EventOf(event), id)
+	for i, leg := range found.legs {
+		found.legs[i].Fate, err = s.Fate(s.Cmd.Context(), client.Sent{To: leg.Via, Result: client.Result{NoteID: leg.NoteID}})
+		if err != nil {
+			return foundNote{}, err
+		}
+	}
+	if !slices.ContainsFunc(found.legs, func(leg client.Leg) bool { return leg.Fate != client.Unknown }) {
+		return foundNote{}, nil
+	}
+	return found, nil
 }
 
 // findPaid looks for a payment that the folder knows.

@@ -90,12 +90,14 @@ func payAsWriter(s *session.Session, o *order, accountFile string) (client.Resul
 	switch {
 	case result.Advice != nil:
 		_, _ = writer.Collect(s.Cmd.Context()) // only so that the next command finds the verdict, and few advices wait
-	case errors.Is(err, client.ErrAstray):
-		err = fmt.Errorf("%w: give a new --state, and repeat the latest payments there with their ids", err)
+	case errors.Is(err, client.ErrAstray) && !errors.Is(err, client.ErrDelivered):
+		err = fmt.Errorf("%w. %s", err, astrayAdvice)
 	case err == nil && !o.drawn && writer.HasClaimed():
 		s.PublishRefusals(writer)
 	}
 	return result, err
 }
 
-var errFolderAstray = errors.New("this state folder has a transition that the network has lost. Use a new --state, and repeat the latest payments there with their ids")
+const astrayAdvice = "Check the latest payments with 'fate' from this folder. Then use a new --state, and repeat there those that 'fate' did not find"
+
+var errFolderAstray = errors.New("this state folder has a transition that the network has lost. " + astrayAdvice)

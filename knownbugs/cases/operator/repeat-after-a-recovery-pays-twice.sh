@@ -2,7 +2,7 @@
 # Cause: `node recover` merges each shard by itself, so it can keep a payment's note (the payee's shard) and lose its debit (the payer's).
 #   `fate` and the repeat look only in the payer's chain, and the repeat draws a new note id.
 # Trigger: operators have two nodes. With 3 and 4 down, a desk pays 400. The other three each lose the one disk that has the payer's shard.
-#   All follow the runbook. CONTROL=1: those three lose both their disks.
+#   All follow the runbook, but the payer's old state folder is not asked. CONTROL=1: those three lose both their disks.
 . "$(dirname "$0")/../lib.sh"; . "$CASES/steps/recovery.sh"
 expect "after the runbook's repeat, the payee has 400 and the two desks have 1000"
 must dev up --dir net --desks 10 --tellers 0 --shards 16 --nodes-per-operator 2

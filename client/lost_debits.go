@@ -1,0 +1,57 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"noterelay.example/noterelay/internal/clientcore/writer"
+)
+
+// A recovery can lose a transition, and keep a note that this had delivered. A new folder then pays that id again, since the
+// chain has no trace of it. Only the folder that paid it knows the note, so that looks for it before it sends anybody elsewhere.
+
+// ErrDelivered comes with ErrAstray if a payee has a note of the id. A new state folder must not repeat that id.
+var ErrDelivered = errors.New("its payee has this payment, so do not repeat it in another state folder: that pays again if its debit is lost")
+
+// tellAstray ends a repeat in doubt, and says whether its payee has the payment. It runs in the loop.
+func (w *Writer) tellAstray(r repeat, astray error) {
+	legs, err := w.storedLegs(r.id)
+	w.repeats.searching.Add(1)
+	go func() {
+		if err == nil {
+			err = w.checkUndelivered(legs, r.asked)
+		}
+		if errors.Is(err, ErrDelivered) {
+			astray = fmt.Errorf("%w. But %w", astray, err)
+		} else if err != nil {
+			astray = fmt.Errorf("%w. But first repeat it here, since its payee may have it (%w)", astray, err)
+		}
+		r.tell(writer.Result{Outcome: writer.InDoubt, Cause: astray})
+		w.repeats.searching.Add(-1)
+		w.post(nil)
+	}()
+}
+
+// storedLegs returns the notes of an id whose event the folder has.
+func (w *Writer) storedLegs(id string) ([]Leg, error) {
+	event, err := (&Records{book: w.book}).EventOf(id)
+	if event == nil {
+		return nil, err
+	}
+	return event.legs()[id], nil
+}
+
+// checkUndelivered returns ErrDelivered if the operators have any of the notes, or its recipient has consumed it.
+func (w *Writer) checkUndelivered(legs []Leg, asked time.Time) error {
+	c := w.client
+	for _, leg := range legs {
+		err := w.repeats.searches.confirm(c.pool.Life(), c, payer{w.key.Address(), leg.Number}, delivery{leg.NoteID, []Address{leg.Via}}, asked)
+		if err == nil {
+			return ErrDelivered
+		} else if !errors.Is(err, errLostNote) {
+			return err
+		}
+	}
+	return nil
+}

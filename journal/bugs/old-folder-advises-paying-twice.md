@@ -1,0 +1,15 @@
+# The folder that paid advised a repeat of what its payee had
+
+**Found by** a model testing the operator's tools, as [half of a recovered payment](../half-recovered-payments.md). A model fixing that found the same in TypeScript.
+
+**How it showed.** A recovery lost a debit, and kept its note. `fate` found no payment, a repeat said to use a new folder, and that paid again. TypeScript's `retry` paid again by itself.
+
+**Cause.** Once the chain lacked a transition, all that the folder knew of it was ignored. But only that folder has the note's id.
+
+**Fix.** It searches for the note. If the payee has it, `fate` says not to repeat the id, or that it was paid twice. Go's repeat and `Lookup` add `ErrDelivered`. TypeScript stays in doubt, and pays nothing.
+
+**Tests.** `TestARepeatSaysThatItsPayeeHasAPaymentWhoseDebitIsLost`, and `TestTheFolderThatPaidSaysNotToRepeatWhatItsPayeeHas` in e2e.
+
+**Cost.** A search for each note of such a repeat, only in a folder that has a lost transition.
+
+**What is left.** The debit stays lost. A new folder that is asked all the same pays again, and so does a teller. A folder that has trimmed the event cannot tell, and a payout file's rows need `fate` one by one.
