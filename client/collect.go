@@ -166,6 +166,9 @@ func (w *wallet) survey(ctx context.Context, limit int, atLeast uint64) (State, 
 	case len(state.Dues) == 0:
 		state.Unlisted, err = w.hasUnlistedAccount(ctx)
 	}
+	if p := w.copy(); p.viewsUnlisted(w.client, w.key) {
+		state.Unlisted = true
+	}
 	return state, g, err
 }
 

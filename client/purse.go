@@ -81,7 +81,7 @@ func (c *Client) purseAt(ctx context.Context, key Key, e *Event, register listed
 	for _, treasury := range c.net.Trusted {
 		keys = append(keys, money.ViewKey(treasury), money.RankKey(treasury))
 	}
-	for _, key := range keys {
+	for _, key := range append(keys, viewKeys(register)...) {
 		if value := d.Get(key); value != nil {
 			p.records[key] = value
 		}

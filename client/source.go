@@ -187,12 +187,12 @@ func (w *Writer) newSource(ctx context.Context, p *Payment, asked time.Time) (ke
 		return known.choose(c, w.key, p, payees[max(covering, 0)])
 	}
 	treasury := choose()
-	mayBeUnlisted := w.wallet.hearsStrangers.Load() || known.isUnexplained(c, w.key)
+	mayBeUnlisted := known.viewsUnlisted(c, w.key) || w.wallet.hearsStrangers.Load() || known.isUnexplained(c, w.key)
 	hasNoChoice := known.desk || len(usable) == 1 && known.own.Of(p.Asset).IsZero() && !mayBeUnlisted
 	if hasNoChoice || !partial && known.covers(c, w.key, p, treasury) {
 		return keyed.NewSource(treasury, c.now()), nil
 	}
-	silent, err := w.surveySince(ctx, asked, p.Asset)
+	silent, err := w.surveySince(ctx, asked, p)
 	if err != nil {
 		return keyed.Source{}, err
 	}
@@ -264,16 +264,16 @@ type surveyed struct {
 	silent []Hash
 }
 
-// surveySince is lookSince that also asks the tellers. It returns those treasuries, or fails if only an unlisted one may have the asset.
-func (w *Writer) surveySince(ctx context.Context, asked time.Time, asset string) (silent []Hash, _ error) {
+// surveySince is lookSince that also asks the tellers. It returns those treasuries, or fails if only an unlisted one may cover the payment.
+func (w *Writer) surveySince(ctx context.Context, asked time.Time, p *Payment) (silent []Hash, _ error) {
 	w.wallet.reading.Lock()
 	defer w.wallet.reading.Unlock()
 	found, err := w.sourcing.survey.since(asked, func() (surveyed, error) {
 		state, g, err := w.wallet.survey(ctx, skimBytes, 0)
 		return surveyed{state, g.silent}, err
 	})
-	if err == nil && found.Unlisted && found.Balances.Of(asset).IsZero() {
-		err = invalid(fmt.Errorf("this wallet has such money only in a treasury that the network file does not list, if at all: %w", errOldNetworkFile))
+	if err == nil && found.Unlisted && found.Balances.Of(p.Asset).Cmp64(p.Amount) < 0 {
+		err = invalid(fmt.Errorf("this wallet has so much only in a treasury that the network file does not list, if at all: %w", errOldNetworkFile))
 	}
 	return found.silent, err
 }

@@ -81,6 +81,36 @@ func (c *Client) hasSignOfAccount(ctx context.Context, key Key, isUnlisted func(
 	return false, err
 }
 
+// viewKeys lists a register's views. A device with another network file may have written some.
+func viewKeys(register listedRegister) (keys []string) {
+	for from := money.ViewTable; ; {
+		key, _ := register.NextKey(from, tableEnd(money.ViewTable)) // a folder that fails stops the writer
+		if !strings.HasPrefix(key, money.ViewTable) {
+			return keys
+		}
+		keys, from = append(keys, key), key+"\x00"
+	}
+}
+
+// unlistedView returns one of some treasuries in which a view shows money. Only the wallet's own devices write those.
+func (c *Client) unlistedView(key Key, register records, isUnlisted func(Hash) bool) (_ Hash, found bool) {
+	d, _ := c.trial(key, register, nil)
+	for name := range register {
+		if id, is := strings.CutPrefix(name, money.ViewTable); is && len(id) == len(Hash{}) {
+			if treasury := Hash([]byte(id)); isUnlisted(treasury) && !isNothing(d.View(treasury).Balances) {
+				return treasury, true
+			}
+		}
+	}
+	return Hash{}, false
+}
+
+// viewsUnlisted reports whether a wallet whose network file lists some treasuries has a view of money in another.
+func (p *purse) viewsUnlisted(c *Client, key Key) bool {
+	_, found := c.unlistedView(key, p.records, c.isUnlisted)
+	return found && len(c.treasuries()) > 0
+}
+
 // isUnexplained reports a wallet that has consumed notes, and has never had money that the network file shows.
 func (p *purse) isUnexplained(c *Client, key Key) bool {
 	d, _ := c.trial(key, p.records, nil)
@@ -140,13 +170,8 @@ func (c *Client) checkNoAccount(ctx context.Context, key Key, isUnlisted func(Ha
 	if err != nil || head.Account != (Hash{}) {
 		return err
 	}
-	d, _ := c.trial(key, register, nil)
-	for name := range register {
-		if id, is := strings.CutPrefix(name, money.ViewTable); is && len(id) == len(Hash{}) {
-			if treasury := Hash([]byte(id)); isUnlisted(treasury) && !isNothing(d.View(treasury).Balances) {
-				return errUnlisted(treasury)
-			}
-		}
+	if treasury, found := c.unlistedView(key, register, isUnlisted); found {
+		return errUnlisted(treasury)
 	}
 	if counts == advices {
 		return nil

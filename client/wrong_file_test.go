@@ -66,3 +66,35 @@ func TestANetworkFileThatLacksAnIDsTreasuryDoesNotDenyItsPayment(t *testing.T) {
 		}
 	}
 }
+
+// walletWithACent returns a wallet that has 100 in one treasury, and a world whose network file lists only another, where it has 1.
+func walletWithACent(t *testing.T) (*treasury, *world, client.Key) {
+	w := newWorld(t, withWeb)
+	elsewhere, tr := found(w, 1, 1), found(w, 1, 1)
+	id := elsewhere.account.ID(w.Network)
+	wallet, other := tr.paidWallet(100), tr.distrustful(id)
+	other.Network.Tellers = map[client.Hash][]client.Address{id: w.Network.Tellers[id]}
+	w.pay(elsewhere.desks[0], usd(wallet, 1))
+	other.awaitUSD(wallet, 1)
+	return tr, other, wallet
+}
+
+func TestACentInAListedTreasuryHidesNoOtherMoney(t *testing.T) {
+	tr, other, wallet := walletWithACent(t)
+	rent := usd(client.GenerateKey(), 50)
+	other.expectWrongFile(wallet, "rent", rent, true)
+	try.OK(t, tr.device(wallet).Receive(t.Context()))
+	other.expectWrongFile(wallet, "rent", rent, true)
+	other.newDevice().call("pay", wallet, "sweet", usd(client.GenerateKey(), 1))
+	expect(t, result(tr.device(wallet).Pay(t.Context(), "rent", rent)), client.Saved)
+}
+
+func TestKnownACentHidesMoneyWhoseAdvicesTheWrongFileConsumed(t *testing.T) {
+	tr, other, wallet := walletWithACent(t)
+	ctx, device := t.Context(), other.open(other.client, wallet, client.WriterOptions{})
+	tr.eventually("an overdraft with no mark", func() bool { // an advice may come late
+		try.OK(t, device.Receive(ctx))
+		_, err := device.Pay(ctx, "rent", usd(client.GenerateKey(), 50))
+		return errors.Is(err, client.ErrOverdraft) && !try.Value(other.client.Balance(ctx, wallet)).Unlisted
+	})
+}

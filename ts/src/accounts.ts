@@ -109,6 +109,7 @@ export class Accounts {
     if ((isEmpty || (look.whole && silent.length + dues.length === 0)) && this.tellers.hearsStrangers)
       unlisted ||= await this.#hasUnlisted("hidden debts", isUnlisted);
     if (isEmpty) unlisted ||= await this.#hasConsumedUnlisted(look.head, books);
+    unlisted ||= hasTellers(this.pool.login.network) && this.#viewsUnlisted({ books, edits });
     return {
       number,
       balances,
@@ -118,6 +119,12 @@ export class Accounts {
       ...(mayBeOld && { mayBeOld }),
       ...(unlisted && { unlisted }),
     };
+  }
+
+  /** Reports whether a view shows money in a treasury that the network lacks. Only the wallet's own devices write those. */
+  #viewsUnlisted({ books, edits }: Trial, lacks = isUnlisted): boolean {
+    const viewed = edits.keys("W").map((name) => hexToBytes(name).subarray(1));
+    return viewed.some((treasury) => lacks(this.pool.login.network, bytesToHex(treasury)) && books.view(treasury).balances.size > 0);
   }
 
   /**
@@ -134,8 +141,7 @@ export class Accounts {
     const head = await this.chain.head();
     const recorded = new Edits({ ...emptyRegister(), records: await this.writer.recordsAt(head) });
     const { books, edits } = await this.#booksAt({ head, waiting: [], whole: false });
-    const viewed = recorded.keys("W").map((name) => hexToBytes(name).subarray(1));
-    if (viewed.some((treasury) => isUnlisted(treasury) && books.view(treasury).balances.size > 0)) return true;
+    if (this.#viewsUnlisted({ books, edits }, lacks)) return true;
     if (counts === "advices") return false;
     if (hasTellers(network)) return false; // then the balance lists the dues, and the other money must stay usable
     if (network.trustedAccounts.length > 0 && recorded.get(recordName("Ou")).length > 0) return true;
@@ -159,13 +165,14 @@ export class Accounts {
 
   /** Reports whether a payment may need money that is in such an account. */
   async hidesFundsFor({ asset, amount }: Order, head: Head): Promise<boolean> {
-    const { books } = await this.#booksAt({ head, waiting: [], whole: false });
+    const { books, edits } = await this.#booksAt({ head, waiting: [], whole: false });
     if ((books.balances.get(asset) ?? 0n) >= amount) return false;
     if (!hasTellers(this.pool.login.network)) return this.#hasUnlisted("all debts");
     await this.tellers.waiting(true);
-    if (!this.tellers.hearsStrangers && !(await this.#hasConsumedUnlisted(head, books))) return false;
+    if (!this.tellers.hearsStrangers && !this.#viewsUnlisted({ books, edits }) && !(await this.#hasConsumedUnlisted(head, books)))
+      return false;
     const held = await unlessRejected(this.holdings());
-    return held?.unlisted === true && !held.balances.get(asset);
+    return held?.unlisted === true && (held.balances.get(asset) ?? 0n) < amount;
   }
 
   /**
