@@ -50,3 +50,13 @@ func TestAHandOverThatFailsLeavesTheLimitsInForce(t *testing.T) {
 	}
 	expect(t, result(desk.Pay(ctx, "", usd(tr.desks[1], 2))), client.Refused, slip.OverPaymentLimit)
 }
+
+func TestKnownASavedDepositToADeskThatWasAbandonedWhileLeavingIsInDoubt(t *testing.T) {
+	tr, ctx := newTreasury(newWorld(t), 2), t.Context()
+	desk := tr.desks[1]
+	send := func() client.Result { return result(tr.outbox(tr.client, tr.bank).Send(ctx, "deposit", usd(desk, 5))) } // from a new folder
+	expect(t, send(), client.Saved)
+	try.OK(t, tr.device(desk).StateLeaving(ctx, tr.desks[0].Address()))
+	tr.amend(func(r *client.Roster) { r.Threshold, r.Left = 1, append(r.Left, desk.Address()) }, tr.desks...)
+	tr.eventually("the doubt", func() bool { return send().Outcome == client.InDoubt })
+}

@@ -79,3 +79,19 @@ func TestABequestAnswersWhatItsHeirHasAskedAlready(t *testing.T) {
 		t.Errorf("the heir has the entries %+v", entries)
 	}
 }
+
+func TestKnownTheHeirOfTwoEldersIsAskedAboutASettledEntry(t *testing.T) {
+	l, second := newLateJoin(t, tagged), client.GenerateKey()
+	l.account = l.amend(func(r *client.Roster) { r.Joined = append(r.Joined, second.Address()) }, l.desks...)
+	l.joinAsElder(second, l.account)
+	l.convert(l.payer, l.folder)
+	l.join()
+	try.OK(t, l.settle(l.payer, l.expectBooks(l.payer, deposit-400, 0, 400)[0], client.Decision{To: client.ToBalance}))
+	l.list(l.payer)
+	l.list(second)
+	l.succeed(l.payer, second)
+	l.succeed(second, l.late)
+	if entries := l.review(l.late, deposit, 0); len(entries) != 1 || entries[0].Amount != 0 {
+		t.Errorf("the heir has the entries %+v", entries)
+	}
+}

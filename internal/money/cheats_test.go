@@ -192,3 +192,9 @@ func TestABanksEarlierDebtWaitsForAPerson(t *testing.T) {
 		t.Errorf("the bank gets %d, suspense has %v, and the desk %v", paid.Amount, c.sum(key), c.balances)
 	}
 }
+
+func TestKnownAFloodedTellerDropsALoneKeysPayment(t *testing.T) {
+	c, payer := newChain(teller), addressOf(7)
+	c.Full, c.records[CourtesyTable] = func(format.Address) bool { return true }, codec.Encode(&ledger.Sum{Lo: maxCourtesies})
+	c.book(t, Read, fromLone(payer, &slip.Transfer{Payment: slip.Payment{Payer: payer, Payee: teller, Asset: "USD", Amount: 1}}))
+}

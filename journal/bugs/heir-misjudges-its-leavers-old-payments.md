@@ -19,3 +19,8 @@ The heir finds the transition of its own that consumed the estate. A bequest tha
 - If one elder left to another, or one transition took two elders' estates, their sums are added up. The last heir then asks about both.
 
 **Not covered.** A desk that leaves with the program of `31ef0d4c` after its heir has been reviewed. Upgrade a desk before it leaves.
+
+**Why the heir of two elders must ask.** Take two pasts under `31ef0d4c`. In one, A and B paid the newcomer 400 and 300, and both made their entries and settled them. In the other, A paid 700 and settled that,
+and B paid 300 and converted after the join, so it made no entry. The heir's chain gets the sum 700 in both, since that record names no desk. Trade can even out the balances,
+and a folder's events do not keep what an estate held. So a rule that drops the entry in the first past loses 300 in the second. The entry has no amount, and counts in no total.
+`TestKnownTheHeirOfTwoEldersIsAskedAboutASettledEntry` shows it.
