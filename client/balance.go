@@ -23,6 +23,8 @@ type State struct {
 	MayBeOld bool `json:"may_be_old,omitempty"`
 	// Unlisted says that the Balances leave out money in a treasury whose tellers the network file does not list. Anyone can found one.
 	Unlisted bool `json:"unlisted,omitempty"`
+	// Unclaimed says that the operators could not record this use of a wallet. If it was the first, payers can still recall its money.
+	Unclaimed bool `json:"unclaimed,omitempty"`
 }
 
 // A Holding is a wallet's account in one treasury.
@@ -54,7 +56,7 @@ func (c *Client) Balance(ctx context.Context, key Key) (State, error) {
 	w := wallet{client: c, key: key, seals: lazyOpener(c.net, key), purse: newPurse()}
 	state, g, err := w.survey(ctx, skimBytes, e.Number)
 	if err == nil {
-		w.showUse(ctx)
+		state.Unclaimed = w.showUse(ctx)
 	}
 	for i := range g.fresh {
 		if a := g.fresh[i].Advice; a != nil && (a.Event == slip.Paid || a.Event == slip.TakenBack) {

@@ -309,7 +309,7 @@ func (w *Writer) Collect(ctx context.Context) (Collected, error) {
 	if err != nil {
 		return Collected{}, err
 	}
-	w.wallet.showUse(ctx)
+	state.Unclaimed = w.wallet.showUse(ctx)
 	fresh, remembers := g.fresh, w.options.State != ""
 	if remembers { // the next call can clear these, so none need be consumed before the application has it
 		w.clear(ctx, g.whole)

@@ -40,6 +40,7 @@ type deviceAnswer struct {
 	Number, USD     uint64
 	MayBeOld        bool
 	Unlisted        bool
+	Unclaimed       bool
 	Parts           []client.Part
 	Credited        []uint64
 	Fates           []client.Fate

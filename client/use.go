@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"noterelay.example/noterelay/client/internal/link"
@@ -28,13 +27,24 @@ func (c *Client) ClaimPayments(ctx context.Context, key Key) error {
 	return c.leaveSigns(ctx, key, c.treasuries())
 }
 
+// MissedClaim returns why this client's last use of a wallet could not claim its money, as on full disks, or else nil. It asks nobody.
+// The use itself goes on regardless, since only consuming makes room.
+func (c *Client) MissedClaim(wallet Address) error {
+	for _, treasury := range c.treasuries() {
+		if _, err := c.signs.last([2]Address{wallet, c.homeOf(treasury, wallet)}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (c *Client) leaveSigns(ctx context.Context, key Key, treasuries []Hash) error {
 	if len(treasuries) == 0 || wasRecovered(key) {
 		return nil
 	}
 	return forEach(ctx, treasuries, func(ctx context.Context, _ int, treasury Hash) error {
 		pair := [2]Address{key.Address(), c.homeOf(treasury, key.Address())}
-		if c.signs.has(pair) {
+		if tried, err := c.signs.last(pair); tried && err == nil {
 			return nil
 		}
 		side, err := signOfUse(c.net, key, pair[1])
@@ -45,20 +55,26 @@ func (c *Client) leaveSigns(ctx context.Context, key Key, treasuries []Hash) err
 		if err == nil {
 			_, err = c.submit(ctx, link.Call{Key: &side}, &wire.Submit{Claim: sideClaim, Transition: t, Control: true})
 		}
-		if err == nil {
-			c.signs.add(pair)
-		}
+		c.signs.add(pair, err)
 		return err
 	})
 }
 
-// showUse is ClaimPayments for the accounts that are not known to be open. After a failure the next use tries again.
-func (w *wallet) showUse(ctx context.Context) {
+// showUse is ClaimPayments for the accounts that are not known to be open. It reports a failure, after which the next use tries again.
+func (w *wallet) showUse(ctx context.Context) (missed bool) {
+	c, self := w.client, w.key.Address()
+	var unopened []Hash
 	w.mu.Lock()
-	d, _ := w.client.trial(w.key, w.purse.records, nil)
-	unopened := slices.DeleteFunc(w.client.treasuries(), func(treasury Hash) bool { return w.purse.desk || d.View(treasury).Open })
+	d, _ := c.trial(w.key, w.purse.records, nil)
+	for _, treasury := range c.treasuries() {
+		if w.purse.desk || d.View(treasury).Open {
+			c.signs.forgive([2]Address{self, c.homeOf(treasury, self)})
+		} else {
+			unopened = append(unopened, treasury)
+		}
+	}
 	w.mu.Unlock()
-	_ = w.client.leaveSigns(ctx, w.key, unopened)
+	return c.leaveSigns(ctx, w.key, unopened) != nil
 }
 
 // showUseInTime is for a writer that follows its mailbox, and so may have no next use.
@@ -90,25 +106,37 @@ func (c *Client) wasUsedAsWallet(ctx context.Context, teller Key, wallet Address
 	return err == nil && standing.Account == Hash{}, err
 }
 
-// signsLeft remembers some of the signs that a client has left, by wallet and home.
+// signsLeft remembers some of the signs that a client has left or failed to leave, by wallet and home.
 type signsLeft struct {
 	mu   sync.Mutex
-	left map[[2]Address]bool
+	left map[[2]Address]error
 }
 
 const maxSignsRemembered = 4096
 
-func (s *signsLeft) has(pair [2]Address) bool {
+func (s *signsLeft) last(pair [2]Address) (tried bool, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.left[pair]
+	err, tried := s.left[pair]
+	return tried, err
 }
 
-func (s *signsLeft) add(pair [2]Address) {
+// forgive drops the failure of a sign that is needed no more.
+func (s *signsLeft) forgive(pair [2]Address) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.left[pair] != nil {
+		delete(s.left, pair)
+	}
+}
+
+func (s *signsLeft) add(pair [2]Address, failure error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.left == nil || len(s.left) >= maxSignsRemembered {
-		s.left = map[[2]Address]bool{}
+		s.left = map[[2]Address]error{}
 	}
-	s.left[pair] = true
+	if earlier, tried := s.left[pair]; !tried || earlier != nil {
+		s.left[pair] = failure
+	}
 }

@@ -2,8 +2,10 @@ package client_test
 
 import (
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -42,4 +44,23 @@ func TestAnyUseOfTheTypeScriptClientClaimsWhatItIsPaidLater(t *testing.T) {
 		expect(t, result(desk.Pay(t.Context(), use, usd(key, 5))), client.Saved)
 		tr.awaitFate(tr.desks[0], use, client.Arrived)
 	}
+}
+
+func TestAUseThatLeavesNoSignSaysSo(t *testing.T) {
+	disks := testnet.FillingDisks{Left: 1 << 20}
+	tr, ctx, key := newTreasury(newWorld(t, withWeb, disks.Fit), 1), t.Context(), client.GenerateKey()
+	hasty := tr.connect(client.Options{Timeout: 5 * time.Second}) // it tries to leave the sign for that long
+	device, phone := tr.open(hasty, key, client.WriterOptions{}), tr.newDevice()
+	marks := func() [4]bool {
+		return [4]bool{
+			try.Value(hasty.Balance(ctx, key)).Unclaimed, try.Value(device.Collect(ctx)).Unclaimed,
+			phone.call("balance", key, "", client.Payment{}).Unclaimed, hasty.MissedClaim(key.Address()) != nil,
+		}
+	}
+	disks.Fill(ctx, tr.client)
+	if got := marks(); got != [4]bool{true, true, true, true} {
+		t.Errorf("Balance, Collect, TypeScript and MissedClaim say %v", got)
+	}
+	disks.Empty()
+	tr.eventually("a use that claims", func() bool { return marks() == [4]bool{} })
 }

@@ -28,8 +28,8 @@ const calls = {
   },
   abandoned: async (wallet) => ({ usd: (await wallet.balance()).abandoned?.[0].amount }),
   async balance(wallet) {
-    const { balances, mayBeOld, unlisted } = await wallet.balance();
-    return { usd: balances.get("USD"), mayBeOld, unlisted };
+    const { balances, mayBeOld, unlisted, unclaimed } = await wallet.balance();
+    return { usd: balances.get("USD"), mayBeOld, unlisted, unclaimed };
   },
   async history(wallet) {
     const movements = await wallet.history(0n, (await wallet.balance()).number);

@@ -1,6 +1,7 @@
 package testnet
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -14,10 +15,16 @@ import (
 )
 
 // FillingDisks are real disks that all say that they are low once a test wants it.
-type FillingDisks struct{ low atomic.Bool }
+type FillingDisks struct {
+	// Left is how many bytes of 100 GiB are then free. By default that is enough for small control writes.
+	Left uint64
+	low  atomic.Bool
+}
 
 // Fit gives a node such a disk.
-func (d *FillingDisks) Fit(c *node.Config) { c.FS = fillingDisk{vfs.Default, &d.low} }
+func (d *FillingDisks) Fit(c *node.Config) {
+	c.FS = fillingDisk{vfs.Default, &d.low, cmp.Or(d.Left, 3<<29)}
+}
 
 // Fill returns once every operator takes only what frees room.
 func (d *FillingDisks) Fill(ctx context.Context, c *client.Client) {
@@ -32,12 +39,13 @@ func (d *FillingDisks) Empty() { d.low.Store(false) }
 
 type fillingDisk struct {
 	vfs.FS
-	low *atomic.Bool
+	low  *atomic.Bool
+	left uint64
 }
 
 func (d fillingDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	if d.low.Load() {
-		return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 3 << 29}, nil
+		return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: d.left}, nil
 	}
 	return d.FS.GetDiskUsage(path)
 }

@@ -67,7 +67,9 @@ export function showBalances(reading: Reading<Holdings>): void {
   say("#balance-title", value && old ? "Last known balance" : "Balance");
   const unlisted = amounts.length > 0 ? "This leaves out money in a treasury that this page does not list." : obstacles.unlisted_treasury;
   const doubt = value?.unlisted ? unlisted : old && "Your teller has not confirmed it. If notes wait, press Collect to make room.";
-  say("#balance-age", (current && doubt) || age(reading));
+  const unclaimed =
+    value?.unclaimed && "The operators could not record this visit, so a payer may still take its money back. Come back later.";
+  say("#balance-age", (current && [doubt, unclaimed].filter(Boolean).join(" ")) || age(reading));
   find(".purse").classList.toggle("old", old);
 }
 

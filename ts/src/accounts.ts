@@ -48,6 +48,8 @@ export interface Holdings {
   mayBeOld?: true;
   /** Is set if the balances leave out money in a treasury whose tellers the network does not list. Anyone can found one. */
   unlisted?: true;
+  /** Is set if the operators could not record this use of the wallet. If it was the first, payers can still recall its money. */
+  unclaimed?: true;
 }
 
 /** The chain's head, and the waiting notes that bear on the balance. */

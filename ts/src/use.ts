@@ -17,16 +17,16 @@ function signOfUse(net: Network, key: Key, home: Uint8Array): Key {
 
 export class Use {
   /** By treasury. */
-  readonly #signs = new Map<string, Promise<void>>();
+  readonly #signs = new Map<string, Promise<boolean>>();
 
   constructor(private readonly pool: Pool) {}
 
-  /** Leaves the sign for each treasury, unless the account there is known to be open. After a failure the next use tries again. */
-  async show(open: (string | undefined)[] = []): Promise<void> {
-    for (const treasury of open) if (treasury) this.#signs.set(treasury, Promise.resolve());
+  /** Leaves the sign for each treasury, unless the account there is known to be open. After a failure it returns false, and the next use tries again. */
+  async show(open: (string | undefined)[] = []): Promise<boolean> {
+    for (const treasury of open) if (treasury) this.#signs.set(treasury, Promise.resolve(true));
     for (const treasury of this.pool.login.network.trustedAccounts)
       if (!this.#signs.has(treasury)) this.#signs.set(treasury, this.#leave(treasury));
-    await Promise.all(this.#signs.values());
+    return (await Promise.all(this.#signs.values())).every(Boolean);
   }
 
   /** Shows the use once the operators have answered a write. An order that is paid has opened its own account. */
@@ -37,14 +37,16 @@ export class Use {
     return ended;
   }
 
-  async #leave(treasury: string): Promise<void> {
+  async #leave(treasury: string): Promise<boolean> {
     const { network, key } = this.pool.login;
     const home = network.homeOf(key.address, hexToBytes(treasury));
     try {
       if (home && !key.forDesk) await beginSide(this.pool, signOfUse(network, key, home), hexToBytes(treasury));
+      return true;
     } catch (error) {
       this.#signs.delete(treasury);
       if (!(error instanceof Unanswered)) throw error;
+      return false;
     }
   }
 }

@@ -191,7 +191,7 @@ export class Wallet {
 
   /** Yields the waiting notes, oldest first, as `collect` would book them. It consumes nothing. */
   async *inbox(): AsyncGenerator<Incoming> {
-    let shown: Promise<void> | undefined;
+    let shown: Promise<boolean> | undefined;
     for await (const note of this.#collector.preview()) {
       await (shown ??= this.#use.show());
       yield note;
@@ -227,8 +227,8 @@ export class Wallet {
   /** Reads what the wallet has, whichever client last used it. Like any use of the wallet, it claims its money, so that nobody can recall that. */
   async balance(): Promise<Holdings> {
     const holdings = await this.#accounts.holdings();
-    await this.#use.show(holdings.accounts.filter(({ open }) => open).map(({ treasury }) => treasury));
-    return holdings;
+    const claimed = await this.#use.show(holdings.accounts.filter(({ open }) => open).map(({ treasury }) => treasury));
+    return claimed ? holdings : { ...holdings, unclaimed: true };
   }
 
   /**

@@ -43,17 +43,14 @@ func InboxCommand() *cobra.Command {
 		if empty && !command.WantsJSON(cmd) {
 			command.Progress(cmd, "No notes are waiting.")
 		}
-		if len(unclaimed) > 0 {
-			warnUnlessClaimed(s)
-		}
 		return emitNotes(cmd, unclaimed, false)
 	})
 }
 
 // warnUnlessClaimed is for a command that shows a credit to an account which was not open.
 func warnUnlessClaimed(s *session.Session) {
-	if err := s.ClaimPayments(s.Cmd.Context(), s.Key); err != nil {
-		command.Progress(s.Cmd, "The operators could not record that this wallet is in use, so a payer may still recall its money. Run this again later. (%v)", err)
+	if s.ClaimPayments(s.Cmd.Context(), s.Key) != nil {
+		s.WarnOfMissedClaim()
 	}
 }
 

@@ -124,6 +124,7 @@ type Session struct {
 	WritesFor client.Address  // that of the key, or of the desk that is recovered
 	writer    *client.Writer  // the last that it opened
 	displaced client.Presence // the desk that --take-over lets it fence
+	warned    bool            // of a missed claim
 }
 
 // AsClient gives cmd the client flags, and makes it run with a session.
@@ -151,8 +152,20 @@ func AsKeyHolder(cmd *cobra.Command, whose string, run func(*Session) error) *co
 			return err
 		}
 		s.WritesFor = s.Key.Address()
-		return run(s)
+		if err := run(s); err != nil {
+			return err
+		}
+		s.WarnOfMissedClaim()
+		return nil
 	})
+}
+
+// WarnOfMissedClaim says once that a use of the key has left no sign, so that it does not pass for one that claimed.
+func (s *Session) WarnOfMissedClaim() {
+	if err := s.MissedClaim(s.Key.Address()); err != nil && !s.warned {
+		s.warned = true
+		command.Progress(s.Cmd, "The operators could not record this use of the key. If it is a wallet's first, a payer may still recall its money. Run 'noterelay balance' later. (%v)", err)
+	}
 }
 
 // AsAccountReader is AsKeyHolder for a command that also needs --account. It runs with the account's latest version.
