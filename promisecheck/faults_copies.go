@@ -9,6 +9,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // giveUpDisks has each operator in turn replace the disks of all but its first node, for longer than their grace, and go on as soon as `node ready` passes there.
@@ -66,14 +68,18 @@ func turnArchive(n node, to string) error {
 	return cmp.Or(os.Symlink(to, n.archive()+".next"), os.Rename(n.archive()+".next", n.archive()))
 }
 
-// readAllHistory reads every desk's chain from its start, through one operator.
+// readAllHistory reads every desk's chain from its start, through one operator. It reads all at once, since they grow meanwhile.
 func (r *run) readAllHistory(ctx context.Context, operator int) error {
+	var group errgroup.Group
 	for _, key := range r.keys {
-		for _, err := range r.via[operator].Headers(ctx, key, key.Address(), 1) {
-			if err != nil {
-				return fmt.Errorf("operator %d cannot give all history: %w", operator, err)
+		group.Go(func() error {
+			for _, err := range r.via[operator].Headers(ctx, key, key.Address(), 1) {
+				if err != nil {
+					return fmt.Errorf("operator %d cannot give all history: %w", operator, err)
+				}
 			}
-		}
+			return nil
+		})
 	}
-	return nil
+	return group.Wait()
 }
