@@ -48,6 +48,14 @@ func (cs *Chains) Forest(name format.Address) (f pack.Forest) {
 // Recall comes before a read of committed transitions from a number on. If the store has them, it calls then at once, with no block.
 // Otherwise it gives the archive's block from that number, or why it cannot.
 func (cs *Chains) Recall(s *host.Replica, name format.Address, from uint64, token format.TokenID, then func(*pack.Block, *wire.Problem)) {
+	cs.RecallWith(s, name, from, token, func(r *pack.Reading, f pack.Forest) (*pack.Block, error) { return r.Block(f, from) }, then)
+}
+
+// A BlockReader runs off the loop.
+type BlockReader func(*pack.Reading, pack.Forest) (*pack.Block, error)
+
+// RecallWith is Recall, for a caller that reads the archive in its own way.
+func (cs *Chains) RecallWith(s *host.Replica, name format.Address, from uint64, token format.TokenID, reader BlockReader, then func(*pack.Block, *wire.Problem)) {
 	if from == 0 || from > cs.peek(name).wholeAfter() {
 		then(nil, nil)
 		return
@@ -62,7 +70,7 @@ func (cs *Chains) Recall(s *host.Replica, name format.Address, from uint64, toke
 	}
 	var read, block *pack.Block
 	cs.search(s, name, token, func(r *pack.Reading, f pack.Forest) (err error) {
-		read, err = r.Block(f, from)
+		read, err = reader(r, f)
 		return err
 	}, func() { block = read }, func(problem *wire.Problem) { then(block, problem) })
 }

@@ -15,7 +15,6 @@ import (
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/lane"
 	"noterelay.example/noterelay/internal/protocol/mailbox"
-	"noterelay.example/noterelay/internal/protocol/pack"
 )
 
 const (
@@ -23,8 +22,6 @@ const (
 	stableAfter  = 2 * time.Millisecond
 	worthSending = 256 // runs, while the disk reads the next
 	maxWarmings  = 4   // after which a fetch has the loop wait for the disk
-	historyPages = 4
-	historyBytes = wire.MaxPageBytes / 2 // of changes, after which a page takes no more
 )
 
 // Reads is the open reads of a node.
@@ -38,6 +35,7 @@ type Reads struct {
 	turns
 	followers
 	outlines outlines
+	walks    walks
 
 	rosters   map[uint64]func(*wire.Roster) // that await a sibling's answer, by nonce
 	inquiries map[uint64]verdict            // likewise
@@ -47,7 +45,7 @@ type Reads struct {
 // New returns the reads of a node.
 func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, chains *chain.Chains, accounts *fold.Accounts) *Reads {
 	rs := &Reads{
-		h: h, boxes: boxes, lanes: lanes, chains: chains, accounts: accounts, parked: map[format.Address][]*fetch{}, followers: newFollowers(),
+		h: h, boxes: boxes, lanes: lanes, chains: chains, accounts: accounts, parked: map[format.Address][]*fetch{}, followers: newFollowers(), walks: newWalks(),
 		turns: turns{waiting: map[host.Caller]int{}}, rosters: map[uint64]func(*wire.Roster){}, inquiries: map[uint64]verdict{},
 	}
 	h.OnEpoch = append(h.OnEpoch, rs.onEpoch)
@@ -375,47 +373,6 @@ func (rs *Reads) OnArrival(mailbox format.Address) {
 		again.began = rs.h.Now
 		rs.h.After(0, again.survey)
 	}
-}
-
-// history replies with a page of a chain, from the store or from the archive.
-func (rs *Reads) history(s *host.Replica, caller host.Caller, token format.TokenID, m *wire.ReadChain, reply func(host.Caller, codec.Value)) {
-	rs.chains.Recall(s, m.Partition, m.From, token, func(block *pack.Block, problem *wire.Problem) {
-		if problem != nil {
-			rs.h.ReplyNow(caller, problem)
-		} else {
-			reply(caller, rs.historyPage(s, m, block))
-		}
-	})
-}
-
-// historyPage returns headers up to a certificate, and the changes of as many of them as fit. With a block, it holds just that.
-func (rs *Reads) historyPage(s *host.Replica, m *wire.ReadChain, block *pack.Block) *wire.History {
-	reply := &wire.History{Head: rs.chains.Committed(m.Partition), Account: rs.chains.Account(s, m.Partition)}
-	next, bytes, scanned := m.From, 0, 0
-	if next == 0 {
-		next = max(reply.Head, 1)
-	}
-	take := func(change []byte) {
-		scanned += len(change) // a header is stored with its change
-		if m.Changes && bytes < historyBytes {
-			reply.Changes, bytes = append(reply.Changes, slices.Clone(change)), bytes+len(change)
-		}
-	}
-	if block != nil {
-		reply.Stretch = *block.Stretch(take)
-		return reply
-	}
-	for pages := 0; pages == 0 || next <= reply.Head && pages < historyPages && bytes < historyBytes; pages++ {
-		page := rs.chains.StretchWith(m.Partition, next, take)
-		reply.Stretch = format.Stretch{Headers: append(reply.Stretch.Headers, page.Headers...), Certificate: page.Certificate}
-		for i := range page.Headers {
-			rs.built += host.KeyCost + 8*len(page.Headers[i].Marks)
-			next++
-		}
-	}
-	rs.built += scanned
-	rs.chains.Sent(bytes)
-	return reply
 }
 
 // peek replies with a wallet's chain from its last snapshot on, and reports whether it is a wallet's.
