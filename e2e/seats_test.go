@@ -116,6 +116,23 @@ func TestAnOperatorSignsOneHandoverOfANumber(t *testing.T) {
 	lower.take().exits(0)
 }
 
+func TestNoSeatIsSignedAwayBeforeTheLastHandoverTakesEffect(t *testing.T) {
+	n := newNetwork(t)
+	first := n.propose("fjord", "4")
+	for operator := range 3 {
+		first.sign(operator).exits(0)
+	}
+	first.take().exits(0)
+	n.run("seat", "take", "--network", n.networkFile(), "--handover", first.file).exits(0)
+	second := n.propose("grove", "3")
+	second.sign(0).exits(1, "handover 1 has not taken effect")
+
+	config := filepath.Join(first.name, "node.toml")
+	n.start("node", "run", "--config", config)
+	n.run("node", "ready", "--config", config).exits(0)
+	eventually(t, "the signer has heard from the new holder", func() bool { return second.sign(0).status == 0 })
+}
+
 func TestFourRivalDraftsAreSettled(t *testing.T) {
 	n := newNetwork(t)
 	for operator, name := range []string{"fjord", "grove", "heath", "isle"} {

@@ -93,6 +93,18 @@ func checkDraft(network *format.Network, draft format.Draft) error {
 	return cmp.Or(files.CheckOperator(draft.Holder), draft.Check(network))
 }
 
+// checkInForce fails if the network file has given another seat away, whose old holder the node still counts.
+// The draft's new holder would end both old holders at once.
+func checkInForce(network *format.Network, inForce int, draft format.Draft) error {
+	for _, h := range network.Handovers() {
+		if int(h.Generation) > inForce && h.Seat != draft.Seat {
+			return fmt.Errorf("handover %d has not taken effect, so nothing was signed.\nWait until 'noterelay node ready' passes at %s. "+
+				"If that will never start, restart this node, which ends the old holder's term", h.Generation, command.Printable(h.Holder.Name))
+		}
+	}
+	return nil
+}
+
 func emitDraft(cmd *cobra.Command, network *format.Network, draft format.Draft) error {
 	text := fmt.Sprintf("Handover %d gives seat %d, which %s holds, to %s at %s, with the key\n%v\nIts id is %v\nIt has %d of the %d signatures that it needs.",
 		draft.Generation, draft.Seat, command.Printable(network.Seat(int(draft.Seat)).Name), command.Printable(draft.Holder.Name),
@@ -117,7 +129,8 @@ An operator that has signed a rival draft of the same number adds only a pledge 
 file, and exits with 2, until the others' pledges show that no rival can pass. The record
 of what it has signed is kept beside its key, so always sign on the same machine. The node
 must be running, and a majority must be voting without the seat, or its new holder could
-not catch up. A majority must also hold a whole, checked copy of the history without it.`,
+not catch up. A majority must also hold a whole, checked copy of the history without it,
+and every earlier handover of another seat must have taken effect.`,
 		Example: "  noterelay seat sign --config node.toml --handover handover.toml --expect 3f9a…",
 	}
 	file := cmd.Flags().String("handover", "", "the handover's `file`, which is rewritten (required)")
@@ -143,7 +156,7 @@ not catch up. A majority must also hold a whole, checked copy of the history wit
 		if err != nil {
 			return err
 		}
-		if err := checkWithoutSeat(view, int(draft.Seat), *riskHistory); err != nil {
+		if err := cmp.Or(checkInForce(network, view.Handovers, draft), checkWithoutSeat(view, int(draft.Seat), *riskHistory)); err != nil {
 			return err
 		}
 		if err := n.signDraft(cmd.Context(), *path, &draft, *file); err != nil {

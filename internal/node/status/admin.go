@@ -65,13 +65,14 @@ func (p *Process) AdminRoutes(net *format.Network, secret string) http.Handler {
 }
 
 func (n *Node) serveAdminView(r *http.Request) (any, error) {
+	handovers := n.Network.Generation() // first, so that the view counts no holder whom these have replaced
 	view, network := n.view(wish{fresh: true, guards: r.URL.Query().Has("guard")})
 	own, all := loop.Get(n.life, n.Loop, held), wire.ShardSet{}.Others(n.Network)
 	view.Without = &web.Without{Node: network.Without(view.Operator, own).Refusals(), NodeScarce: network.Scarce(view.Operator, own)}
 	if trouble := loop.Get(n.life, n.Loop, (*protocol.Core).Archive).Trouble; trouble != nil {
 		view.ArchiveError = trouble.Error()
 	}
-	view.WebCertificate = n.webCertificate()
+	view.WebCertificate, view.Handovers = n.webCertificate(), handovers
 	for operator := range view.Operators {
 		view.Without.Operators = append(view.Without.Operators, network.Without(operator, all).Refusals())
 		view.Without.OperatorsScarce = append(view.Without.OperatorsScarce, network.Scarce(operator, all))

@@ -34,6 +34,7 @@ type View struct {
 	Without   *Without   `json:"without,omitempty"` // only on the admin port
 
 	ArchiveError string `json:"archive_error,omitempty"` // of this node, and likewise
+	Handovers    int    `json:"handovers,omitempty"`     // that it has put into force, and likewise
 
 	WebCertificate *Certificate `json:"web_certificate,omitempty"` // likewise
 }
