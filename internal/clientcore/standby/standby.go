@@ -45,7 +45,8 @@ type Watch struct {
 	extra   time.Duration // this stall's stagger
 	slowest time.Duration // of this stall's looks
 	graceTo time.Time
-	blind   bool // the last look failed
+	blind   bool // the last look failed, or was excused
+	excused bool // a slow look at this head has been taken for an outage. If more were, a slow majority would keep a dead host for ever.
 
 	wrote *uint64 // the head as this host left it, until a look has been answered
 
@@ -86,9 +87,15 @@ func (w *Watch) Saw(look Look) bool {
 	}
 	w.forgive(look.Ended)
 	took, wasBlind := look.Ended.Sub(look.Began), w.blind
-	w.blind = look.Failed || took > patience
+	if look.Failed || w.Moved(look.Head) || !look.Waiting && w.head > 0 {
+		w.excused = false
+	}
+	w.blind = look.Failed || took > patience && !w.excused
 	switch {
 	case w.blind:
+		if !look.Failed {
+			w.head, w.excused = max(w.head, look.Head), true
+		}
 		w.stalled, w.graceTo = time.Time{}, look.Ended.Add(outageGrace)
 		return false
 	case w.Moved(look.Head):

@@ -119,6 +119,24 @@ func TestAHostThatWasFrozenReplacesItsSuccessorWithinTwoSeconds(t *testing.T) {
 	})
 }
 
+func TestADeadHostIsReplacedWhileOperatorsAreSlow(t *testing.T) {
+	for _, quickFor := range []time.Duration{0, 2500 * time.Millisecond} {
+		forSeeds(t, func(s *site) {
+			s.claimant.dead = true
+			head := s.head
+			for end := s.now.Add(15 * time.Second); s.now.Before(end); {
+				s.lookTime = 1300 * time.Millisecond
+				s.run(s.lookTime + 2*LookEvery)
+				s.lookTime = 2 * tick
+				s.run(quickFor)
+			}
+			if s.head == head {
+				t.Errorf("with quick looks for %v between slow ones, no host took over", quickFor)
+			}
+		})
+	}
+}
+
 func TestAHealthyHostKeepsItsChain(t *testing.T) {
 	for name, trouble := range map[string]func(*site){
 		"idle minutes": func(s *site) { s.idle = true; s.run(10 * time.Minute); s.idle = false },
