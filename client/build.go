@@ -81,9 +81,7 @@ func (d drafting) Pay(p *writer.Payment) (fits bool, err error) {
 		return false, nil
 	}
 	verdict, err := d.draft.pay(batch)
-	if since := d.writer.asking.since[verdict.Need]; !since.IsZero() && d.writer.core.Now.Sub(since) > rosterPatience {
-		d.writer.core.Postpone(p.To) // one shard's silence must not hold up the payments behind this one
-	}
+	d.writer.passIfSlow(p.To, verdict.Need)
 	return verdict.Done(), err
 }
 

@@ -31,10 +31,11 @@ type asking struct {
 	forNow  answers                  // for payments and duties, until none of those waits
 	out     map[money.Need]bool      // what is being asked for them
 	since   map[money.Need]time.Time // when each question that is still open was first asked
+	passed  map[Address]money.Need   // the recipients whose payments are postponed for one of those
 }
 
 func newAsking() asking {
-	return asking{answers{}, answers{}, map[money.Need]bool{}, map[money.Need]time.Time{}}
+	return asking{answers{}, answers{}, map[money.Need]bool{}, map[money.Need]time.Time{}, map[Address]money.Need{}}
 }
 
 func (a *asking) learn(need money.Need, answer money.Answer) {
@@ -112,10 +113,29 @@ func (w *Writer) askOnce(need money.Need) {
 				delete(a.since, need)
 				a.forNow[need] = answer
 				a.learn(need, answer)
+				w.resumePassed(need)
 				w.core.Unblocked()
 			}
 		})
 	}()
+}
+
+// passIfSlow postpones a payment whose answer is late, since one shard's silence must not hold up those behind it.
+func (w *Writer) passIfSlow(to Address, need money.Need) {
+	if since := w.asking.since[need]; !since.IsZero() && w.core.Now.Sub(since) > rosterPatience {
+		w.core.Postpone(to)
+		w.asking.passed[to] = need
+	}
+}
+
+// resumePassed has the next draft take them, or it would find no use for the answer, and forget it.
+func (w *Writer) resumePassed(answered money.Need) {
+	for to, need := range w.asking.passed {
+		if need == answered {
+			w.core.Resume(to)
+			delete(w.asking.passed, to)
+		}
+	}
 }
 
 // An aside is the notes that wait for one answer, or for one search of the archive.

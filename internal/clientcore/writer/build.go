@@ -69,6 +69,9 @@ func (m *Machine) Postpone(to format.Address) {
 	m.payments.postponed[to] = m.Now.Add(fullPause)
 }
 
+// Resume ends that moment early.
+func (m *Machine) Resume(to format.Address) { delete(m.payments.postponed, to) }
+
 func (open *openPayments) isPostponed(to format.Address) bool { return !open.postponed[to].IsZero() }
 
 // build starts the next write if one is due: a transition, refusals, or both.
