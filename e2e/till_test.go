@@ -152,3 +152,17 @@ func TestTheWalletPagePaysARequestOnceOnAPhone(t *testing.T) {
 	n.client("pay", "--key", n.wallet, "--request", dear).exits(0)
 	n.awaitBalance(n.wallet, 1000)
 }
+
+func TestASavedRefundIsInDoubtInAnOutage(t *testing.T) {
+	n := newNetwork(t)
+	shop := n.desk(1)
+	try.OK(t, os.WriteFile(shop, []byte("# role: desk\n"+readText(t, shop)), 0o600)) // as 'account card' marks it
+	n.payWallet(0, 100)
+	n.client("pay", "--key", n.wallet, "--request", n.request("lamp", "80")).exits(0)
+	n.collects(shop, 80)
+	n.atTill("refund", "lamp", "--id", "part", "--amount", "30").exits(0)
+	n.kill(2, 3, 4)
+	n.atTill("refund", "lamp", "--id", "part", "--amount", "30", "--timeout", "2s").exits(4)
+	n.client("desk", "suspense", "--key", shop, "--settle", "9f2c41d07be35a68", "--to", "balance", "--timeout", "2s").exits(4)
+	n.atTill("sale", "lamp", "--timeout", "2s").exits(3)
+}

@@ -80,11 +80,11 @@ func settle(s *session.Session, desk *deskd.Remote, id string, decision client.D
 		return desk.Settle(s.Cmd.Context(), id, decision)
 	}
 	if err := s.SpareRunningDesk(); err != nil {
-		return decision, err
+		return decision, command.BeforeRepeat(err)
 	}
 	writer, err := s.OpenPartition("")
 	if err != nil {
-		return decision, err
+		return decision, command.BeforeRepeat(err)
 	}
 	decision, err = writer.Settle(s.Cmd.Context(), id, decision)
 	return decision, errors.Join(err, writer.Close())

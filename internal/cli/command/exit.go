@@ -74,3 +74,11 @@ func SaysRefused(err error) bool {
 	exit, has := errors.AsType[*ExitError](Explain(err))
 	return has && exit.Status == StatusRefused
 }
+
+// BeforeRepeat is for an error that comes before a write which an earlier run may have made. An outage leaves that in doubt.
+func BeforeRepeat(err error) error {
+	if !SaysRefused(err) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", client.ErrInDoubt, err)
+}

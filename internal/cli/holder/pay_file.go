@@ -74,7 +74,7 @@ func payRows(s *session.Session, file io.Reader, run string) (deskd.Payout, erro
 	}
 	writer, err := s.OpenPartition("")
 	if err != nil {
-		return deskd.Payout{}, err
+		return deskd.Payout{}, command.BeforeRepeat(err)
 	}
 	defer func() { _ = writer.Close() }() // what matters was synced before each row was answered
 	return deskd.PayFile(ctx, writer, file, run, meter)

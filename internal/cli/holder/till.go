@@ -17,6 +17,7 @@ import (
 )
 
 // asTill makes cmd run with the running desk's till, or else with that of a writer of its own, which fences nobody until it pays.
+// A command with an --id may be a repeat.
 func asTill(cmd *cobra.Command, run func(s *session.Session, till deskd.Till, reference string) error) *cobra.Command {
 	reference := cmd.Flags().String("reference", "", "the shop's `name` for the sale, such as an order's number (required)")
 	command.Require(cmd, "reference")
@@ -31,7 +32,9 @@ func asTill(cmd *cobra.Command, run func(s *session.Session, till deskd.Till, re
 			return run(s, desk, *reference)
 		}
 		writer, err := s.OpenPartition("")
-		if err != nil {
+		if err != nil && cmd.Flags().Changed("id") {
+			return command.BeforeRepeat(err)
+		} else if err != nil {
 			return err
 		}
 		defer func() { _ = writer.Close() }() // what matters was synced before Refund returned
@@ -155,10 +158,8 @@ func payRequest(s *session.Session, link string) error {
 		return command.FlagError("request", err)
 	}
 	writer, err := s.OpenPartition("")
-	if command.SaysRefused(err) {
-		return idUnchecked(err)
-	} else if err != nil {
-		return err
+	if err != nil {
+		return command.BeforeRepeat(err)
 	}
 	defer func() { _ = writer.Close() }() // only the teller's verdict matters
 	command.Progress(s.Cmd, "Paying %d %s to %v for %q", request.Amount, request.Asset, request.Shop, request.Reference)
