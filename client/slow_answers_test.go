@@ -9,14 +9,14 @@ import (
 
 // A payment to a bank waits for a read of the roster, and after a second lets the others pass.
 func TestADeskPaysItsBankThoughEveryAnswerIsLate(t *testing.T) {
-	tr := newBareTreasury(newSoleWorld(t), 2)
+	tr := newBareTreasury(newWorld(t), 2)
 	bank, cent := client.GenerateKey(), usd(tr.desks[1], 1)
 	tr.nameBank(bank)
 	desk := tr.open(tr.connect(client.Options{Timeout: time.Minute}), tr.desks[0], client.WriterOptions{})
 	expect(t, result(desk.Pay(t.Context(), "", cent)), client.Saved)
 
-	tr.Freeze(0)
-	defer tr.Thaw(0)
+	tr.Freeze(0, 1, 2, 3, 4)
+	defer tr.Thaw(0, 1, 2, 3, 4)
 	payout := make(chan client.Result, 1)
 	desk.PayAsync("payout", usd(bank, 5), func(r client.Result) { payout <- r })
 	for stalls := 0; len(payout) == 0; stalls++ {
@@ -26,11 +26,11 @@ func TestADeskPaysItsBankThoughEveryAnswerIsLate(t *testing.T) {
 		time.Sleep(1700 * time.Millisecond)
 		desk.PayAsync("", cent, func(client.Result) {})
 		time.Sleep(20 * time.Millisecond)
-		tr.Thaw(0)
+		tr.Thaw(0, 1, 2, 3, 4)
 		for range 3 {
 			expect(t, result(desk.Pay(t.Context(), "", cent)), client.Saved)
 		}
-		tr.Freeze(0)
+		tr.Freeze(0, 1, 2, 3, 4)
 	}
 	expect(t, <-payout, client.Saved)
 }
