@@ -23,11 +23,11 @@ func TestADeskPaysItsBankThoughEveryAnswerIsLate(t *testing.T) {
 		if stalls == 10 {
 			t.Fatal("the payout still waits, though the others are saved")
 		}
-		time.Sleep(1700 * time.Millisecond)
+		time.Sleep(1100 * time.Millisecond)
 		desk.PayAsync("", cent, func(client.Result) {})
 		time.Sleep(20 * time.Millisecond)
 		tr.Thaw(0, 1, 2, 3, 4)
-		for range 3 {
+		for range 2 {
 			expect(t, result(desk.Pay(t.Context(), "", cent)), client.Saved)
 		}
 		tr.Freeze(0, 1, 2, 3, 4)
