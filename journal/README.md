@@ -299,6 +299,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [payment-in-doubt-is-never-settled](bugs/payment-in-doubt-is-never-settled.md): A payment in doubt was not stored, so nothing settled it
 - [payment-larger-than-the-quota-is-never-delivered](bugs/payment-larger-than-the-quota-is-never-delivered.md): A payment larger than `mailbox_quota` was never delivered
 - [payments-fill-full-disks](bugs/payments-fill-full-disks.md): Payments filled disks that were under their floor
+- [payout-file-pays-1-for-a-million](bugs/payout-file-pays-1-for-a-million.md): A payout file paid 1 for 1,250,000
 - [peer-that-cannot-save-blocks-restarts](bugs/peer-that-cannot-save-blocks-restarts.md): A peer that cannot save its revocations keeps restarted nodes from serving
 - [prepare-during-a-claim-blames-a-restore](bugs/prepare-during-a-claim-blames-a-restore.md): A fenced writer blamed a restored network
 - [quota-share-never-falls](bugs/quota-share-never-falls.md): A sender's share of a mailbox never fell
