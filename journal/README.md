@@ -369,6 +369,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [standby-lacks-what-receive-consumed](bugs/standby-lacks-what-receive-consumed.md): A standby lacked an order that `receive` had consumed
 - [start-on-a-full-disk](bugs/start-on-a-full-disk.md): A node that started on a full disk exited once there was room
 - [status-misses-lists-in-doubt](bugs/status-misses-lists-in-doubt.md): Status found a majority while lists in doubt stopped every write
+- [stopping-desk-makes-a-paid-sale-look-unpaid](bugs/stopping-desk-makes-a-paid-sale-look-unpaid.md): A desk that was stopping made a paid sale look unpaid
 - [stranger-steals-a-bounce](bugs/stranger-steals-a-bounce.md): Any desk of a treasury could take what its closed colleague was owed
 - [strangers-close-blocks-a-wallet](bugs/strangers-close-blocks-a-wallet.md): A stranger's denied requests stopped a wallet from paying
 - [superseded-apply-leaves-a-desk-leaving](bugs/superseded-apply-leaves-a-desk-leaving.md): A desk whose removal was superseded can stay leaving

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -57,23 +58,34 @@ func (a *api) routes() map[string]handler {
 		"GET /openapi.json": describe,
 		"GET /healthz":      a.health,
 		"GET /metrics":      a.metrics,
-		"GET /v1/desk":      a.desk,
+		"GET /v1/desk":      reading(a.desk),
 		"POST /v1/payments": a.limited(a.pay),
 		"POST /v1/batches":  a.limited(a.payAll),
 		"POST /v1/payouts":  a.payFile,
 		"POST /v1/recalls":  a.limited(a.recall),
-		"POST /v1/requests": a.request,
-		"GET /v1/requests":  a.sale,
+		"POST /v1/requests": reading(a.request),
+		"GET /v1/requests":  reading(a.sale),
 		"POST /v1/refunds":  a.limited(a.refund),
 		"GET /v1/payments":  a.lookUp,
-		"GET /v1/balances":  a.balances,
-		"GET /v1/suspense":  a.suspense,
+		"GET /v1/balances":  reading(a.balances),
+		"GET /v1/suspense":  reading(a.suspense),
 		"POST /v1/suspense": a.settle,
 		"GET /v1/events":    a.events,
-		"GET /v1/statement": a.statement,
+		"GET /v1/statement": reading(a.statement),
 		"PUT /v1/bookmark":  a.setPlace((*client.Writer).SetBookmark, (*client.Writer).Bookmark),
 		"PUT /v1/cursor":    a.setPlace((*client.Writer).SetCursor, (*client.Writer).Cursor),
 		"POST /v1/stop":     a.shutDown,
+	}
+}
+
+// reading is for a handler that changes nothing. To its caller, a writer that has ended is an outage.
+func reading(handle handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		err := handle(w, r)
+		if errors.Is(err, client.ErrClosed) || errors.Is(err, os.ErrClosed) || errors.Is(err, client.ErrFenced) {
+			return fmt.Errorf("the desk is stopping, so ask the next one: %w%.0w", err, client.ErrUnreachable)
+		}
+		return err
 	}
 }
 
