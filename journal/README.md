@@ -274,6 +274,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [new-wallet-forgets-its-listed-sender](bugs/new-wallet-forgets-its-listed-sender.md): A new wallet forgot the senders that it listed
 - [node-outgrows-memory-mib](bugs/node-outgrows-memory-mib.md): A node outgrew `memory_mib` with no overload
 - [node-takes-itself-for-replaced](bugs/node-takes-itself-for-replaced.md): A node exits as replaced, though it has no twin
+- [old-files-receive-lists-payments-twice](bugs/old-files-receive-lists-payments-twice.md): After a `receive` with an old network file, a statement listed payments twice
 - [old-key-file-lists-a-removed-bank](bugs/old-key-file-lists-a-removed-bank.md): A standby's older key file lists a removed bank again
 - [old-money-draws-on-a-newer-debt](bugs/old-money-draws-on-a-newer-debt.md): Money of the first release drew on a newer debt, and that one's return was lost
 - [old-payout-lets-a-desk-leave-with-no-heir](bugs/old-payout-lets-a-desk-leave-with-no-heir.md): An earlier release's payout, on a chain that this one began, let a desk leave with no heir

@@ -13,6 +13,7 @@ import (
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/cli/command"
 	"noterelay.example/noterelay/internal/cli/deskd"
+	"noterelay.example/noterelay/internal/format/slip"
 )
 
 // A statement takes each transition from the writer's events, which have memos, and whatever those lack from the chain.
@@ -274,15 +275,31 @@ func (e entry) likeness() likeness {
 	return likeness{e.Kind, cmp.Or(textOf(e.Via), e.Party), e.Asset, e.Amount}
 }
 
+// A telling is what an event that did not believe an advice and the chain both say of it.
+type telling struct {
+	ref    client.Ref
+	sent   int64
+	asset  string
+	amount uint64
+}
+
 // merged returns some entries of a transition, and after them the movements that they lack.
+// An advice that its consumer did not believe, and this reader does, gives its place to the movement.
 func merged(known []entry, posting *client.Posting) []entry {
-	listed := map[likeness]int{}
-	for _, e := range known {
+	listed, unbelieved := map[likeness]int{}, map[telling][]int{}
+	for i, e := range known {
 		listed[e.likeness()]++
+		if e.Kind == kindUncredited && !e.Direct && e.Reason == slip.Untrusted.String() {
+			told := telling{e.Ref, e.Sent.UnixMilli(), e.Asset, e.Amount}
+			unbelieved[told] = append(unbelieved[told], i)
+		}
 	}
 	for i := range posting.Movements {
 		e := postedEntry(posting, &posting.Movements[i])
-		if like := e.likeness(); listed[like] > 0 {
+		told := telling{e.Ref, e.Time.UnixMilli(), e.Asset, e.Amount}
+		if places := unbelieved[told]; e.advice > 0 && len(places) > 0 {
+			known[places[0]], unbelieved[told] = e, places[1:]
+		} else if like := e.likeness(); listed[like] > 0 {
 			listed[like]--
 		} else {
 			known = append(known, e)
