@@ -169,6 +169,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [carry-over-refuses-itself](bugs/carry-over-refuses-itself.md): `desk carry-over` overloaded its own writer, and no repeat finished it
 - [chain-fetched-twice](bugs/chain-fetched-twice.md): A catch-up could fetch a long chain twice
 - [chain-reads-stall-writes](bugs/chain-reads-stall-writes.md): Reads of headers stalled other clients' writes
+- [checkup-misses-an-archive-in-the-data-folder](bugs/checkup-misses-an-archive-in-the-data-folder.md): `checkup` missed an archive that a link put in the data folder
 - [clean-stop-hangs-an-old-upgrade](bugs/clean-stop-hangs-an-old-upgrade.md): Clean stops hang an upgrade from the nodes' protocol 2
 - [clients-miss-the-one-good-operator](bugs/clients-miss-the-one-good-operator.md): Clients missed the one operator that reached a majority
 - [closed-desks-heir-takes-a-bounce](bugs/closed-desks-heir-takes-a-bounce.md): A closed desk's heir could take a payment that would have come back

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"noterelay.example/noterelay/internal/archive"
@@ -22,9 +23,15 @@ func (cfg Config) archivePlace() string {
 	return cmp.Or(cfg.Archive, filepath.Join(cfg.Data, ArchiveFolder))
 }
 
-func (cfg Config) archiveInData() bool {
+// archiveInData follows links in the background, since a node starts while its archive's mount hangs.
+func (cfg Config) archiveInData() func() bool {
 	within, err := filepath.Rel(cfg.Data, cfg.archivePlace())
-	return err == nil && filepath.IsLocal(within)
+	var inside atomic.Bool
+	inside.Store(err == nil && filepath.IsLocal(within))
+	if !inside.Load() && !archive.IsURL(cfg.Archive) {
+		go func() { inside.Store(disk.Config{Data: cfg.Data}.InData(cfg.archivePlace())) }()
+	}
+	return inside.Load
 }
 
 func (cfg Config) checkArchive() error {

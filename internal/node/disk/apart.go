@@ -79,3 +79,6 @@ func followLinks(path string) string {
 func (d Config) InStore(path string) bool {
 	return isWithin(followLinks(path), followLinks(filepath.Join(d.Data, storeFolder)))
 }
+
+// InData is InStore for the whole data folder.
+func (d Config) InData(path string) bool { return isWithin(followLinks(path), followLinks(d.Data)) }

@@ -124,7 +124,7 @@ type Parts struct {
 	Disk   disk.Config
 	Key    format.Key // the operator's, which signs tickets
 
-	ArchiveInData bool
+	ArchiveInData func() bool
 }
 
 // A Node reports on one start of a node.
@@ -176,7 +176,7 @@ func (n *Node) sampleRates() {
 // look is this node's report, without its traffic and its mailboxes. A node whose disk hangs votes nowhere.
 func (n *Node) look(core *protocol.Core) *report {
 	r := &report{Health: n.Cluster.Health(core), storage: n.storage(core)}
-	r.VolatileCounter, r.ArchiveInData, r.ArchiveAiling = !n.durable, n.ArchiveInData, !core.Archive().Whole()
+	r.VolatileCounter, r.ArchiveInData, r.ArchiveAiling = !n.durable, n.ArchiveInData(), !core.Archive().Whole()
 	r.Stance = core.Stance()
 	r.Shards -= uint32(r.Stance.Hung.Len())
 	r.behind = n.Cluster.Behind(core).Union(r.Stance.Hung)
