@@ -41,6 +41,7 @@ func (f *Fence) file(open func() (vfs.File, error)) (vfs.File, error) {
 		if err != nil {
 			return nil, err
 		}
+		file = &sharedFile{File: file}
 		return &fencedFile{file, f.hold(file)}, nil
 	})
 }
