@@ -60,6 +60,10 @@ func (cfg Config) checkMove() error {
 	if from == nil || to == nil || !from.UncopiedTo(to) {
 		return nil
 	}
+	// With no record, the last place is a guess. Packs of its own show that the node has used this one since.
+	if _, err := os.Stat(filepath.Join(cfg.Data, placeFile)); errors.Is(err, fs.ErrNotExist) && to.UncopiedTo(from) {
+		return nil
+	}
 	return fmt.Errorf("archive (%s) lacks the history that is in its last place, %s: copy that first, or set archive back. "+
 		"To give it up, which counts as a lost disk, make %s an empty file", cfg.archivePlace(), last, filepath.Join(cfg.Data, placeFile))
 }

@@ -10,6 +10,31 @@ import (
 	"noterelay.example/noterelay/internal/node"
 )
 
+func TestLeftoverPacksStopNoNodeThatHasNoRecordOfItsArchive(t *testing.T) {
+	c := &oldChain{rig: newRig(t, oneEach, alone, shortWindow), key: format.GenerateKey()}
+	c.grow(2)
+	m := c.first(0)
+	c.await("the node archives", func() bool { return m.view().Operators[0].ArchiveBytes > 0 })
+	m.Stop()
+	record := filepath.Join(m.Data, "archive-place")
+	c.ok(os.WriteFile(record, nil, 0o600))
+	m.Archive = t.TempDir()
+	m.Start()
+	c.await("the node fetches its history again", func() bool {
+		found := false
+		_ = filepath.WalkDir(m.Archive, func(path string, _ os.DirEntry, _ error) error {
+			found = found || strings.HasSuffix(path, ".pack")
+			return nil
+		})
+		return found
+	})
+	m.Stop()
+	c.ok(os.Remove(record)) // as under the fifth release
+	cfg := node.Config{Network: m.Network, Key: m.Key, Data: m.Data, Runtime: t.TempDir(), Archive: m.Archive}
+	_, err := cfg.Check()
+	c.ok(err)
+}
+
 func TestAnArchiveThatWasNotCopiedIsABadSetting(t *testing.T) {
 	c := &oldChain{rig: newRig(t, oneEach, alone, shortWindow), key: format.GenerateKey()}
 	c.grow(2)
