@@ -10,6 +10,8 @@ A profile showed no other culprit.
 
 **Fix.** A read that begins where its connection's last page ended gets four times as many blocks, up to 64, as far as they come within a sixth of the time after which a call is in doubt.
 
+A model testing this slowed a quick bucket to 1.2 s a read. The pages under way then held every place for 10 s. So a page also stops growing once that sixth has passed.
+
 | other option | why not |
 | --- | --- |
 | Always join blocks | A lookup of one transition would pay for 64 reads, and a slow bucket would pass for hung. |

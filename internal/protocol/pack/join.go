@@ -5,14 +5,14 @@ import "noterelay.example/noterelay/internal/format"
 // joinedBytes is the size at which a block has no other joined to it.
 const joinedBytes = 256 << 10
 
-// Blocks is Block, with those that follow joined on, up to so many in all. It ends before one that
+// Blocks is Block, with those that follow joined on for as long as more says so of their count. It ends before one that
 // cannot be read, whose error is for the reader that needs it.
-func (r *Reading) Blocks(refs Forest, number uint64, most int) (b *Block, count int, err error) {
+func (r *Reading) Blocks(refs Forest, number uint64, more func(count int) bool) (b *Block, count int, err error) {
 	b, err = r.Block(refs, number)
 	if err != nil {
 		return nil, 0, err
 	}
-	for count = 1; count < most && r.join(refs, b); {
+	for count = 1; more(count) && r.join(refs, b); {
 		count++
 	}
 	return b, count, nil

@@ -2,6 +2,7 @@ package read
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -51,9 +52,13 @@ func blocksAfter(blocks int, took time.Duration) int {
 func (rs *Reads) history(s *host.Replica, caller host.Caller, token format.TokenID, m *wire.ReadChain, reply func(host.Caller, codec.Value)) {
 	at, began := pageEnd{connection(caller), m.Partition, m.From}, rs.h.Now
 	most, _ := rs.walks.Get(at)
+	var late atomic.Bool // the archive may have slowed down since the last page
+	if most > 1 {
+		rs.h.After(walkTime, func() { late.Store(true) })
+	}
 	var blocks int
 	read := func(r *pack.Reading, f pack.Forest) (joined *pack.Block, err error) {
-		joined, blocks, err = r.Blocks(f, m.From, max(most, 1))
+		joined, blocks, err = r.Blocks(f, m.From, func(count int) bool { return count < most && !late.Load() })
 		return joined, err
 	}
 	rs.chains.RecallWith(s, m.Partition, m.From, token, read, func(block *pack.Block, problem *wire.Problem) {
