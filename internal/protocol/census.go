@@ -22,8 +22,10 @@ func (c *Core) Stance() *wire.Stance {
 	if c.lanes.Space == lane.Roomy {
 		stance.Admits = votes
 	}
-	if c.h.Stopping || !c.HasAll() {
+	if c.h.Stopping || !c.Level() || !c.catchUp.Checked() {
 		stance.Shaky = votes
+	} else if !c.HasAll() { // where it is still cut off, it is not catching up
+		stance.Shaky = outlook.Of(c.h.Net, stance).Majority
 	}
 	if c.access.Unsure() && c.Writable().Len() > 0 { // it still votes for the others' writes, but their votes are of no use to it
 		for operator := range c.h.Operators() {
@@ -35,8 +37,8 @@ func (c *Core) Stance() *wire.Stance {
 	return stance
 }
 
-// HasAll is Level, but false for a node that had no majority to ask what it missed.
-func (c *Core) HasAll() bool { return c.Level() && c.catchUp.Checked() }
+// HasAll is Level, but false for a node that had no majority to ask what it missed, or has lost touch with one since it asked.
+func (c *Core) HasAll() bool { return c.Level() && c.catchUp.Rechecked() }
 
 // Writable returns the shards in which this node has a majority now.
 func (c *Core) Writable() wire.ShardSet { return outlook.Of(c.h.Net, c.h.Stance()).Majority }

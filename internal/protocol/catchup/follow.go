@@ -36,9 +36,12 @@ type CatchUp struct {
 
 	recovering bool // in a shard that is not being moved here
 
-	comparing bool // with a majority, to become level
-	unchecked bool // the last comparison found none for some shard
-	awaiting  bool // a timer will look for one
+	comparing  bool          // with a majority
+	comparedAt time.Duration // when that began
+	behind     bool          // it is not level until that ends
+	lostTouch  bool          // some shard has
+	unchecked  bool          // the last comparison found none for some shard
+	awaiting   bool          // a timer will look for one
 
 	stop        *stop         // nil until the node is told to stop
 	agreedUntil time.Duration // by the administrator, to a merge of all disks
@@ -55,13 +58,14 @@ type windows struct{ pages, records host.Window }
 // A shard is a replica, and how its catching up stands.
 type shard struct {
 	*host.Replica
-	readers host.Tally[question] // how far each peer has read this replica's feed
-	peers   []reading            // by operator; this one's is the node that is handing over
-	queued  []question
-	paces   map[format.Address]*pace
-	listed  host.Tally[*peerState] // the last page of each peer's feed, in the latest comparison
-	level   bool
-	alone   bool // it was compared with no majority
+	readers   host.Tally[question] // how far each peer has read this replica's feed
+	peers     []reading            // by operator; this one's is the node that is handing over
+	queued    []question
+	paces     map[format.Address]*pace
+	listed    host.Tally[*peerState] // the last page of each peer's feed, in the latest comparison
+	level     bool
+	alone     bool // it was compared with no majority
+	lostTouch bool // with a majority, since that comparison began
 
 	// While not current: the last page of each peer's feed, as of after it learned this replica's epoch.
 	vouched    host.Tally[*peerState]
@@ -155,6 +159,7 @@ func (u *CatchUp) of(s *host.Replica) *shard {
 // gossip prompts a peer that has more to read, or that may not know that another node has taken its place.
 func (u *CatchUp) gossip(s *host.Replica, home wire.NodeID) {
 	u.noteVoter(u.of(s), home)
+	u.noteCut(u.of(s))
 	u.tellOwnNodes(home)
 	u.tellDoubts(u.of(s))                                                          // of a mark that it has spent
 	if r := u.of(s); r.peers[home.Operator].skimmed != nil && !u.lanes.Frugal(s) { // the peer takes it all for read

@@ -11,6 +11,8 @@ import (
 // A node that was killed or paused has forgotten nothing, and votes at once. But it can sign for little
 // until it has what it missed, so nobody should count on it yet. It reads a majority's feeds to their ends
 // at once, and is level when it holds all that they listed. No promise rests on this.
+//
+// A node that was cut off compares in the same way, but serves its clients meanwhile: it may have missed nothing.
 
 // shardsInCheck is how many shards are worth a look in each checkEvery. More would take the time that their pages need.
 const shardsInCheck = 128
@@ -18,23 +20,41 @@ const shardsInCheck = 128
 const lookAroundEvery = 250 * time.Millisecond
 
 // Level reports whether the node has compared all its voting replicas with a majority since it last fell behind.
-func (u *CatchUp) Level() bool { return !u.comparing }
+func (u *CatchUp) Level() bool { return !u.behind }
 
 // Checked reports whether that comparison has ended, and found a majority in every shard. One that found none is repeated once there is one.
 func (u *CatchUp) Checked() bool { return u.Level() && !u.unchecked }
 
-// compare begins such a comparison, unless one is under way.
+// Rechecked reports whether the node has also compared its replicas since it last lost touch with a majority.
+func (u *CatchUp) Rechecked() bool { return u.Checked() && !u.comparing && !u.lostTouch }
+
+// compare begins the comparison of a node that fell behind, unless that is under way.
 func (u *CatchUp) compare() {
-	if u.comparing {
-		return
+	if !u.behind {
+		u.behind = true
+		u.beginComparison()
 	}
-	u.comparing = true
+}
+
+func (u *CatchUp) beginComparison() {
 	for _, r := range u.shards {
 		if r != nil {
-			r.listed, r.level, r.alone = host.Tally[*peerState]{}, false, false
+			r.listed, r.level, r.lostTouch = host.Tally[*peerState]{}, false, false
+			r.alone = r.alone && !u.behind
 		}
 	}
-	u.h.After(checkEvery, u.checkLevel)
+	if !u.comparing {
+		u.h.After(checkEvery, u.checkLevel)
+	}
+	u.comparing, u.comparedAt = true, u.h.Now
+}
+
+// noteCut has a replica that is cut off compared once it no longer is.
+func (u *CatchUp) noteCut(r *shard) {
+	if !u.h.HearsMajority(r.Replica) {
+		r.lostTouch, u.lostTouch = true, true
+		u.lookAround()
+	}
 }
 
 // RoomAgain is for a disk that is full no more, and has yet to fetch what it left out.
@@ -50,7 +70,8 @@ func (u *CatchUp) checkLevel() {
 	left := 0
 	for s := range u.h.Shards {
 		r := u.of(s)
-		r.level = r.level || !s.Current() || u.isLevel(r) // one that is not current catches up by the stricter rule, or is compared again
+		r.level = r.level || !s.Current() || u.isLevel(r)          // one that is not current catches up by the stricter rule, or is compared again
+		r.lostTouch = r.lostTouch || u.h.FrozenSince(u.comparedAt) // what was listed before is out of date
 		if !r.level {
 			left++
 		}
@@ -58,24 +79,39 @@ func (u *CatchUp) checkLevel() {
 	u.comparing = left > 0
 	if u.comparing {
 		u.h.After(checkEvery*time.Duration(1+left/shardsInCheck), u.checkLevel)
-	} else {
-		u.h.Levelled()
-		u.awaitMajority()
+		return
 	}
+	if u.behind {
+		u.behind = false
+		u.h.Levelled()
+	}
+	u.awaitMajority()
 }
 
 // awaitMajority compares again once a shard that had too few peers to compare with has enough.
 func (u *CatchUp) awaitMajority() {
-	alone, joined := false, false
+	alone, joined, lost, back := false, false, false, false
 	for s := range u.h.Shards {
 		if s.Current() && u.of(s).alone {
 			alone, joined = true, joined || u.answering(s) >= u.h.Net.Majority()
 		}
+		if s.Current() && u.of(s).lostTouch {
+			lost, back = true, back || u.h.HearsMajority(s)
+		}
 	}
-	u.unchecked = alone
-	if joined {
+	u.unchecked, u.lostTouch = alone, lost
+	switch {
+	case joined:
 		u.compare()
-	} else if alone && !u.awaiting {
+	case back:
+		u.beginComparison()
+	case alone || lost:
+		u.lookAround()
+	}
+}
+
+func (u *CatchUp) lookAround() {
+	if !u.awaiting {
 		u.awaiting = true
 		u.h.After(lookAroundEvery, func() {
 			u.awaiting = false
@@ -120,8 +156,13 @@ func (u *CatchUp) isLevel(r *shard) bool {
 			u.ask(r, u.h.Home(operator, r.ID))
 		}
 	}
-	r.alone = held < u.h.Net.Majority()
-	return !r.alone || !awaited
+	alone := held < u.h.Net.Majority()
+	if u.behind {
+		r.alone = alone
+	} else if alone && !awaited {
+		r.lostTouch = true
+	}
+	return !alone || !awaited
 }
 
 // onListed notes the lanes on the last page of a peer's feed. Later pages would only move the goal.

@@ -32,6 +32,16 @@ func (h *Host) fellBehind() {
 	}
 }
 
+// HearsMajority reports whether mail goes both ways between a replica and a majority. If not, writes may pass it by.
+func (h *Host) HearsMajority(s *Replica) bool {
+	return h.makeMajority(s, func(p *peer) bool {
+		return !p.silent(h.Now) && min(p.lateness(h.Now), h.Now-p.lastSign) <= silentAfter
+	})
+}
+
+// FrozenSince reports whether the node has woken from a long freeze after a time.
+func (h *Host) FrozenSince(t time.Duration) bool { return h.thawed > t }
+
 // Levelled notes that the node holds all that it had missed, unless it has new gaps by now.
 func (h *Host) Levelled() {
 	h.flow.inDebt = false

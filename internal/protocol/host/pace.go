@@ -97,9 +97,10 @@ func (h *Host) Probe(id wire.NodeID) {
 }
 
 // Silent reports whether a node has sent nothing at all since a probe, long ago.
-func (h *Host) Silent(id wire.NodeID) bool {
-	p := h.peer(id)
-	return p.owesSince != 0 && h.Now-p.owesSince > silentAfter
+func (h *Host) Silent(id wire.NodeID) bool { return h.peer(id).silent(h.Now) }
+
+func (p *peer) silent(now time.Duration) bool {
+	return p.owesSince != 0 && now-p.owesSince > silentAfter
 }
 
 // KeepsUp reports whether a node is there, and has not fallen far behind the majority. The time that this one was frozen is not held against it.

@@ -53,3 +53,70 @@ func TestANodeThatStartedCutOffComparesOnceItIsNot(t *testing.T) {
 	s.Run(moment)
 	s.want(n[4].Durable.Holds(note.ID), "it is level")
 }
+
+func TestANodeThatWasCutOffCountsOnlyWithWhatItMissed(t *testing.T) {
+	cuts := map[string]func(s stage, node, peer *sim.Node){
+		"both ways": func(s stage, node, _ *sim.Node) { s.Isolate(node) },
+		"inbound":   func(s stage, node, peer *sim.Node) { s.Cut(peer, node) },
+		"outbound":  func(s stage, node, peer *sim.Node) { s.Cut(node, peer) },
+	}
+	for name, cut := range cuts {
+		t.Run(name, func(t *testing.T) {
+			s, n := five(t)
+			s.Run(time.Second)
+			for _, peer := range n[:4] {
+				cut(s, n[4], peer)
+			}
+			s.Run(ages)
+			note := s.Save(n[0], s.NewKey().Address())
+			s.Run(ages)
+			slowPages := s.Hold(sim.Is[*wire.AskRuns])
+			s.Heal()
+			s.want(!s.RunUntil(5*time.Second, func() bool { return !n[4].Core.Voting() }), "it votes, and welcomes clients, all along")
+			s.want(s.writable(n[4]) && !n[4].Durable.Holds(note.ID), "it has a majority, and still lacks the note")
+			s.want(!n[4].Core.HasAll() && s.shaky(n[4]), "nobody counts on it yet")
+			slowPages.Release()
+			s.Until("it has all", n[4].Core.HasAll)
+			s.Run(moment)
+			s.want(n[4].Durable.Holds(note.ID) && !s.shaky(n[4]), "it counts again, with the note")
+		})
+	}
+}
+
+func (s stage) shaky(n *sim.Node) (shaky bool) {
+	n.Steer(func(core *protocol.Core) { shaky = core.Stance().Shaky.Len() > 0 })
+	return shaky
+}
+
+func TestAComparisonIsRepeatedIfTheNodeWasAwayDuringIt(t *testing.T) {
+	for name, paused := range map[string]bool{"cut off": false, "paused": true} {
+		t.Run(name, func(t *testing.T) {
+			s, n := five(t)
+			owner := s.NewKey().Address()
+			n[4].Crash()
+			first := s.Save(n[0], owner)
+			s.Run(ages)
+			firstPages := s.Hold(sim.Is[*wire.Runs], sim.To(n[4]))
+			n[4].Start()
+			s.Run(500 * time.Millisecond)
+			laterPages := s.Hold(sim.Is[*wire.AskRuns], sim.From(n[4]))
+			s.Isolate(n[4])
+			if paused {
+				n[4].Pause()
+			}
+			s.Run(ages)
+			second := s.Save(n[1], owner)
+			s.Run(ages)
+			s.Heal()
+			firstPages.Release()
+			if paused {
+				n[4].Resume()
+			}
+			s.Run(5 * time.Second)
+			s.want(n[4].Durable.Holds(first.ID) && !n[4].Durable.Holds(second.ID), "it has only what was listed at its start")
+			s.want(!n[4].Core.HasAll(), "nobody counts on it yet")
+			laterPages.Release()
+			s.Until("it has all", n[4].Core.HasAll)
+		})
+	}
+}
