@@ -18,7 +18,7 @@ func TestADeskPaysItsBankThoughEveryAnswerIsLate(t *testing.T) {
 	tr.Freeze(0, 1, 2, 3, 4)
 	defer tr.Thaw(0, 1, 2, 3, 4)
 	payout := make(chan client.Result, 1)
-	desk.PayAsync("payout", usd(bank, 5), func(r client.Result) { payout <- r })
+	desk.PayAsync("", usd(bank, 5), func(r client.Result) { payout <- r })
 	for stalls := 0; len(payout) == 0; stalls++ {
 		if stalls == 10 {
 			t.Fatal("the payout still waits, though the others are saved")
