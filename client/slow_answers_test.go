@@ -20,10 +20,10 @@ func TestADeskPaysItsBankThoughEveryAnswerIsLate(t *testing.T) {
 	payout := make(chan client.Result, 1)
 	desk.PayAsync("", usd(bank, 5), func(r client.Result) { payout <- r })
 	for stalls := 0; len(payout) == 0; stalls++ {
-		if stalls == 10 {
+		if stalls == 5 {
 			t.Fatal("the payout still waits, though the others are saved")
 		}
-		time.Sleep(1100 * time.Millisecond)
+		time.Sleep(1600 * time.Millisecond) // the rest of its pause, and then that second
 		desk.PayAsync("", cent, func(client.Result) {})
 		time.Sleep(20 * time.Millisecond)
 		tr.Thaw(0, 1, 2, 3, 4)

@@ -18,3 +18,5 @@ That writer now has 256 payments outstanding, which is eight pipelines. The coun
 
 **One speed is left.** The standby repeats all 3,000 ids at once, and a repeat may wait a minute for its search. Searches are paced at 80 a second, so they take 34 s at best.
 On a third of a core, two of three runs failed there. That part stays, since the ids that are queued before the claim are what it tests.
+
+A model that did not write the change to `TestAStandbyPaysNoKeyAgain` read it, and found that it drops only an incidental limit on speed.
