@@ -11,3 +11,5 @@
 **Tests.** `TestTheSavedHistoryCountsAPaymentThatWaitedAtTheUpgrade` in a browser, and ts/test/untold.test.ts, which replaces the test that passed while the bug was there.
 
 **Cost.** Saving reads the balance twice, which can wait for a silent teller. The row has no time, payer or memo, and the page's Activity does not list it.
+
+A model testing this found that the last row made up a debit of the money in an unlisted treasury. A balance that is marked `unlisted` now gives no such row (untold.test.ts).

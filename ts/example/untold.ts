@@ -10,10 +10,11 @@ export const versionOf = ({ number, accounts }: Holdings): string => [number, ..
 
 /**
  * Returns what the balance of each asset has beyond some entries, which were read between two looks at it.
- * It returns nothing unless those agree, and are current.
+ * It returns nothing unless those agree, are current, and leave out no treasury.
  */
 export function untoldChanges(before: Holdings | undefined, entries: Entry[], after: Holdings | undefined): [string, bigint][] | undefined {
   if (!before || !after || before.mayBeOld || after.mayBeOld || versionOf(before) !== versionOf(after)) return undefined;
+  if (before.unlisted || after.unlisted) return undefined;
   if (after.accounts.length === 0) return []; // only tellers leave changes untold
   const untold = new Map(after.balances);
   for (const entry of entries) untold.set(entry.asset, (untold.get(entry.asset) ?? 0n) - changeOf(entry));

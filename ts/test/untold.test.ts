@@ -18,8 +18,13 @@ test("a payment that waited at the upgrade to tellers is credited, and a strange
   assert.deepEqual(untoldChanges(holding(0n), allReceived([], [wages]), holding(0n)), []);
 });
 
-test("a balance that has moved, is old or is unknown makes up no row", () => {
-  for (const after of [holding(600n, 2n), { ...holding(500n), mayBeOld: true } as const, undefined]) {
+test("a balance that has moved, is old, is partial or is unknown makes up no row", () => {
+  for (const after of [
+    holding(600n, 2n),
+    { ...holding(500n), mayBeOld: true } as const,
+    { ...holding(500n), unlisted: true } as const,
+    undefined,
+  ]) {
     assert.equal(untoldChanges(holding(500n), [], after), undefined);
   }
 });
