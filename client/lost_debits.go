@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -22,15 +24,35 @@ func (w *Writer) tellAstray(r repeat, astray error) {
 		if err == nil {
 			err = w.checkUndelivered(legs, r.asked)
 		}
-		if errors.Is(err, ErrDelivered) {
-			astray = fmt.Errorf("%w. But %w", astray, err)
-		} else if err != nil {
-			astray = fmt.Errorf("%w. But first repeat it here, since its payee may have it (%w)", astray, err)
-		}
-		r.tell(writer.Result{Outcome: writer.InDoubt, Cause: astray})
+		r.tell(writer.Result{Outcome: writer.InDoubt, Cause: withSearch(astray, err)})
 		w.repeats.searching.Add(-1)
 		w.post(nil)
 	}()
+}
+
+// withSearch adds to ErrAstray how the search for an id's notes has ended.
+func withSearch(astray, search error) error {
+	if errors.Is(search, ErrDelivered) {
+		return fmt.Errorf("%w. But %w", astray, search)
+	} else if search != nil {
+		return fmt.Errorf("%w. But first repeat it here, since its payee may have it (%w)", astray, search)
+	}
+	return astray
+}
+
+// checkRowsUndelivered names the first row of a payout that its payee has.
+func (w *Writer) checkRowsUndelivered(ctx context.Context, rows []Row) error {
+	asked := time.Now()
+	for i := range rows {
+		legs, err := w.storedLegs(rows[i].ID)
+		if err == nil {
+			err = cmp.Or(w.checkUndelivered(legs, asked), context.Cause(ctx))
+		}
+		if err != nil {
+			return fmt.Errorf("check each row's fate. Line %d: %w", rows[i].Line, err)
+		}
+	}
+	return nil
 }
 
 // storedLegs returns the notes of an id whose event the folder has.

@@ -70,6 +70,9 @@ func (w *Writer) PayRows(ctx context.Context, rows []Row, begin func() error, pr
 	if err == nil {
 		err = run.plan(ctx, rows, account)
 	}
+	if errors.Is(err, ErrAstray) {
+		err = withSearch(err, w.checkRowsUndelivered(ctx, rows))
+	}
 	if err != nil {
 		return Payout{Open: len(rows)}, fmt.Errorf("%w: %w", ErrInDoubt, idUnchecked(err))
 	}

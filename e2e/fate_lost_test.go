@@ -236,3 +236,13 @@ func TestTheFolderThatPaidSaysNotToRepeatWhatItsPayeeHas(t *testing.T) {
 	n.transfer("pay", payer, spared, 7, "--id", "half", "--state", "new")
 	fate("half").exits(0, "paid twice")
 }
+
+func TestTheFolderThatPaidAFileNamesARowThatItsPayeeHas(t *testing.T) {
+	n := newNetwork(t)
+	desk, file := n.desk(0), filepath.Join(t.TempDir(), "wages.csv")
+	try.OK(t, os.WriteFile(file, []byte("id,to,amount,asset\nr1,"+n.address(n.desk(1))+",4,USD\n"), 0o600))
+	n.fund(desk, 10)
+	n.client("pay", "--key", desk, "--file", file).exits(0)
+	n.losing(func() { n.transfer("pay", desk, n.desk(1), 1, "--id", "lost") })
+	n.client("pay", "--key", desk, "--file", file).exits(4, "Line 2: its payee has this payment")
+}

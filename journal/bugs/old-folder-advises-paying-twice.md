@@ -13,3 +13,5 @@
 **Cost.** A search for each note of such a repeat, only in a folder that has a lost transition.
 
 **What is left.** The debit stays lost. A new folder that is asked all the same pays again, and so does a teller. A folder that has trimmed the event cannot tell, and a payout file's rows need `fate` one by one.
+
+A model testing this found that `pay --file` gave no such warning. It now names the first row that its payee has (`TestTheFolderThatPaidAFileNamesARowThatItsPayeeHas`).
