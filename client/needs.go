@@ -122,9 +122,14 @@ func (w *Writer) askOnce(need money.Need) {
 
 // passIfSlow postpones a payment whose answer is late, since one shard's silence must not hold up those behind it.
 func (w *Writer) passIfSlow(to Address, need money.Need) {
-	if since := w.asking.since[need]; !since.IsZero() && w.core.Now.Sub(since) > rosterPatience {
+	if since := w.asking.since[need]; since.IsZero() || w.core.Now.Sub(since) <= rosterPatience {
+		return
+	}
+	w.asking.passed[to] = need
+	if need.Question == money.RosterRead { // which is not about the recipient
+		w.core.PassOver(to)
+	} else {
 		w.core.Postpone(to)
-		w.asking.passed[to] = need
 	}
 }
 

@@ -34,3 +34,23 @@ func TestADeskPaysItsBankThoughEveryAnswerIsLate(t *testing.T) {
 	}
 	expect(t, <-payout, client.Saved)
 }
+
+func TestAWaitForTheRosterClosesNoID(t *testing.T) {
+	tr := newBareTreasury(newWorld(t), 2)
+	bank := client.GenerateKey()
+	tr.nameBank(bank)
+	desk := tr.open(tr.connect(client.Options{Timeout: 3 * time.Second}), tr.desks[0], client.WriterOptions{})
+	settle := func(id string) (r client.Result) {
+		tr.eventually("the payment has an outcome", func() bool {
+			r = result(desk.Pay(t.Context(), id, usd(bank, 5)))
+			return r.Outcome != client.InDoubt
+		})
+		return r
+	}
+	expect(t, settle("first"), client.Saved)
+	tr.Freeze(0, 1, 2, 3, 4)
+	late := result(desk.Pay(t.Context(), "late", usd(bank, 5)))
+	tr.Thaw(0, 1, 2, 3, 4)
+	expect(t, late, client.InDoubt)
+	expect(t, settle("late"), client.Saved)
+}

@@ -62,17 +62,29 @@ func (m *Machine) Unblocked() {
 }
 
 // Postpone keeps payments to an address out of transitions for a moment, since operators have no room for them.
-func (m *Machine) Postpone(to format.Address) {
+func (m *Machine) Postpone(to format.Address) { m.postpone(to, true) }
+
+// PassOver is Postpone for a wait that is not the recipient's doing, and so closes no id if it lasts.
+func (m *Machine) PassOver(to format.Address) { m.postpone(to, false) }
+
+type postponement struct {
+	until  time.Time
+	blames bool // the recipient
+}
+
+func (m *Machine) postpone(to format.Address, blames bool) {
 	if m.payments.postponed == nil {
-		m.payments.postponed = map[format.Address]time.Time{}
+		m.payments.postponed = map[format.Address]postponement{}
 	}
-	m.payments.postponed[to] = m.Now.Add(fullPause)
+	m.payments.postponed[to] = postponement{m.Now.Add(fullPause), blames}
 }
 
 // Resume ends that moment early.
 func (m *Machine) Resume(to format.Address) { delete(m.payments.postponed, to) }
 
-func (open *openPayments) isPostponed(to format.Address) bool { return !open.postponed[to].IsZero() }
+func (open *openPayments) isPostponed(to format.Address) bool { return !open.postponed[to].until.IsZero() }
+
+func (open *openPayments) isBlamed(to format.Address) bool { return open.postponed[to].blames }
 
 // build starts the next write if one is due: a transition, refusals, or both.
 func (m *Machine) build() time.Duration {
@@ -159,7 +171,7 @@ func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure bool) {
 		return nil, false
 	}
 	m.lastPaid = m.Now
-	maps.DeleteFunc(open.postponed, func(_ format.Address, until time.Time) bool { return m.Now.After(until) })
+	maps.DeleteFunc(open.postponed, func(_ format.Address, p postponement) bool { return m.Now.After(p.until) })
 	whyLate, newest := sync.OnceValue(m.whyLate), open.queue[len(open.queue)-1].deadline
 	room := m.room()
 	open.queue = slices.DeleteFunc(open.queue, func(p *Payment) bool {
@@ -167,7 +179,7 @@ func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure bool) {
 			return false
 		}
 		if open.isPostponed(p.To) || slices.ContainsFunc(p.AlsoTo, open.isPostponed) {
-			p.postponed = true
+			p.postponed = p.postponed || open.isBlamed(p.To) || slices.ContainsFunc(p.AlsoTo, open.isBlamed)
 			return false
 		}
 		if !m.host.Checked(p) {
@@ -185,7 +197,7 @@ func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure bool) {
 		switch {
 		case !fits:
 			fits = open.isPostponed(p.To)
-			p.postponed = p.postponed || fits
+			p.postponed = p.postponed || open.isBlamed(p.To)
 			return false
 		case err == nil:
 			booked = append(booked, p)

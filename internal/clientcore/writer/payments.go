@@ -96,7 +96,7 @@ type openPayments struct {
 	waiters      int
 	nextExpiry   time.Time // no deadline is much earlier; zero if there is none
 	hearingOut   bool      // an expired payment may yet be refused, if no new attempt is made
-	postponed    map[format.Address]time.Time
+	postponed    map[format.Address]postponement
 }
 
 // Pay takes a request for a payment, and calls done once.
