@@ -14,7 +14,7 @@ import (
 	"noterelay.example/noterelay/internal/protocol/pack"
 )
 
-// placeFile, in the data folder, says where the archive was at the last start. With no file, that was the usual place.
+// placeFile, in the data folder, says where the archive was at the last start. With no file, the usual place is assumed.
 const placeFile = "archive-place"
 
 // placeToRecord names a place in the data folder from there, since that folder may be moved.
@@ -38,9 +38,14 @@ func (cfg Config) recordedPlace() string {
 	return strings.TrimSpace(string(text))
 }
 
+func (cfg Config) lacksRecord() bool {
+	_, err := os.Stat(filepath.Join(cfg.Data, placeFile))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
 // recordPlace fails no start, not even on a full disk.
 func (cfg Config) recordPlace() {
-	if place := cfg.placeToRecord(); place != cfg.recordedPlace() {
+	if place := cfg.placeToRecord(); place != cfg.recordedPlace() || cfg.lacksRecord() {
 		if err := files.Replace(filepath.Join(cfg.Data, placeFile), []byte(place+"\n"), 0o600); err != nil {
 			cfg.Log.Warn("cannot record where the archive is", "error", err)
 		}
@@ -61,7 +66,7 @@ func (cfg Config) checkMove() error {
 		return nil
 	}
 	// With no record, the last place is a guess. Packs of its own show that the node has used this one since.
-	if _, err := os.Stat(filepath.Join(cfg.Data, placeFile)); errors.Is(err, fs.ErrNotExist) && to.UncopiedTo(from) {
+	if cfg.lacksRecord() && to.UncopiedTo(from) {
 		return nil
 	}
 	return fmt.Errorf("archive (%s) lacks the history that is in its last place, %s: copy that first, or set archive back. "+

@@ -17,6 +17,8 @@ func TestLeftoverPacksStopNoNodeThatHasNoRecordOfItsArchive(t *testing.T) {
 	c.await("the node archives", func() bool { return m.view().Operators[0].ArchiveBytes > 0 })
 	m.Stop()
 	record := filepath.Join(m.Data, "archive-place")
+	usual, err := os.ReadFile(record)
+	c.ok(err)
 	c.ok(os.WriteFile(record, nil, 0o600))
 	m.Archive = t.TempDir()
 	m.Start()
@@ -29,9 +31,13 @@ func TestLeftoverPacksStopNoNodeThatHasNoRecordOfItsArchive(t *testing.T) {
 		return found
 	})
 	m.Stop()
-	c.ok(os.Remove(record)) // as under the fifth release
 	cfg := node.Config{Network: m.Network, Key: m.Key, Data: m.Data, Runtime: t.TempDir(), Archive: m.Archive}
-	_, err := cfg.Check()
+	c.ok(os.WriteFile(record, usual, 0o600))
+	if _, err := cfg.Check(); err == nil {
+		t.Error("other packs, which may be a sibling's, pass for a copy of the recorded place")
+	}
+	c.ok(os.Remove(record)) // as under the fifth release
+	_, err = cfg.Check()
 	c.ok(err)
 }
 
