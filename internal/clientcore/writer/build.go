@@ -82,7 +82,9 @@ func (m *Machine) postpone(to format.Address, blames bool) {
 // Resume ends that moment early.
 func (m *Machine) Resume(to format.Address) { delete(m.payments.postponed, to) }
 
-func (open *openPayments) isPostponed(to format.Address) bool { return !open.postponed[to].until.IsZero() }
+func (open *openPayments) isPostponed(to format.Address) bool {
+	return !open.postponed[to].until.IsZero()
+}
 
 func (open *openPayments) isBlamed(to format.Address) bool { return open.postponed[to].blames }
 
