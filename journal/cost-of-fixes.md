@@ -92,3 +92,12 @@ At ae309f49, the cut `wallets-two-lost` ran again for 35 s, three times in turn.
 | --- | --- | --- | --- | --- | --- |
 | 31ef0d4c | 558, 543, 494 | 60, 57, 54 | 151, 120, 114 | 127, 122, 115 | 282, 224, 218 |
 | ae309f49 | 593, 538, 593 | 76, 70, 76 | 164, 134, 166 | 129, 119, 128 | 269, 214, 258 |
+
+At 2bde8b86, `peak-two-lost` ran as above. Every note was acknowledged.
+
+| | seconds waited for the host | ack p50, ms | ack p99, ms | longest stall, ms | whole machine's CPU, s |
+| --- | --- | --- | --- | --- | --- |
+| 31ef0d4c | 43, 1, 1 | 28, 16, 15 | 115, 49, 50 | 203, 109, 103 | 1,042, 807, 794 |
+| 2bde8b86 | 138, 6, 1 | 227, 29, 21 | 8,859, 101, 115 | 2,198, 285, 187 | 923, 875, 858 |
+
+On a quiet host that is as at 8c9c5a9c: twice the p99, still untraced. The starved run fell seconds behind. 31ef0d4c had no run that was as starved, so it is not known how much of that the fixes cause.
