@@ -166,3 +166,24 @@ func TestASavedRefundIsInDoubtInAnOutage(t *testing.T) {
 	n.client("desk", "suspense", "--key", shop, "--settle", "9f2c41d07be35a68", "--to", "balance", "--timeout", "2s").exits(4)
 	n.atTill("sale", "lamp", "--timeout", "2s").exits(3)
 }
+
+func TestAReplacedKeyCallsNoSaleUnpaidAndNoRepeatFailed(t *testing.T) {
+	n := newNetwork(t)
+	shop := n.desk(1)
+	try.OK(t, os.WriteFile(shop, []byte("# role: desk\n"+readText(t, shop)), 0o600)) // as 'account card' marks it
+	n.payWallet(0, 100)
+	n.client("pay", "--key", n.wallet, "--request", n.request("lamp", "80")).exits(0)
+	n.collects(shop, 80)
+	rows := filepath.Join(t.TempDir(), "rows.csv")
+	try.OK(t, os.WriteFile(rows, []byte("to,amount,asset\n"+n.address(n.wallet)+",1,USD\n"), 0o600))
+	writesExit := func(status int) {
+		n.atTill("refund", "lamp", "--id", "part", "--amount", "30").exits(status)
+		n.client("pay", "--key", shop, "--to", n.address(n.wallet), "--amount", "1", "--asset", "USD", "--id", "tip").exits(status)
+		n.client("pay", "--key", shop, "--file", rows, "--id", "run").exits(status)
+	}
+	writesExit(0)
+	n.sub("desk", "recover", "--recovery", strings.TrimSuffix(shop, "key")+"recovery", "--out", filepath.Join(t.TempDir(), "new.key")).exits(0)
+	n.atTill("sale", "lamp").exits(3, "has been replaced")
+	writesExit(4)
+	n.client("recall", "--key", shop, "--id", "tip").exits(4, "has been replaced")
+}

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Still open.** By the code, storing a bookmark or a cursor can still answer 500 then. And `sale` exits with 1 if its timeout ends while a desk starts, or while the folder is locked.
+**Still open.** By the code, storing a bookmark or a cursor can still answer 500 then.

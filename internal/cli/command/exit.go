@@ -51,6 +51,9 @@ func FlagError(flag string, err error) error {
 func Explain(err error) error {
 	problem, declined := errors.AsType[*client.Problem](err)
 	if declined && problem.Reason == wire.Denied {
+		if errors.Is(err, client.ErrInDoubt) {
+			err = ExitWith(StatusInDoubt, err)
+		}
 		if problem.Detail == wire.Revoked || problem.Detail == wire.Expired || problem.Detail == format.ErrTokenLapsed.Error() {
 			return err // it says what to do
 		}
@@ -75,10 +78,24 @@ func SaysRefused(err error) bool {
 	return has && exit.Status == StatusRefused
 }
 
-// BeforeRepeat is for an error that comes before a write which an earlier run may have made. An outage leaves that in doubt.
+// HidesOutcome reports whether err keeps a command from learning what an earlier run did: an outage, or a key or token that is denied.
+func HidesOutcome(err error) bool {
+	problem, declined := errors.AsType[*client.Problem](err)
+	return SaysRefused(err) || declined && problem.Reason == wire.Denied
+}
+
+// BeforeRepeat is for an error that comes before a write which an earlier run may have made.
 func BeforeRepeat(err error) error {
-	if !SaysRefused(err) {
+	if !HidesOutcome(err) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", client.ErrInDoubt, err)
+}
+
+// Unanswered is for the failure of a command whose StatusFailed means "no". It exits as in an outage instead.
+func Unanswered(err error) error {
+	if exit, has := errors.AsType[*ExitError](err); err == nil || has && exit.Status != StatusFailed {
+		return err
+	}
+	return &ExitError{StatusRefused, err}
 }

@@ -35,7 +35,7 @@ The key of a desk that has left can still recall, and the money goes to its heir
 		result, err := recall(s, *id)
 		if errors.Is(err, client.ErrUnknownKey) {
 			return command.FlagError("id", fmt.Errorf("this key has no saved payment under %.80q", *id))
-		} else if hasNoOutcome(err) && command.SaysRefused(err) { // an outage tells nothing of an earlier try
+		} else if hasNoOutcome(err) && command.HidesOutcome(err) { // that tells nothing of an earlier try
 			result = client.Result{Outcome: client.InDoubt, Err: err}
 		} else if hasNoOutcome(err) {
 			return err

@@ -104,7 +104,7 @@ func asPayer(cmd *cobra.Command, write func(*session.Session, *order) (client.Re
 			return reportOutcome(cmd, o, client.Result{Outcome: client.Refused}, errors.New("refused: so was the run that printed this id"))
 		}
 		result, err := write(s, o)
-		if !o.drawn && errors.As(err, &notAttempted{}) && command.SaysRefused(err) { // an earlier run may have used the id
+		if !o.drawn && errors.As(err, &notAttempted{}) && command.HidesOutcome(err) { // an earlier run may have used the id
 			return reportOutcome(cmd, o, client.Result{Outcome: client.InDoubt}, fmt.Errorf("%w: %w", client.ErrInDoubt, err))
 		}
 		if hasNoOutcome(err) {

@@ -89,11 +89,12 @@ func SaleCommand() *cobra.Command {
 		Use:   "sale --key FILE --reference NAME",
 		Short: "Ask whether a request is paid",
 		Long: `Say whether the desk has credited the payment of a request, who paid, and how much
-has been refunded. It exits with 0 if it is paid, 1 if it is not, and 3 in an outage.
+has been refunded. It exits with 0 if it is paid, 1 if it is not, and 3 if it cannot tell,
+as in an outage or with a key that has been replaced.
 ` + receiveFirst + ".",
 		Example: "  noterelay sale --key net/desks/1.key --reference order-17",
 	}
-	return asTill(cmd, func(_ *session.Session, shop deskd.Till, reference string) error {
+	ask := asTill(cmd, func(_ *session.Session, shop deskd.Till, reference string) error {
 		sale, err := shop.Sale(cmd.Context(), reference)
 		switch {
 		case err != nil:
@@ -105,7 +106,15 @@ has been refunded. It exits with 0 if it is paid, 1 if it is not, and 3 in an ou
 			return errors.Join(command.Emit(cmd, sale, "unpaid"), fmt.Errorf("%w\n%s", client.ErrNotPaid, receiveFirst))
 		}
 		return command.Emit(cmd, sale, fmt.Sprintf("paid\t%d %s\tby %v\t%d refunded", sale.Amount, sale.Asset, sale.From, sale.Refunded))
-	})
+	}).RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		err := ask(cmd, args)
+		if errors.Is(err, client.ErrNotPaid) {
+			return err
+		}
+		return command.Unanswered(err)
+	}
+	return cmd
 }
 
 func RefundCommand() *cobra.Command {
