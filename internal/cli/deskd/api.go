@@ -194,6 +194,14 @@ func (a *api) currency(r *http.Request) currency {
 	return currency{a.writer.CheckCurrent(ctx) != nil}
 }
 
+// checkReached keeps a desk from calling a number invalid that its standby may have committed.
+func (a *api) checkReached(r *http.Request, number uint64) error {
+	if head := a.writer.State().Number; number > head && a.currency(r).MayBeOld {
+		return fmt.Errorf("this desk's last transition is %d, and it cannot tell whether a standby has gone on to %d%.0w", head, number, client.ErrUnreachable)
+	}
+	return nil
+}
+
 func (a *api) balances(w http.ResponseWriter, r *http.Request) error {
 	checked := a.currency(r)
 	state := a.writer.State()
@@ -214,6 +222,9 @@ func (a *api) setPlace(set func(*client.Writer, uint64) error, get func(*client.
 		if mark.Number == nil {
 			return invalid(errors.New(`"number" is missing`))
 		}
+		if err := a.checkReached(r, *mark.Number); err != nil {
+			return err
+		}
 		if err := set(a.writer, *mark.Number); err != nil {
 			return err
 		}
@@ -231,10 +242,25 @@ func (a *api) shutDown(w http.ResponseWriter, _ *http.Request) error {
 	return nil
 }
 
+// A list of events has no place for a currency, so a header has it. A caller that asks the operators itself can skip the wait for that.
+const mayBeOldHeader, preferUnchecked = "May-Be-Old", "unchecked-events"
+
 func (a *api) events(w http.ResponseWriter, r *http.Request) error {
-	after, follow, err := a.eventQuery(r)
+	after, follow, err := eventQuery(r)
 	if err != nil {
+		return invalid(err)
+	}
+	if err := a.checkReached(r, after); err != nil {
 		return err
+	}
+	if !follow && r.Header.Get("Prefer") != preferUnchecked && a.currency(r).MayBeOld {
+		w.Header().Set(mayBeOldHeader, "true")
+	}
+	switch head, trimmed := a.writer.State().Number, a.writer.Trimmed(); {
+	case after > head:
+		return invalid(fmt.Errorf("after=%d is past the last committed transition, %d: is this the right desk?", after, head))
+	case after < trimmed:
+		return fmt.Errorf("%w: ask for after=%d or later", client.ErrTrimmed, trimmed)
 	}
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
@@ -257,7 +283,7 @@ func (a *api) events(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (a *api) eventQuery(r *http.Request) (after uint64, follow bool, err error) {
+func eventQuery(r *http.Request) (after uint64, follow bool, err error) {
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	follow = true
 	for name, values := range query {
@@ -275,14 +301,6 @@ func (a *api) eventQuery(r *http.Request) (after uint64, follow bool, err error)
 		} else if bad != nil {
 			err = fmt.Errorf("%.40q=%.40q is not after=NUMBER or follow=false", name, values[0])
 		}
-	}
-	switch head, trimmed := a.writer.State().Number, a.writer.Trimmed(); {
-	case err != nil:
-		err = invalid(err)
-	case after > head:
-		err = invalid(fmt.Errorf("after=%d is past the last committed transition, %d: is this the right desk?", after, head))
-	case after < trimmed:
-		err = fmt.Errorf("%w: ask for after=%d or later", client.ErrTrimmed, trimmed)
 	}
 	return after, follow, err
 }

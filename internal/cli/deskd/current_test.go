@@ -1,6 +1,12 @@
 package deskd
 
-import "testing"
+import (
+	"io"
+	"net/http"
+	"testing"
+
+	"noterelay.example/noterelay/internal/testnet/try"
+)
 
 func TestADeskThatIsCutOffMarksWhatAStandbyMayHaveChanged(t *testing.T) {
 	w := newWorld(t)
@@ -15,4 +21,26 @@ func TestADeskThatIsCutOffMarksWhatAStandbyMayHaveChanged(t *testing.T) {
 	expectMark(nil)
 	w.Stop(0, 1, 2)
 	expectMark(true)
+}
+
+func TestADeskThatIsCutOffCallsNoListWholeAndNoNumberInvalid(t *testing.T) {
+	w := newWorld(t)
+	d := w.start()
+	expect := func(mark string, status int) {
+		request := try.Value(http.NewRequest(http.MethodGet, d.URL+"/v1/events?follow=false", nil))
+		request.Header.Set("Authorization", "Bearer "+d.Secret)
+		response := try.Value(http.DefaultClient.Do(request))
+		events := try.Value(io.ReadAll(response.Body))
+		try.OK(t, response.Body.Close())
+		w.conforms(request, response, events)
+		if got := response.Header.Get("May-Be-Old"); got != mark || response.StatusCode != http.StatusOK || len(events) == 0 {
+			t.Errorf("got %s with the mark %q, want %q: %s", response.Status, got, mark, events)
+		}
+		d.ask(status, "GET /v1/events?after=99", "")
+		d.ask(status, "PUT /v1/bookmark", `{"number": 99}`)
+		d.ask(200, "PUT /v1/bookmark", `{"number": 1}`)
+	}
+	expect("", 400)
+	w.Stop(0, 1, 2)
+	expect("true", 503)
 }

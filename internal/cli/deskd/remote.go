@@ -63,6 +63,7 @@ func (r *Remote) send(ctx context.Context, method, path, kind string, body io.Re
 	}
 	request.Header.Set("Authorization", "Bearer "+r.Secret)
 	request.Header.Set("Content-Type", kind)
+	request.Header.Set("Prefer", preferUnchecked) // a statement compares them with the chain
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		if method == http.MethodGet { // anything else may have taken effect
