@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
+	"slices"
 
 	"noterelay.example/noterelay/client/internal/crumb"
 	"noterelay.example/noterelay/client/internal/layout"
@@ -41,12 +43,15 @@ func (c *Client) OpenRecords(ctx context.Context, key Key, state string) (*Recor
 }
 
 // Refresh asks the operators which of the last transitions were committed, so that Events yields them.
+// It is ErrAstray if the chain ends before one that was. The records can still be read.
 func (r *Records) Refresh(ctx context.Context) error {
 	if len(r.open) == 0 {
 		return nil
 	}
 	for stretch, err := range r.client.Headers(ctx, r.key, r.key.Address(), r.open[0].Number) {
-		if err != nil {
+		if errors.Is(err, ErrInvalid) {
+			return cmp.Or(r.client.checkFurthest(ctx, r.key, r.book, 0), err)
+		} else if err != nil {
 			return err
 		}
 		for i := range stretch.Headers {
@@ -103,6 +108,17 @@ func (r *Records) InDoubtAs(p Payment) string {
 		}
 	}
 	return ""
+}
+
+// Unconfirmed returns the event that pays under id in a transition that is not known to be committed, or nil.
+// A running Writer stores each commit only with its next write, so this may be one that the operators have lost.
+func (r *Records) Unconfirmed(id string) *Event {
+	for _, transition := range r.open {
+		if slices.ContainsFunc(transition.Paid, func(paid Outgoing) bool { return paid.ID == id }) {
+			return transition.Event
+		}
+	}
+	return nil
 }
 
 // Knows reports whether the Writer has paid under id, or tried to.

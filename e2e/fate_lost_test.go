@@ -237,6 +237,39 @@ func TestTheFolderThatPaidSaysNotToRepeatWhatItsPayeeHas(t *testing.T) {
 	fate("half").exits(0, "paid twice")
 }
 
+// A running desk's folder does not yet say that its last transition is committed.
+func TestFateBesideARunningDeskTellsWhatARecoveryLost(t *testing.T) {
+	const desks = 32 // so that each node has some
+	u := newUser(t)
+	n := &network{u, filepath.Join(u.home, "net"), ""}
+	n.up("--desks", fmt.Sprint(desks), "--tellers", "1", "--nodes-per-operator", "2", "--shards", "16")
+	net, on := try.Value(client.LoadNetwork(filepath.Join(n.dir, "network.toml"))), map[uint32][]string{}
+	for i := range desks {
+		node := placement.First(net.Shards, 2)[net.ShardOf(n.deskAddress(i))].Node
+		on[node] = append(on[node], n.desk(i))
+	}
+	payee, lost := on[1][0], map[string][]string{on[0][0]: {"last"}, on[0][1]: {"first", "last"}}
+	for payer := range lost {
+		n.deposit(payer, 100)
+		n.startDesk(payer)
+		n.transfer("pay", payer, payee, 1, "--id", "kept")
+	}
+	n.losing(func() {
+		for payer, ids := range lost {
+			for _, id := range ids {
+				n.transfer("pay", payer, payee, 1, "--id", id)
+			}
+		}
+		eventually(t, "the notes arrive", func() bool { return len(n.inbox(payee)) == 5 })
+	})
+	for payer, ids := range lost {
+		equal(t, "the payment that survived", n.fate(payer, "kept"), "waiting")
+		for _, id := range ids {
+			n.client("fate", "--key", payer, "--id", id).exits(0, "Do not repeat it")
+		}
+	}
+}
+
 func TestTheFolderThatPaidAFileNamesARowThatItsPayeeHas(t *testing.T) {
 	n := newNetwork(t)
 	desk, file := n.desk(0), filepath.Join(t.TempDir(), "wages.csv")

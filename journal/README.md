@@ -238,6 +238,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [fast-rows-empty-a-day-unannounced](bugs/fast-rows-empty-a-day-unannounced.md): Fast first rows emptied a short day's statement, with no warning
 - [fate-asks-the-wrong-mailbox](bugs/fate-asks-the-wrong-mailbox.md): `fate` asked the wrong mailbox after a rejected repeat
 - [fate-believes-a-return-of-spent-money](bugs/fate-believes-a-return-of-spent-money.md): `fate` believed a return of spent money, and `bringsBack` a forged notice
+- [fate-beside-a-running-desk-after-a-recovery](bugs/fate-beside-a-running-desk-after-a-recovery.md): After a recovery, `fate` beside a running desk blamed the key, or missed a note
 - [fate-calls-a-lost-payment-waiting](bugs/fate-calls-a-lost-payment-waiting.md): After `node recover`, `fate` called a lost payment waiting
 - [fate-elsewhere-doubts-a-refused-note](bugs/fate-elsewhere-doubts-a-refused-note.md): `fate` in another folder called a refused direct note in doubt
 - [fate-elsewhere-misses-a-credited-return](bugs/fate-elsewhere-misses-a-credited-return.md): `fate` in another folder called a returned payment consumed

@@ -174,7 +174,14 @@ func find(s *session.Session, records *client.Records, outbox *client.Outbox, id
 	astray, err := s.Lacks(s.Cmd.Context(), s.Key, records.Last())
 	switch {
 	case astray:
-		return findAstray(s, records, outbox, id)
+		found, err = findLost(s, records, outbox, id)
+		if !found.undebited {
+			command.Progress(s.Cmd, "Only the operators are asked, since %v.", errFolderAstray)
+		}
+		found.astray = true
+		return found, err
+	case err == nil && records.Unconfirmed(id) != nil:
+		return findLost(s, records, outbox, id)
 	case err == nil:
 		found, err = findPaid(records, id)
 	}
@@ -192,8 +199,9 @@ func findAtOperators(s *session.Session, records *client.Records, outbox *client
 	return foundOf(sent), err
 }
 
-// findAstray is find for a folder with a transition that the chain has lost. Only that folder knows the notes which may be left of it.
-func findAstray(s *session.Session, records *client.Records, outbox *client.Outbox, id string) (foundNote, error) {
+// findLost is find for a folder with a transition that the chain lacks. Only that folder knows the notes which may be left of it.
+// A note is delivered only after its commit, so the chain is asked second.
+func findLost(s *session.Session, records *client.Records, outbox *client.Outbox, id string) (foundNote, error) {
 	here, err := findDelivered(s, records, id)
 	if err != nil {
 		return here, err
@@ -207,15 +215,14 @@ func findAstray(s *session.Session, records *client.Records, outbox *client.Outb
 	case found.NoteID != here.NoteID:
 		command.Progress(s.Cmd, "It was paid twice: a payee also has the note %v, whose debit is lost.", here.NoteID)
 	}
-	command.Progress(s.Cmd, "Only the operators are asked, since %v.", errFolderAstray)
-	found.astray = true
 	return found, err
 }
 
 // findDelivered returns the folder's payment under an id, with each note's fate, unless the operators have none of those.
 func findDelivered(s *session.Session, records *client.Records, id string) (found foundNote, _ error) {
 	event, err := records.EventOf(id)
-	if event == nil {
+	event = cmp.Or(event, records.Unconfirmed(id))
+	if event == nil || err != nil {
 		return found, err
 	}
 	found.addLegs(deskd.EventOf(event), id)

@@ -19,7 +19,7 @@ func (s *Session) WithRecords(read func(*client.Records) error) error {
 	return s.withRecordsIn(state, read)
 }
 
-// WithLatestRecords reads the folder that historyTo does, with all that is committed.
+// WithLatestRecords reads the folder that historyTo does, with all that is committed. That may include what the chain has lost.
 func (s *Session) WithLatestRecords(read func(*client.Records) error) (err error) {
 	state, err := s.Flags.StateDir()
 	if desk, _ := s.FindDesk(); desk != nil && s.MayRead(desk) {
@@ -30,7 +30,7 @@ func (s *Session) WithLatestRecords(read func(*client.Records) error) (err error
 	}
 	for range 5 {
 		err = s.withRecordsIn(state, func(records *client.Records) error {
-			if err := records.Refresh(s.Cmd.Context()); err != nil {
+			if err := records.Refresh(s.Cmd.Context()); err != nil && !errors.Is(err, client.ErrAstray) {
 				return err
 			}
 			return read(records)
