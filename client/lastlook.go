@@ -4,32 +4,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"time"
 
+	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/internal/format/wire"
-	"noterelay.example/noterelay/internal/pause"
 )
 
 var errDirectNoteWaits = stranded("a direct note waits for this desk, and could not go back. Hand over again, which consumes it")
 
 // lookLast returns nil once no direct note for a desk waits, and none can get a receipt. Its leaving must be committed.
-//
-// The operators that voted for that object to such a note. So one that can still get a receipt was admitted before, and its operator soon gives up on it.
-// A client that reaches a majority need not wait for that.
-func (c *Client) lookLast(ctx context.Context, key Key) error {
-	givenUp := time.Now().Add(2 * wire.DoubtAfter)
-	if sure, err := c.lookAtMajority(ctx, key); sure {
-		return err
-	}
-	if !pause.For(ctx, time.Until(givenUp)) {
-		return context.Cause(ctx)
-	}
-	return c.lookForDirectNotes(ctx, key)
-}
-
-// lookAtMajority asks operators one by one, each first whether it knows of the leaving, and then for the mailbox, which shows what it signed for before.
-func (c *Client) lookAtMajority(ctx context.Context, key Key) (sure bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*wire.DoubtAfter)
+// Any one operator can show that, so the first that does decides.
+func (c *Client) lookLast(ctx context.Context, key Key) (failure error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan error, len(c.pool.Operators))
 	for _, operator := range c.pool.Operators {
@@ -39,21 +24,20 @@ func (c *Client) lookAtMajority(ctx context.Context, key Key) (sure bool, _ erro
 			answers <- alone.lookForDirectNotes(ctx, key)
 		}()
 	}
-	missing := c.net.Majority()
 	for range c.pool.Operators {
 		err := <-answers
-		if err == nil {
-			missing--
+		if err == nil || errors.Is(err, ErrStranded) {
+			return err
 		}
-		if missing == 0 || errors.Is(err, ErrStranded) {
-			return true, err
-		}
+		failure = cmp.Or(failure, err)
 	}
-	return false, nil
+	return failure
 }
 
+// lookForDirectNotes needs a client of one operator, since only the one that has answered is sure to hold those notes.
 func (c *Client) lookForDirectNotes(ctx context.Context, key Key) error {
-	if standing, err := c.standing(ctx, key.Address(), true); err != nil || standing.Leaving == nil {
+	question := &wire.AskStanding{Mailbox: key.Address(), LastLook: true}
+	if standing, _, err := link.Do[*wire.Standing](ctx, c.pool, link.Call{Body: question}, nil); err != nil || standing.Leaving == nil {
 		return cmp.Or(err, errors.New("an operator does not know that the desk is leaving"))
 	}
 	for note, err := range c.Inbox(ctx, key) {

@@ -12,6 +12,10 @@ func (c *Core) standing(s *host.Replica, caller host.Caller, call *wire.Call, m 
 		c.reads.NameSigner(s, caller, token, m.Mailbox)
 		return
 	}
+	if m.LastLook {
+		c.reads.LastLook(s, caller, token, m.Mailbox)
+		return
+	}
 	if m.Towards == nil {
 		c.reads.Standing(s, caller, token, m)
 		return

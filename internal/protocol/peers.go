@@ -173,6 +173,10 @@ func (c *Core) onVoting(from host.Source, body codec.Value) {
 	switch m := body.(type) {
 	case *wire.Survey:
 		c.lanes.OnSurvey(from, m)
+	case *wire.LastSurvey:
+		if c.chains.Committed(m.Partition) >= m.Committed { // or else the feed will bring that, and the question comes again
+			c.lanes.OnSurvey(from, &m.Survey)
+		}
 	case *wire.Lengths:
 		c.lanes.OnLengths(from, m)
 	case *wire.Prepare:

@@ -18,6 +18,11 @@ it was asked, and showed the note, or it objects. (`internal/protocol/lane/late.
 waits 6 s, twice as long as an operator tries for a receipt, and then looks once. That way rests on the operators' clocks running at about the right speed.
 `TestAVoterForADesksLeavingObjectsToADirectNote` and `TestADeskLeavesThoughItReachesOnlyTwoOperators` show it.
 
+**The wait lost a note too.** If the admitting operator's clock stood still through it, and the third signer had not heard of the leaving, the receipt came after the look.
+The argument needs a majority that has heard, but not that the desk reaches it. So one operator now asks its peers, and a peer answers only once it has committed the leaving (`LastSurvey`).
+The desk reads its mailbox at that operator. Both earlier ways, and the wait, are gone. `TestAStoppedClockGivesNoReceiptForANoteThatTheLastLookMissed` fails if any peer may answer.
+`TestALastLookNeedsOnlyOneOfThoseThatVotedForTheLeaving` shows that it waits for no particular operator. It costs one new message between nodes, and a flag in `AskStanding`.
+
 **Rejected.** Not signing for the batch: any desk could then stall other people's notes by leaving and staying in turn. Passing the note to the heir: the key that opens it also signs for the desk.
 
 **Cost.** Such a note is in doubt, and stays so once its desk has closed, with that as the reason. `apply` reads the mailbox at each operator. A shard has one more table, and each signed run costs a look into

@@ -168,7 +168,7 @@ var peerBodies = codec.NewUnion(map[uint8]codec.Value{
 	1: &Append{}, 2: &Held{}, 3: &Forward{}, 4: &Answer{}, 5: &Stale{},
 	6: &Moved{}, 7: &AskHeaders{}, 8: &Headers{}, 9: &Notice{}, 10: &AskPast{}, 11: &Past{},
 
-	20: &Survey{}, 21: &Lengths{}, 22: &AskRuns{}, 23: &Runs{},
+	20: &Survey{}, 21: &Lengths{}, 22: &AskRuns{}, 23: &Runs{}, 24: &LastSurvey{},
 	30: &Prepare{}, 31: &Accept{}, 32: &Vote{}, 33: &Commit{}, 34: &AskChain{}, 35: &ChainState{},
 	36: &AskTip{}, 37: &Tip{}, 38: &Delivered{}, 39: &AskDelivered{},
 	40: &Propose{}, 41: &Accepted{}, 42: &AccountState{}, 43: &AskRank{}, 44: &Rank{},

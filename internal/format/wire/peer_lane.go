@@ -132,6 +132,20 @@ func (m *Lengths) Code(c *codec.Coder) {
 // A Survey gives the sender's Lengths where the receiver's may differ, and asks for those.
 type Survey struct{ Lengths }
 
+// A LastSurvey is a Survey that a replica answers only once it has committed so much of a leaving desk's chain.
+type LastSurvey struct {
+	OfChain
+	Committed uint64
+	Survey    Survey
+}
+
+// Code implements codec.Value.
+func (m *LastSurvey) Code(c *codec.Coder) {
+	m.Partition.Code(c)
+	codec.Uint(c, &m.Committed)
+	m.Survey.Code(c)
+}
+
 // AskRuns asks for the entries of a lane that follow a position.
 type AskRuns struct {
 	After   format.Position

@@ -42,13 +42,15 @@ type AskStanding struct {
 	// Towards asks for Standing.Sending, which is told only of a chain that is leaving or closed, or to its own key. That answer is always fresh.
 	Towards *format.Address
 	Signer  bool // asks for Standing.Signer alone. That answer is always fresh.
+	// LastLook asks for a fresh answer. If that says Leaving, the same operator's fetches then show every direct note that can get a receipt.
+	LastLook bool
 }
 
 // Code implements codec.Value.
 func (m *AskStanding) Code(c *codec.Coder) {
 	m.Mailbox.Code(c)
 	towards := m.Towards != nil
-	codeFlags(c, &m.Fresh, &towards, &m.Start, &m.Signer)
+	codeFlags(c, &m.Fresh, &towards, &m.Start, &m.Signer, &m.LastLook)
 	codeFlagged(c, towards, &m.Towards)
 }
 

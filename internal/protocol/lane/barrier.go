@@ -3,6 +3,7 @@ package lane
 import (
 	"slices"
 
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
 )
@@ -45,26 +46,29 @@ func (l *Lanes) startSurveys() {
 			first = l.h.Quickest(sl.Replica)
 		}
 		sl.gathering, sl.wide = nil, false
-		l.noteReader(sl)
-		l.h.Spend(host.ReadCost)
-		ask := func(nonce uint64, wanted func(uint8) bool) { l.survey(sl, nonce, wanted) }
-		sl.nonces = append(sl.nonces, l.surveys.Start(l.h, sl.Replica, first, ask, func(ok bool) {
+		l.survey(sl, first, func(m *wire.Survey) codec.Value { return m }, func(ok bool) {
 			for _, done := range readers {
 				done(ok)
 			}
-		}))
-		if l.h.Net.Majority() == 1 {
-			l.checkBarriers(sl)
-		}
+		})
 	}
 }
 
-func (l *Lanes) survey(sl *shardLanes, nonce uint64, wanted func(operator uint8) bool) {
-	for to := range l.h.Operators() {
-		if l.h.Others(to) && wanted(to) {
-			lengths, _ := sl.unlike(to)
-			l.h.SendTo(sl.Replica, to, &wire.Survey{Lengths: wire.Lengths{Nonce: nonce, Lanes: lengths}})
+// survey begins a barrier. Its question to each peer is what wrap makes of a Survey.
+func (l *Lanes) survey(sl *shardLanes, first func(operator uint8) bool, wrap func(*wire.Survey) codec.Value, done func(ok bool)) {
+	l.noteReader(sl)
+	l.h.Spend(host.ReadCost)
+	ask := func(nonce uint64, wanted func(uint8) bool) {
+		for to := range l.h.Operators() {
+			if l.h.Others(to) && wanted(to) {
+				lengths, _ := sl.unlike(to)
+				l.h.SendTo(sl.Replica, to, wrap(&wire.Survey{Lengths: wire.Lengths{Nonce: nonce, Lanes: lengths}}))
+			}
 		}
+	}
+	sl.nonces = append(sl.nonces, l.surveys.Start(l.h, sl.Replica, first, ask, done))
+	if l.h.Net.Majority() == 1 {
+		l.checkBarriers(sl)
 	}
 }
 

@@ -4,15 +4,23 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
 )
 
 // A replica that has not heard that a desk is leaving admits direct notes for it, perhaps after the desk's last look at its mailbox.
-// That look is at a majority of replicas that have heard. So one of any note's signers either showed it to the desk, or objects to it.
+// That look takes in all that is held by a majority of replicas that have heard. So one of any note's signers either showed it to the desk, or objects to it.
 //
 // An objection is a zero for the signer's own epoch, in that entry of its Held. The rest of the batch gets its receipts.
 // A writer that knows no objections takes that for an old epoch, and counts the signature for nothing.
+
+// LastBarrier is Barrier among the replicas that have committed a desk's chain up to its leaving, as this one must have.
+func (l *Lanes) LastBarrier(s *host.Replica, desk format.Address, committed uint64, done func(ok bool)) {
+	l.survey(l.of(s), l.h.Others, func(m *wire.Survey) codec.Value {
+		return &wire.LastSurvey{OfChain: wire.OfChain{Partition: desk}, Committed: committed, Survey: *m}
+	}, done)
+}
 
 // objectsTo reports whether an entry that this replica holds has a direct note that comes too late. With a zero id, all its notes count.
 func (l *Lanes) objectsTo(s *host.Replica, entry *wire.Repeat) bool {

@@ -11,3 +11,16 @@ func (rs *Reads) Settled(s *host.Replica, caller host.Caller, name format.Addres
 		rs.chains.Barrier(s, name, rs.orDecline(s, caller, then))
 	}))
 }
+
+// LastLook replies with a chain's standing. If its desk is leaving, this replica first gets every direct note that can have a receipt.
+func (rs *Reads) LastLook(s *host.Replica, caller host.Caller, token format.TokenID, desk format.Address) {
+	rs.chains.Barrier(s, desk, rs.orDecline(s, caller, rs.metered(caller, token, func() {
+		standing := rs.chains.Standing(desk)
+		reply := func() { rs.h.Reply(caller, standing) }
+		if standing.Leaving == nil {
+			reply()
+			return
+		}
+		rs.lanes.LastBarrier(s, desk, rs.chains.Committed(desk), rs.orDecline(s, caller, reply))
+	})))
+}

@@ -29,6 +29,8 @@ var members = []breakage{
 		edit{"protocol/bounce/bounce.go", "len(j.queue) > 0 && !j.final:", "false:"}),
 	broken("a signer takes a direct note for a leaving desk", "TestADirectNoteAfterItsDesksLastLookGetsNoReceipt", "not a *wire.Problem",
 		edit{"protocol/lane/late.go", "if l.objectsTo(s, entry) {", "if false {"}),
+	broken("a replica that has not heard counts for a last look", "TestAStoppedClockGivesNoReceiptForANoteThatTheLastLookMissed", "not a *wire.Problem",
+		edit{"protocol/peers.go", "if c.chains.Committed(m.Partition) >= m.Committed {", "if true {"}),
 	broken("a restart forgets who is leaving", "TestADirectNoteAfterItsDesksLastLookGetsNoReceipt", "not a *wire.Problem",
 		edit{"protocol/chain/closed.go", "cs.leaving[host.FirstName(key)] = true", ""}),
 	broken("an heir gets a bounce that was consumed", "TestABounceThatItsPayerConsumedDoesNotGoOnToTheHeir", "consumed and bounced",

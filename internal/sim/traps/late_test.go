@@ -58,3 +58,67 @@ func TestAVoterForADesksLeavingObjectsToADirectNote(t *testing.T) {
 	s.Commit(s.N[0], leaver, leaver.Next(nil))
 	_ = s.Fails(s.Offer(s.N[4], s.NewNote(leaver.Address, 0)), wire.InDoubt)
 }
+
+func askLastLook(desk *sim.Writer, n *sim.Node) *sim.Call {
+	return desk.Call(n, &wire.AskStanding{Mailbox: desk.Address, LastLook: true})
+}
+
+// Of the note's three signers, only the second hears of the leaving, and the desk's operator cannot learn the note from it yet.
+func TestAStoppedClockGivesNoReceiptForANoteThatTheLastLookMissed(t *testing.T) {
+	s := scene.New(t, sim.Config{})
+	n, desks := s.N, boundDesks(s, 3)
+	leaver := desks[2]
+	s.Converge()
+	lanes := s.Hold(sim.From(n[2], n[4]), sim.To(n[0], n[1]), func(p sim.Packet) bool {
+		return sim.Is[*wire.Append](p) || sim.Is[*wire.Runs](p) || sim.Is[*wire.Survey](p) || sim.Is[*wire.Lengths](p)
+	})
+	lastSigner := s.Hold(sim.From(n[2], n[4]), sim.To(n[3]))
+	s.Hold(sim.To(n[3], n[4]), func(p sim.Packet) bool {
+		return sim.Is[*wire.Accept](p) || sim.Is[*wire.Commit](p) || sim.Is[*wire.ChainState](p)
+	})
+	late := s.Offer(n[4], s.NewNote(leaver.Address, 0))
+	s.Run(200 * time.Millisecond)
+	n[4].Pause()
+	stopped := s.Now
+
+	leaver.Heir = &desks[0].Address
+	s.Commit(n[0], leaver, leaver.Next(nil))
+	s.Run(2 * wire.DoubtAfter)
+	if len(s.Fetch(n[0], leaver.Client)) > 0 {
+		t.Fatal("a plain look shows the note")
+	}
+	_ = scene.Reply[*wire.Problem](s, askLastLook(leaver, n[0]))
+
+	lanes.Stop()
+	scene.Reply[*wire.Standing](s, askLastLook(leaver, n[0]))
+	if len(s.Fetch(n[0], leaver.Client)) != 1 {
+		t.Error("the last look does not show the note")
+	}
+
+	n[4].LoseTime(s.Now - stopped)
+	n[4].Resume()
+	lastSigner.Release()
+	scene.Reply[*wire.Receipts](s, late)
+}
+
+func TestALastLookNeedsOnlyOneOfThoseThatVotedForTheLeaving(t *testing.T) {
+	s := scene.New(t, sim.Config{})
+	n, desks := s.N, boundDesks(s, 3)
+	leaver := desks[2]
+	s.Converge()
+	each(crash, n[3:]...)
+	leaver.Heir = &desks[0].Address
+	s.Commit(n[0], leaver, leaver.Next(nil))
+	unheard := s.Hold(sim.To(n[3], n[4]), func(p sim.Packet) bool {
+		return sim.Is[*wire.Accept](p) || sim.Is[*wire.Commit](p) || sim.Is[*wire.ChainState](p)
+	})
+	n[3].Start()
+	n[4].Start()
+	s.Run(5 * time.Second)
+	each(crash, n[:2]...)
+	s.Run(5 * time.Second)
+	unheard.Stop()
+	if scene.Reply[*wire.Standing](s, askLastLook(leaver, n[2])).Leaving == nil {
+		t.Error("the desk is not leaving")
+	}
+}
