@@ -128,6 +128,11 @@ func (w *Writer) unlessOrderedBefore(ctx context.Context, id string, chosen Hash
 	if !slices.ContainsFunc(w.client.treasuries(), isOther) || w.wallet.mishaps(ctx).recovered < slip.At(w.client.now().Add(-repeatedWithin)) {
 		return chosen, nil
 	}
+	if record, err := w.client.findRecord(ctx, w.key, id); err != nil {
+		return chosen, err
+	} else if record != nil { // which decides, so no history is needed
+		return record.Treasury, nil
+	}
 	sent, err := w.client.findUnrecorded(ctx, w.key, id)
 	if errors.Is(err, ErrUnknownKey) {
 		return chosen, nil

@@ -11,3 +11,6 @@
 **Cost.** A teller that has archives searches their index for each order under an id that does not name its source. The index's pages stay in the operators' stores, so a new order needs none of their archives.
 In one small trial on three crowded cores, 40 wallets made 400 such orders in 2.0 and 2.5 s with no search, and in 1.9 and 1.6 s with searches and all five archives out of reach.
 That index fitted the teller's cache. Past about four million records each search costs a read for each of the index's runs, which was not measured.
+
+**A bug that it caused.** In that week even the repeat of an id whose record had survived read the whole history, and so was in doubt while no archive answered.
+Both languages now read the record first (`TestARepeatWhoseRecordOutlastsARecoveryNeedsNoHistory`). That is one read more in that week. A new id still needs the history (`TestKnownAWalletsNewIDNeedsItsHistoryAfterARecovery`).

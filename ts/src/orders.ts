@@ -117,7 +117,7 @@ export class Orders {
       throw error;
     };
     const ref = source?.ref ?? orderRef(network, key, id);
-    const known = source?.treasury ?? (await this.#orderedBefore(ref, head));
+    const known = source?.treasury ?? (await this.#orderedBefore(records, ref, head));
     const treasury = known ?? (await this.accounts.choose(order, head).catch(unlessBound));
     const bound = equalBytes(treasury, zeroHash) ? { note: zeroHash } : { note: hexToBytes(noteIDOf(bytesToHex(ref))), treasury };
     const wanted = { paid: true, terms, to: order.to, saved: false, ...bound };
@@ -128,9 +128,11 @@ export class Orders {
   }
 
   /** Returns the account that has a verdict on a ref, if a recovery may have lost its record, and the wallet could now choose another source. */
-  async #orderedBefore(ref: Uint8Array, head: Head): Promise<Uint8Array | undefined> {
+  async #orderedBefore(records: RecordChain, ref: Uint8Array, head: Head): Promise<Uint8Array | undefined> {
     const hasChoice = this.pool.login.network.tellers.size > 1 || head.balances.size > 0;
     if (!hasChoice || (await this.accounts.mishaps()).recovered < Date.now() - repeatedWithinMs) return undefined;
+    const recorded = await records.read();
+    if (recorded) return recorded.record.treasury ?? zeroHash; // which decides, so no history is needed
     const verdicts = (await this.history.statement()).entries.filter(({ kind }) => kind === "paid" || kind === "refused");
     const treasury = verdicts.find((entry) => entry.treasury && entry.ref === bytesToHex(ref))?.treasury;
     return treasury ? hexToBytes(treasury) : undefined;
