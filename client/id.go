@@ -16,7 +16,8 @@ import (
 // recorded at the operators, with its terms and its note's id, on a side chain of its own where only the first record stands.
 //
 // A second record decides whether the key is refused. The first sender may put a refusal there, if no operator took its note.
-// Every later sender first puts a copy of the record there, or finds the refusal. reserve.go keeps payments apart from direct notes.
+// Every later sender first puts a copy of the record there, or finds the refusal. A third refuses a note that missed a desk which has left.
+// reserve.go keeps payments apart from direct notes.
 
 // NewID draws an idempotency key for Outbox.Send. Writer.Pay turns it down. Outbox.NewID saves a write.
 func NewID() string { return keyed.DrawID(time.Now()) }

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"errors"
+
+	"noterelay.example/noterelay/internal/format/keyed"
 )
 
 var errRecipientLeft = errors.New("the recipient is a desk that has left its account, and never had this note")
@@ -23,4 +25,16 @@ func (c *Client) settleAtLeaver(ctx context.Context, note *Note, doubt Result) R
 		return Result{Outcome: Saved, NoteID: note.ID}
 	}
 	return doubt
+}
+
+// recordMissed makes such a refusal the key's last record, even after a repeat's. A minority may hold the note, and it would pass for saved once it had spread.
+func (o *Outbox) recordMissed(ctx context.Context, id string, last *idRecord) (err error) {
+	refusal := &keyed.Binding{Record: *last.Refusing()}
+	for range 2 { // a repeat may put its record first
+		last, err = o.client.appendRecord(ctx, o.client.appendSide, o.recordKey(id), last.header, refusal)
+		if err != nil || last.Terms == refusal.Terms {
+			return err
+		}
+	}
+	return errors.New("the refusal could not be recorded")
 }

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -30,5 +31,37 @@ func TestOnlyAnIDThatALeaverNeverPaidIsShownUnpaid(t *testing.T) {
 	tr.succeed(leaver, tr.desks[0])
 	if before || unpaid("paid") || !unpaid("new") {
 		t.Errorf("unpaid are: a new id before it left %t, a paid one %t, a new one %t", before, unpaid("paid"), unpaid("new"))
+	}
+}
+
+func TestARefusalAtAnAbandonedDeskStandsThoughOneOperatorHadTheNote(t *testing.T) {
+	tr, ctx := newTreasury(newWorld(t, withWeb), 2), t.Context()
+	desk := tr.desks[1]
+	note := try.Value(tr.outbox(tr.client, tr.bank).RecordOnly(ctx, "deposit", usd(desk, 5)))
+	via := tr.Client(client.Options{Via: []int{0}, Timeout: time.Minute})
+	try.Value(via.Consumed(ctx, desk.Address(), note.ID)) // which connects
+	tr.Freeze(1, 2, 3, 4)
+	soon, cancel := context.WithTimeout(ctx, time.Second)
+	via.SendNotes(soon, note)
+	cancel()
+	via.Close()
+	tr.Stop(0, 1, 2, 3, 4)
+	tr.Restart(1, 2, 3, 4)
+	tr.eventually("a majority", func() bool { return tr.client.Status(ctx).Majority })
+	tr.amend(func(r *client.Roster) { r.Threshold, r.Left = 1, append(r.Left, desk.Address()) }, tr.desks...)
+	tr.eventually("the closing", func() bool { return try.Value(tr.client.HasLeft(ctx, desk.Address())) })
+
+	send := func(c *client.Client) client.Result {
+		return result(tr.outbox(c, tr.bank).Send(ctx, "deposit", usd(desk, 5)))
+	} // from a new folder
+	tr.eventually("the refusal", func() bool { return send(tr.client).Outcome == client.Refused })
+	tr.Restart(0)
+	tr.AwaitVoting()
+	via = tr.Client(client.Options{Via: []int{0}, Timeout: time.Minute})
+	defer via.Close()
+	expect(t, send(via), client.Refused)
+	expect(t, try.Value(via.Find(ctx, tr.bank, "deposit")).Result, client.Refused)
+	if answer := tr.newDevice().ask("send", tr.bank, "deposit", usd(desk, 5)); answer.Outcome != client.Refused.String() {
+		t.Errorf("TypeScript says %+v", answer)
 	}
 }

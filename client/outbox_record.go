@@ -124,6 +124,10 @@ func (o *Outbox) follow(ctx context.Context, id string, l *letter, last *idRecor
 		if err != nil || second.Terms != keyed.Refusal(l.fingerprint) {
 			result = inDoubt(l.note.ID, errors.Join(errors.New(result.reason()), err))
 		}
+	} else if result.Outcome == Refused && !isSendID(id) {
+		if err := o.recordMissed(ctx, id, last); err != nil {
+			result = inDoubt(l.note.ID, errors.Join(errors.New(result.reason()), err))
+		}
 	}
 	return o.conclude(id, l, result)
 }

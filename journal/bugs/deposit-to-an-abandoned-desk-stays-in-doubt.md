@@ -13,4 +13,4 @@
 **Still open** (`TestKnownASavedDepositToADeskThatWasAbandonedWhileLeavingIsInDoubt`). A sender learns only that the desk stated its leaving, is closed, and holds the note. That is also true of a note which
 reached a majority after the desk's last look, and [calling that saved](doubtful-deposit-to-a-leaver-is-called-saved.md) was a bug. So no client can mend it. The roster would have to say that a desk was abandoned.
 
-A note that only a minority held can be refused, and then spread. To refuse only once all five lack it would make each such refusal wait for every operator. Neither was built.
+A note that only a minority held could be [refused, and then spread](refused-deposit-to-an-abandoned-desk-is-called-saved.md).
