@@ -183,3 +183,11 @@ func TestFateDoesNotBelieveAReturnThatALeaverWillNeverTake(t *testing.T) {
 		t.Errorf("once the desk has left it is %v, want it unknown", fate)
 	}
 }
+
+func TestKnownAnotherKeysDrawnIDIsInDoubt(t *testing.T) {
+	tr := found(newWorld(t), 1, 1)
+	tea, other := usd(tr.desks[0], 1), tr.paidWallet(100)
+	id := tr.device(tr.paidWallet(100)).NewID(tea)
+	expect(t, result(tr.device(other).Pay(t.Context(), id, tea)), client.Refused, client.ErrKeyReused)
+	expect(t, try.Value(tr.client.Find(t.Context(), other, id)).Result, client.InDoubt)
+}
