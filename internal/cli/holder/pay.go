@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/cli/command"
 	"noterelay.example/noterelay/internal/cli/session"
 )
 
@@ -75,10 +74,8 @@ func payAsWriter(s *session.Session, o *order, accountFile string) (client.Resul
 		options.PrivateIDs = o.drawn // a drawn id is not printed if it is refused
 		return nil
 	})
-	if err != nil && o.drawn {
+	if err != nil {
 		return client.Result{}, notAttempted{err}
-	} else if err != nil {
-		return client.Result{}, notAttempted{command.BeforeRepeat(err)}
 	}
 	defer func() { _ = writer.Close() }() // what matters was synced before Pay returned
 	if o.drawn {                          // a wallet's names its source
