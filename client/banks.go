@@ -12,12 +12,16 @@ import (
 // Money enters and leaves a treasury at the banks that its roster names. A desk reads the roster after it has fetched money from
 // outside, before it judges that, and before it pays a bank.
 // A teller cannot afford to for each order. So whoever changes the banks then sends it a note,
-// which it fetches no later than the orders that follow, and it reads the roster for that.
+// which it fetches no later than the orders that follow, and it reads the roster for that. Until it has, no note from or to a bank is judged.
 
 // isDeposit reports a note by which one of an account's banks brings money in. A bank's own balance
 // is what was paid out to it, so a payment from that is none, unless the bank is another treasury's desk.
 func (n *Incoming) isDeposit(account *Account) bool {
 	return account.IsBank(n.From) && (n.Direct() || n.byDesk())
+}
+
+func (n *Incoming) namesBank(account *Account) bool {
+	return account.IsBank(n.From) || account.IsBank(n.Payee)
 }
 
 // meetBanks reads the roster, if a change of banks could alter the verdict on one of these notes.
@@ -27,39 +31,31 @@ func (w *Writer) meetBanks(ctx context.Context, notes []Incoming, silent *silenc
 	if account == nil || w.options.Opaque {
 		return
 	}
-	policy := new(Policy) // a writer that has stopped runs nothing in its loop
-	teller := w.isTeller()
-	if teller && !slices.ContainsFunc(notes, func(n Incoming) bool { return n.announces(account) }) {
-		return
+	unsure := func(n Incoming) bool {
+		return n.announces(account) || silent.banksUnknown != nil && n.namesBank(account)
 	}
-	w.inLoop(func() { policy = cmp.Or(w.duties.policy, policy) })
 	id := account.ID(w.client.net)
-	var unsure []*Incoming
-	for i := range notes {
-		if teller && notes[i].announces(account) || !teller && w.dependsOnBanks(&notes[i], id, policy) {
-			unsure = append(unsure, &notes[i])
-		}
+	if !w.isTeller() {
+		policy := new(Policy) // a writer that has stopped runs nothing in its loop
+		w.inLoop(func() { policy = cmp.Or(w.duties.policy, policy) })
+		unsure = func(n Incoming) bool { return w.dependsOnBanks(&n, id, policy) }
 	}
-	if len(unsure) == 0 {
+	if !slices.ContainsFunc(notes, unsure) {
 		return
 	}
-	err := silent.ask(w.client.net.ShardOf(id), func() error {
+	silent.banksUnknown = silent.ask(w.client.net.ShardOf(id), func() error {
 		_, err := w.refreshAccount(ctx, account)
 		return err
 	})
-	for _, note := range unsure {
-		note.postponeOn(err)
+	for i := range notes {
+		if silent.banksUnknown != nil && unsure(notes[i]) {
+			notes[i].postponeOn(silent.banksUnknown)
+		}
 	}
 }
 
-// lacksRosterFor reports payments to a bank, until the roster has been read for them.
-func (d *draft) lacksRosterFor(payments []money.Payment) (money.Need, bool) {
-	need := money.Need{Question: money.RosterRead}
-	if d.opaque || !slices.ContainsFunc(payments, func(p money.Payment) bool { return p.Amount > 0 && d.account.IsBank(p.To) }) {
-		return need, false
-	}
-	_, read := d.facts.Answers[need]
-	return need, !read
+func (d *draft) paysBank(payments []money.Payment) bool {
+	return !d.opaque && slices.ContainsFunc(payments, func(p money.Payment) bool { return p.Amount > 0 && d.account.IsBank(p.To) })
 }
 
 const banksChanged = "the treasury's banks have changed"
@@ -94,6 +90,8 @@ func (c *Client) announceBanks(ctx context.Context, key Key, before, after *Acco
 
 func (w *Writer) dependsOnBanks(note *Incoming, account Hash, policy *Policy) bool {
 	switch {
+	case note.Amount > 0 && note.namesBank(w.account.Load()): // also a return, which goes to suspense if that bank was removed
+		return true
 	case note.Kind != KindPlain && note.Kind != KindTransfer:
 		return false
 	case note.Amount == 0 || note.Returns != nil || !note.Direct() && note.Stamp.Account == account:

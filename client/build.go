@@ -80,7 +80,7 @@ func (d drafting) Pay(p *writer.Payment) (fits bool, err error) {
 		d.writer.core.Postpone(p.To)
 		return false, nil
 	}
-	verdict, err := d.draft.pay(batch)
+	verdict, err := d.draft.pay(batch, p.Informed)
 	d.writer.passIfSlow(p.To, verdict.Need)
 	return verdict.Done(), err
 }

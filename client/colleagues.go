@@ -35,13 +35,19 @@ func (w *Writer) refreshAccount(ctx context.Context, known *Account) (*Account, 
 	return latest, err
 }
 
-// glanceAtAccount is refreshAccount for a claim, which goes on without an answer.
+// glanceAtAccount is refreshAccount for a claim, which goes on if the account's shard is silent.
+// That is so once the writer's own has answered a later question. Until then, the line may just be slow.
 func (w *Writer) glanceAtAccount(known *Account) {
-	if known != nil {
-		ctx, cancel := context.WithTimeout(w.life, min(rosterPatience, w.client.pool.Timeout/4))
-		defer cancel()
-		_, _ = w.refreshAccount(ctx, known)
+	if known == nil {
+		return
 	}
+	ctx, cancel := context.WithCancel(w.life)
+	defer cancel()
+	defer time.AfterFunc(min(rosterPatience, w.client.pool.Timeout/4), func() {
+		_, _ = w.client.Head(ctx, w.key, w.key.Address()) // an outage is for the claim to report
+		cancel()
+	}).Stop()
+	_, _ = w.refreshAccount(ctx, known)
 }
 
 func (w *Writer) followAccount() {

@@ -35,12 +35,12 @@ func TestTheFullestDraftFitsATransition(t *testing.T) {
 			payments[i] = Outgoing{ID: fmt.Sprintf("%0*d", MaxID, i), Payment: Payment{To: stranger(-i - 1), Asset: asset(i), Amount: math.MaxUint64}}
 			if batched {
 				payments[i].ID = payments[0].ID
-			} else if _, err := d.pay(payments[i : i+1]); err != nil {
+			} else if _, err := d.pay(payments[i:i+1], true); err != nil {
 				t.Fatal(err)
 			}
 		}
 		if batched {
-			if verdict, err := d.pay(payments[:MaxBatch]); !verdict.Done() || err != nil {
+			if verdict, err := d.pay(payments[:MaxBatch], true); !verdict.Done() || err != nil {
 				t.Fatalf("the largest batch does not fit beside the most notes: %v", err)
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"noterelay.example/noterelay/client/internal/layout"
+	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/money"
 	"noterelay.example/noterelay/internal/pause"
@@ -74,8 +75,10 @@ func (w *Writer) answer(ctx context.Context, need money.Need) (money.Answer, err
 
 // askForDraft starts to find what a draft's payments and duties have waited for.
 func (w *Writer) askForDraft(d *draft) {
-	if len(d.needs) == 0 {
+	if !slices.ContainsFunc(d.needs, func(n money.Need) bool { return n.Question != money.RosterRead }) { // which steady payouts always need
 		clear(w.asking.forNow)
+	}
+	if len(d.needs) == 0 {
 		return
 	}
 	for _, need := range d.needs {
@@ -102,6 +105,10 @@ func (w *Writer) askOnce(need money.Need) {
 	if a.since[need].IsZero() {
 		a.since[need] = w.core.Now
 	}
+	var asked []*writer.Payment // a roster can be too old for any later one
+	if need.Question == money.RosterRead {
+		asked = slices.Clone(w.core.Queued())
+	}
 	go func() {
 		answer, err := w.answer(w.life, need)
 		if err != nil { // an outage is for whoever waits to report
@@ -109,13 +116,19 @@ func (w *Writer) askOnce(need money.Need) {
 		}
 		w.post(func() {
 			delete(a.out, need)
-			if err == nil {
-				delete(a.since, need)
-				a.forNow[need] = answer
-				a.learn(need, answer)
-				w.resumePassed(need)
-				w.core.Unblocked()
+			if err != nil {
+				return
 			}
+			delete(a.since, need)
+			for _, p := range asked {
+				p.Informed = true
+			}
+			if need.Question != money.RosterRead {
+				a.forNow[need] = answer
+			}
+			a.learn(need, answer)
+			w.resumePassed(need)
+			w.core.Unblocked()
 		})
 	}()
 }

@@ -22,7 +22,8 @@ var ErrNoTellers error = slip.NoTellers
 var errNotJoined = errors.New("the desk to pay has not joined the treasury yet: have it join, and pay under a new id")
 
 // pay books all of a batch, or returns why it is refused. Unless the verdict is Paid, nothing has changed.
-func (d *draft) pay(batch []Outgoing) (money.Verdict, error) {
+// A payment to a bank waits until it is informed, by a read of the roster that began after it was asked for.
+func (d *draft) pay(batch []Outgoing, informed bool) (money.Verdict, error) {
 	refused := money.Verdict{Outcome: money.Refused}
 	if len(batch) > 1 && d.account == nil {
 		return refused, errBatchNeedsDesk
@@ -46,8 +47,8 @@ func (d *draft) pay(batch []Outgoing) (money.Verdict, error) {
 	}
 	d.listOutputs(false)
 	verdict := d.step(func() money.Verdict {
-		if need, lacks := d.lacksRosterFor(payments); lacks {
-			return money.Verdict{Outcome: money.Waits, Need: need}
+		if !informed && d.paysBank(payments) {
+			return money.Verdict{Outcome: money.Waits, Need: money.Need{Question: money.RosterRead}}
 		}
 		return d.payBy(d.Draft, payments...)
 	})

@@ -27,7 +27,10 @@ const (
 
 // silences holds an error for each shard that has given no answer in one pass over the mailbox.
 // So a shard that is down costs the notes behind its senders' one timeout, and not one for each page.
-type silences struct{ sync.Map }
+type silences struct {
+	sync.Map
+	banksUnknown error // why the pass could not read the roster when it last had to
+}
 
 // ask puts a question to a shard, unless that has been silent.
 func (s *silences) ask(shard format.Shard, question func() error) error {

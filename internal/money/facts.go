@@ -74,7 +74,7 @@ const (
 	Removed
 	// UsedAsWallet asks whether the key of Desk has left this teller a sign of use, and is no desk's. It holds as Heirs does.
 	UsedAsWallet
-	// RosterRead has no content. Give it once the roster has been read afresh. It holds for the payments that waited for it.
+	// RosterRead has no content. Give it once the roster has been read afresh. It holds for the payments that were waiting when that read began.
 	RosterRead
 	// Remnants asks what a RemnantFinder finds in this chain, up to the transition that Key gives in decimal.
 	Remnants
