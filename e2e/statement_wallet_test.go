@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestAWalletsStatementIsTheSameBeforeAndAfterItsAdvicesAreConsumed(t *testing.T) {
@@ -31,4 +32,16 @@ func TestAWalletsStatementIsTheSameBeforeAndAfterItsAdvicesAreConsumed(t *testin
 		}
 		n.client("receive", "--key", n.wallet).exits(0)
 	}
+}
+
+func TestAWalletsStatementThatOutlastsAnOutageHasItsWaitingAdvices(t *testing.T) {
+	n := newNetwork(t)
+	n.fund(n.desk(0), 1000)
+	n.transfer("pay", n.desk(0), n.wallet, 300)
+	n.awaitBalance(n.wallet, 300)
+	n.kill(0, 1, 2)
+	reading := n.startClient("statement", "--key", n.wallet, "--state", "new")
+	time.Sleep(time.Second) // it finds no majority
+	n.restart(0, 1, 2)
+	equal(t, "its rows", len(objects[statementRow](t, reading.wait().exits(0).stdout)), 1)
 }

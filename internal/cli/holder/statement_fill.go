@@ -59,6 +59,7 @@ type statement struct {
 
 	advised map[advice]bool // a repeated order is advised again
 	purse   *purse
+	waiting []entry // of the advices in the mailbox
 
 	head   client.Header
 	astray bool // the folder's last transition is not the chain's
@@ -81,11 +82,7 @@ func (l *ledger) writeStatement(after, upTo uint64, write func(entry) error) err
 	st := &statement{ledger: l, out: write, after: after, covered: after, stop: func() {}, advised: map[advice]bool{}}
 	defer func() { st.stop() }()
 	st.head, st.unreached = l.headUnlessDown() // first, so that a running writer's events reach it
-	st.purse = st.readPurse()
-	if st.purse != nil && after <= st.head.Number {
-		st.covered = 0 // only the whole history tells which advices are repeats
-	}
-	waiting := st.waitingAdvices()
+	st.readAccounts()
 	for event, err := range l.history(st.covered, st.compare) {
 		if err == nil && (event.Number > upTo || st.isLost(event)) {
 			break
@@ -101,7 +98,7 @@ func (l *ledger) writeStatement(after, upTo uint64, write func(entry) error) err
 	if err := st.fill(min(st.head.Number, upTo), nil, gapElsewhere); err != nil {
 		return err
 	}
-	err := st.writeWaiting(waiting)
+	err := st.writeWaiting(st.waiting)
 	if err == nil && st.purse != nil && st.unreached == nil {
 		err = st.writeWaiting(st.purse.unlisted())
 	}
@@ -118,6 +115,15 @@ func (l *ledger) writeStatement(after, upTo uint64, write func(entry) error) err
 		l.warn("No notes are on record.")
 	}
 	return nil
+}
+
+// readAccounts reads what a wallet's tellers have told it. It follows the first read of the head, and comes before any row.
+func (st *statement) readAccounts() {
+	st.purse = st.readPurse()
+	if st.purse != nil && st.after <= st.head.Number {
+		st.covered = 0 // only the whole history tells which advices are repeats
+	}
+	st.waiting = st.waitingAdvices()
 }
 
 // headUnlessDown reads the chain's head, but gives up early if a majority of the operators turn its connections away.
@@ -145,6 +151,7 @@ func (st *statement) compare(last client.Leaf) {
 	switch {
 	case last.Number == 0 && errors.Is(st.unreached, errDown): // there is nothing to print, so the operators are worth a wait
 		st.head, st.unreached = st.Head(ctx, st.key, st.key.Address())
+		st.readAccounts()
 	case st.unreached == nil && last.Hash != st.head.Hash(st.Network()):
 		st.astray, st.unreached = st.Lacks(ctx, st.key, last)
 	}
