@@ -1,6 +1,7 @@
 package auditor
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -57,6 +58,10 @@ func saveReceiptCommand() *cobra.Command {
 	command.Require(cmd, "id")
 	return session.WithOutbox(cmd, func(s *session.Session, outbox *client.Outbox) error {
 		sent, err := outbox.Get(*id)
+		if errors.Is(err, client.ErrUnknownKey) {
+			_, err = outbox.Find(cmd.Context(), *id)
+			err = cmp.Or(err, command.BadInput(errors.New("this state folder has no receipt for that id. Give the --state that sent it, or first repeat that 'send' here")))
+		}
 		if err != nil {
 			return fmt.Errorf("%w\nA payment made with 'pay' has no receipt. For a desk's, use 'noterelay save certificate'", err)
 		}
