@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/clientcore/writer"
@@ -18,11 +20,11 @@ var ErrDelivered = errors.New("its payee has this payment, so do not repeat it i
 
 // tellAstray ends a repeat in doubt, and says whether its payee has the payment. It runs in the loop.
 func (w *Writer) tellAstray(r repeat, astray error) {
-	legs, err := w.storedLegs(r.id)
+	legs, err := w.legsBeside(r.id)
 	w.repeats.searching.Add(1)
 	go func() {
 		if err == nil {
-			err = w.checkUndelivered(legs, r.asked)
+			err = w.checkUndelivered(legs[r.id], r.asked)
 		}
 		r.tell(writer.Result{Outcome: writer.InDoubt, Cause: withSearch(astray, err)})
 		w.repeats.searching.Add(-1)
@@ -40,28 +42,40 @@ func withSearch(astray, search error) error {
 	return astray
 }
 
-// checkRowsUndelivered names the first row of a payout that its payee has.
+// checkRowsUndelivered names the first row of a payout that its payee has. It reads each event once, and searches once for each consignment.
 func (w *Writer) checkRowsUndelivered(ctx context.Context, rows []Row) error {
-	asked := time.Now()
+	asked, stored, searched := time.Now(), map[string][]Leg{}, map[consignment]bool{}
+	isRepeat := func(leg Leg) bool {
+		sent := consignment{leg.Number, leg.Via}
+		before := searched[sent]
+		searched[sent] = true
+		return before
+	}
 	for i := range rows {
-		legs, err := w.storedLegs(rows[i].ID)
+		var err error
+		if stored[rows[i].ID] == nil {
+			var more map[string][]Leg
+			more, err = w.legsBeside(rows[i].ID)
+			maps.Copy(stored, more)
+		}
 		if err == nil {
-			err = cmp.Or(w.checkUndelivered(legs, asked), context.Cause(ctx))
+			err = cmp.Or(w.checkUndelivered(slices.DeleteFunc(stored[rows[i].ID], isRepeat), asked), context.Cause(ctx))
 		}
 		if err != nil {
-			return fmt.Errorf("check each row's fate. Line %d: %w", rows[i].Line, err)
+			return fmt.Errorf("check each row's fate by its id. Line %d, %q: %w", rows[i].Line, rows[i].ID, err)
 		}
+		delete(stored, rows[i].ID)
 	}
 	return nil
 }
 
-// storedLegs returns the notes of an id whose event the folder has.
-func (w *Writer) storedLegs(id string) ([]Leg, error) {
+// legsBeside returns the notes of an id, and of all others in its event, if the folder has that.
+func (w *Writer) legsBeside(id string) (map[string][]Leg, error) {
 	event, err := (&Records{book: w.book}).EventOf(id)
 	if event == nil {
 		return nil, err
 	}
-	return event.legs()[id], nil
+	return event.legs(), nil
 }
 
 // checkUndelivered returns ErrDelivered if the operators have any of the notes, or its recipient has consumed it.

@@ -277,5 +277,22 @@ func TestTheFolderThatPaidAFileNamesARowThatItsPayeeHas(t *testing.T) {
 	n.fund(desk, 10)
 	n.client("pay", "--key", desk, "--file", file).exits(0)
 	n.losing(func() { n.transfer("pay", desk, n.desk(1), 1, "--id", "lost") })
-	n.client("pay", "--key", desk, "--file", file).exits(4, "Line 2: its payee has this payment")
+	n.client("pay", "--key", desk, "--file", file).exits(4, `Line 2, "r1": its payee has this payment`, "Keep each row")
+	n.client("fate", "--key", desk, "--id", "wages").exits(2, "a payout file by repeating its command here")
+}
+
+func TestTheFolderThatPaidALostFileSearchesForFewOfItsRows(t *testing.T) {
+	n := newNetwork(t)
+	desk, file := n.desk(0), filepath.Join(t.TempDir(), "wages.csv")
+	const count = 20_000 // a search for each would take over four minutes, at the pace that searches may have
+	payee := n.address(n.desk(1))
+	var text strings.Builder
+	for i := range count {
+		fmt.Fprintf(&text, "r%d,%s,1,USD\n", i, payee)
+	}
+	try.OK(t, os.WriteFile(file, []byte("id,to,amount,asset\n"+text.String()), 0o600))
+	n.fund(desk, count)
+	n.losing(func() { n.client("pay", "--key", desk, "--file", file).exits(0) })
+	repeat := n.client("pay", "--key", desk, "--file", file).exits(4, client.ErrAstray.Error())
+	equal(t, "a row is called delivered", strings.Contains(repeat.stderr, "its payee"), false)
 }

@@ -15,3 +15,6 @@
 **What is left.** The debit stays lost. A new folder that is asked all the same pays again, and so does a teller. A folder that has trimmed the event cannot tell, and a payout file's rows need `fate` one by one.
 
 A model testing this found that `pay --file` gave no such warning. It now names the first row that its payee has (`TestTheFolderThatPaidAFileNamesARowThatItsPayeeHas`).
+
+A model testing the clients found two faults in that. The warning named no id, and ended with the advice to repeat, while `fate` does not know a run's id and sent its user to a new folder. Both now say what to do.
+And it searched for each lost row, which took 10 minutes for 20,000. It now searches once for each transition and mailbox (`TestTheFolderThatPaidALostFileSearchesForFewOfItsRows`).

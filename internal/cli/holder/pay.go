@@ -98,6 +98,7 @@ func payAsWriter(s *session.Session, o *order, accountFile string) (client.Resul
 	return result, err
 }
 
-const astrayAdvice = "Check the latest payments with 'fate' from this folder. Then use a new --state, and repeat there those that 'fate' did not find"
+const astrayAdvice = "Check the latest payments with 'fate' from this folder, and a payout file by repeating its command here, since 'fate' does not know a run's id. " +
+	"Then use a new --state, and repeat there those that were not found"
 
 var errFolderAstray = errors.New("this state folder has a transition that the network has lost. " + astrayAdvice)
