@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/outlook"
@@ -39,6 +41,15 @@ func (c *Core) Stance() *wire.Stance {
 
 // HasAll is Level, but false for a node that had no majority to ask what it missed, or has lost touch with one since it asked.
 func (c *Core) HasAll() bool { return c.Level() && c.catchUp.Rechecked() }
+
+// Uncompared returns the shards in which the node may lack what was saved before a question, asked so long ago, though Stance does not call them shaky.
+// It has them compared with a majority, so ask again.
+func (c *Core) Uncompared(ago time.Duration) wire.ShardSet {
+	if !c.HasAll() {
+		return nil
+	}
+	return c.catchUp.Uncompared(ago).Intersection(c.Writable())
+}
 
 // Writable returns the shards in which this node has a majority now.
 func (c *Core) Writable() wire.ShardSet { return outlook.Of(c.h.Net, c.h.Stance()).Majority }

@@ -78,10 +78,10 @@ operator counts as one that has lost a disk. Start all your nodes before you wai
 	return asAdmin(cmd, path, func(n *managedNode) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
-		for shown := time.Now(); ; {
+		for asked, shown := time.Now(), time.Now(); ; {
 			why := n.Ready(cmd.Context())
 			// Another operator's node may never become ready.
-			holding, err := n.Holding(cmd.Context())
+			holding, err := n.HoldingSince(cmd.Context(), asked)
 			if stranger := n.own(holding.Operator); err == nil && stranger != nil {
 				return stranger
 			}
@@ -116,7 +116,7 @@ func lack(h admin.Holding) error {
 	case h.Copy == "":
 		return errEarlierRelease
 	default:
-		why = "another node of this operator is down, cut off, full or catching up"
+		why = "a node of this operator is down, cut off, full or catching up"
 	}
 	return fmt.Errorf("it votes, but %s. Until that is over, the operator counts as one that has lost a disk", why)
 }

@@ -15,7 +15,10 @@ import (
 	"noterelay.example/noterelay/internal/pause"
 )
 
-const steadyPatience = 15 * time.Second
+const (
+	steadyPatience = 15 * time.Second
+	sparePatience  = time.Second // for a comparison that the answer does not need, so that it names no operator for being a moment late
+)
 
 // notVoting names the operators that do not vote, except one.
 func notVoting(view web.View, except int) []string {
@@ -67,14 +70,15 @@ func withoutSeat(seat int) func(*web.Without) absence {
 // steadyView is view, but while a stop would be refused it gives operators that have just started some time to fetch what they missed, and to check their archives.
 func (n *managedNode) steadyView(ctx context.Context, stop func(*web.Without) absence) (web.View, error) {
 	for began := time.Now(); ; {
-		view, err := n.checkView(n.GuardedView(ctx))
+		view, err := n.checkView(n.GuardedView(ctx, began))
 		if err == nil && view.Without.OperatorsScarce == nil {
 			err = errEarlierRelease
 		}
-		if err != nil || stop(view.Without) == (absence{}) {
+		comparing := slices.ContainsFunc(view.Operators, func(o web.Operator) bool { return o.Comparing })
+		if err != nil || stop(view.Without) == (absence{}) && (!comparing || time.Since(began) > sparePatience) {
 			return view, err
 		}
-		settling := slices.ContainsFunc(view.Operators, func(o web.Operator) bool {
+		settling := comparing || slices.ContainsFunc(view.Operators, func(o web.Operator) bool {
 			return o.Unsteady && o.Writable == view.Shards || o.Copy == outlook.Ailing && o.Owed == 0 && !o.ArchiveFailing
 		})
 		if !settling || time.Since(began) > steadyPatience || !pause.For(ctx, adminPoll) {

@@ -37,12 +37,14 @@ func (*Changed) Code(*codec.Coder) {}
 type AskFeed struct {
 	After  FeedMark
 	Ticket uint64 // unless 0, from the same operator: if After is of your epoch, freeze and name me your heir
+	Nonce  uint64 // unless 0, it tells the answer from those to earlier questions
 }
 
 // Code implements codec.Value.
 func (m *AskFeed) Code(c *codec.Coder) {
 	m.After.Code(c)
 	codec.Uint(c, &m.Ticket)
+	codec.Uint(c, &m.Nonce)
 }
 
 // MaxFeedItems is the most chains or accounts in a Feed.
@@ -62,6 +64,7 @@ type Feed struct {
 	Drained  []byte            // bit i%8 of byte i/8 says that the sender holds no run of Lanes[i], since all are consumed
 
 	Recovered uint64 // on the last page, as in a Standing
+	Nonce     uint64 // as asked
 }
 
 // AgreesToMerge stands in place of a ticket, which is odd, on a last page that covers every copy on the
@@ -72,6 +75,7 @@ const AgreesToMerge = 2
 func (m *Feed) Code(c *codec.Coder) {
 	m.After.Code(c)
 	m.Through.Code(c)
+	codec.Uint(c, &m.Nonce)
 	codec.List(c, &m.Chains, MaxFeedItems)
 	codec.List(c, &m.Accounts, MaxFeedItems)
 	c.Bool(&m.Last)

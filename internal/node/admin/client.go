@@ -52,10 +52,13 @@ func (c Client) View(ctx context.Context) (web.View, error) {
 	return decode[web.View](c.do(ctx, http.MethodGet, "/live.json", nil))
 }
 
-// GuardedView is View, in which an archive counts only once it has been looked at. The first call begins that.
-func (c Client) GuardedView(ctx context.Context) (web.View, error) {
-	return decode[web.View](c.do(ctx, http.MethodGet, "/live.json?guard", nil))
+// GuardedView is View, in which an archive counts only once it has been looked at, and a replica once it has been compared with its peers after asked.
+// The first call begins those.
+func (c Client) GuardedView(ctx context.Context, asked time.Time) (web.View, error) {
+	return decode[web.View](c.do(ctx, http.MethodGet, "/live.json?guard&"+ageOf(asked), nil))
 }
+
+func ageOf(asked time.Time) string { return fmt.Sprintf("age=%dms", time.Since(asked).Milliseconds()) }
 
 // Waiting returns for whom the node waits before it can vote, or nil.
 func (c Client) Waiting(ctx context.Context) (*Wait, error) {
@@ -80,7 +83,12 @@ func (c Client) Retire(ctx context.Context) (Holding, error) {
 
 // Holding returns how far that has got.
 func (c Client) Holding(ctx context.Context) (Holding, error) {
-	return decode[Holding](c.do(ctx, http.MethodGet, "/retire", nil))
+	return c.HoldingSince(ctx, time.Now())
+}
+
+// HoldingSince is Holding for a question that is repeated. A whole copy has all that was saved before asked.
+func (c Client) HoldingSince(ctx context.Context, asked time.Time) (Holding, error) {
+	return decode[Holding](c.do(ctx, http.MethodGet, "/retire?"+ageOf(asked), nil))
 }
 
 // Revoke returns once every operator has saved the entry, or has had a few seconds to.

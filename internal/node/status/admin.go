@@ -66,7 +66,7 @@ func (p *Process) AdminRoutes(net *format.Network, secret string) http.Handler {
 
 func (n *Node) serveAdminView(r *http.Request) (any, error) {
 	handovers := n.Network.Generation() // first, so that the view counts no holder whom these have replaced
-	view, network := n.view(wish{fresh: true, guards: r.URL.Query().Has("guard")})
+	view, network := n.view(wish{fresh: true, guards: r.URL.Query().Has("guard"), asked: firstAsked(r)})
 	own, all := loop.Get(n.life, n.Loop, held), wire.ShardSet{}.Others(n.Network)
 	view.Without = &web.Without{Node: network.Without(view.Operator, own).Refusals(), NodeScarce: network.Scarce(view.Operator, own)}
 	if trouble := loop.Get(n.life, n.Loop, (*protocol.Core).Archive).Trouble; trouble != nil {
@@ -78,6 +78,12 @@ func (n *Node) serveAdminView(r *http.Request) (any, error) {
 		view.Without.OperatorsScarce = append(view.Without.OperatorsScarce, network.Scarce(operator, all))
 	}
 	return viewFor(r, view), nil
+}
+
+// firstAsked is when the question began that a request repeats. A comparison can take longer than one request.
+func firstAsked(r *http.Request) time.Time {
+	age, _ := time.ParseDuration(r.URL.Query().Get("age")) // without one, the question is new
+	return time.Now().Add(-max(age, 0))
 }
 
 // held returns the shards that a node has a replica of, current or not.
@@ -112,7 +118,7 @@ func (p *Process) route(serve func(*Node, *http.Request) (any, error)) http.Hand
 var errNotRunning = errors.New("the node is opening its disk, or waiting for room on it")
 
 func (n *Node) serveHolding(r *http.Request) (any, error) {
-	judged := n.judgeCopy(r.Context())
+	judged := n.judgeCopy(r.Context(), firstAsked(r))
 	shards, safe := n.Cluster.Holding()
 	ctx, cancel := context.WithTimeout(r.Context(), majorityPatience) // the loop may be stuck
 	defer cancel()
@@ -124,15 +130,19 @@ func (n *Node) serveHolding(r *http.Request) (any, error) {
 	return holding, nil
 }
 
-// judgeCopy gives the operator's nodes a moment to look at their archives.
-func (n *Node) judgeCopy(ctx context.Context) outlook.Copy {
+// judgeCopy gives the operator's nodes a moment to look at their archives, and to compare with their peers.
+func (n *Node) judgeCopy(ctx context.Context, asked time.Time) outlook.Copy {
 	ctx, cancel := context.WithTimeout(ctx, majorityPatience)
 	defer cancel()
+	judge := func(h *wire.Health) outlook.Copy {
+		return outlook.CopyOf(n.Network, int(n.Self.Operator), h, n.Network.Shards)
+	}
 	judged := outlook.Unknown
 	for going := n.Loop.Do(ctx, func(*protocol.Core) {}); going; going = pause.For(ctx, majorityPatience/100) {
-		r := n.operatorReport(n.life, wish{guards: true})
-		judged = outlook.CopyOf(n.Network, int(n.Self.Operator), &r.Health, n.Network.Shards)
-		if judged != outlook.Ailing || r.storage.owed > 0 || r.storage.failing {
+		r := n.operatorReport(n.life, wish{guards: true, asked: asked})
+		judged = judge(r.guarded())
+		looking := judged == outlook.Ailing && r.storage.owed == 0 && !r.storage.failing
+		if comparing := judged != judge(&r.Health); !looking && !comparing {
 			break
 		}
 	}

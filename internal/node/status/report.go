@@ -49,17 +49,29 @@ type report struct {
 	behind   wire.ShardSet // of a node: its shards that it cannot vote in
 	waitsFor string        // what a node needs of others before it can vote
 	partial  bool          // of this operator, and not sent: one of its nodes did not answer
+
+	uncompared wire.ShardSet // with a majority, since a guard asked
 }
 
 // A wish goes with a question for a report.
 type wish struct {
 	fresh  bool // someone will act on the report, so none of it may be older than the question
-	guards bool // they may give up a disk, so an archive counts only if it has just been looked at
+	guards bool // they may give up a disk, so an archive counts only if it has just been looked at, and a replica if it has been compared
+
+	asked time.Time // by such a guard, for the first time. Its age is sent, so a delay only asks for more.
 }
 
 func (w *wish) Code(c *codec.Coder) {
 	c.Bool(&w.fresh)
 	c.Bool(&w.guards)
+	var age uint64
+	if w.guards {
+		age = uint64(time.Since(w.asked))
+	}
+	codec.Uint(c, &age)
+	if c.Decoding() {
+		w.asked = time.Now().Add(-time.Duration(age))
+	}
 }
 
 // answerWith answers the questions for a report. Build returns a new one, or nil.
@@ -81,6 +93,7 @@ func (r *report) Code(c *codec.Coder) {
 	r.traffic.Code(c)
 	r.storage.Code(c)
 	r.behind.Code(c)
+	r.uncompared.Code(c)
 	(*depthList)(&r.fullest).Code(c)
 	c.Text(&r.waitsFor, maxWaitText)
 }
@@ -91,11 +104,19 @@ func (r *report) add(more *report) {
 	r.VolatileCounter = r.VolatileCounter || more.VolatileCounter
 	r.ArchiveInData, r.ArchiveAiling = r.ArchiveInData || more.ArchiveInData, r.ArchiveAiling || more.ArchiveAiling
 	r.traffic.Add(&more.traffic)
+	r.uncompared = r.uncompared.Union(more.uncompared)
 	r.waitsFor = cmp.Or(r.waitsFor, more.waitsFor)
 	r.fullest = mailbox.Fullest(slices.Concat(r.fullest, more.fullest))
 	if len(r.fullest) > 0 {
 		r.Deepest, r.Estimate = r.fullest[0].Notes, r.fullest[0].Copies
 	}
+}
+
+// guarded is the health that a guard goes by. Reports are shared with other viewers, so they stay as they are.
+func (r *report) guarded() *wire.Health {
+	health := r.Health
+	health.Stance = r.Stance.With(&wire.Stance{Shaky: r.uncompared})
+	return &health
 }
 
 // A memo keeps a value for reportLife, or until the version of what it describes changes or a fresh one is wished for.
@@ -233,9 +254,12 @@ func addressesOf(depths []mailbox.Depth) (mailboxes []format.Address) {
 // nodeReport takes as few turns of the loop as it can. On a crowded machine
 // a node rests between turns, and its report must still come within siblingPatience.
 func (n *Node) nodeReport(ctx context.Context, w wish) *report {
+	age := time.Since(w.asked)
 	look := func(core *protocol.Core) *report {
 		r := n.look(core)
-		r.ArchiveAiling = w.guards && !core.GlanceAtArchive() || r.ArchiveAiling
+		if w.guards {
+			r.ArchiveAiling, r.uncompared = !core.GlanceAtArchive() || r.ArchiveAiling, core.Uncompared(age)
+		}
 		return r
 	}
 	r := cmp.Or(loop.Get(ctx, n.Loop, look), &report{Health: wire.Health{Stance: new(wire.Stance)}, storage: storage{spare: noEnd, hoursLeft: noEnd}})
@@ -298,12 +322,14 @@ func (n *Node) networkReport(ctx context.Context, w wish) ([]*report, outlook.Ne
 	own := n.operatorReport(ctx, w)
 	others := n.foreign.get(0, w, func() map[wire.NodeID]*report { return n.askOperators(ctx, w) })
 	if len(others) < len(n.Network.Operators)-1 { // as in askOperators
-		own = n.operatorReport(ctx, wish{})
+		own = n.operatorReport(ctx, wish{guards: w.guards, asked: w.asked})
 	}
 	reports := n.byOperator(own, others)
 	health := make([]*wire.Health, len(reports))
 	for i, r := range reports {
-		if r != nil {
+		if r != nil && w.guards {
+			health[i] = r.guarded()
+		} else if r != nil {
 			health[i] = &r.Health
 		}
 	}

@@ -80,6 +80,8 @@ type Operator struct {
 	WaitsFor string  `json:"waits_for,omitempty"` // why one of its nodes cannot vote by catching up alone
 	outlook.Standing
 	Storage
+
+	Comparing bool `json:"comparing,omitempty"` // with its peers, since a guard has asked
 }
 
 // Storage is what an operator's nodes hold.

@@ -43,6 +43,9 @@ type CatchUp struct {
 	unchecked  bool          // the last comparison found none for some shard
 	awaiting   bool          // a timer will look for one
 
+	rechecking bool          // some replica, for someone who asks
+	askedAt    time.Duration // by the last of those
+
 	stop        *stop         // nil until the node is told to stop
 	agreedUntil time.Duration // by the administrator, to a merge of all disks
 	siblings    siblings
@@ -66,6 +69,8 @@ type shard struct {
 	level     bool
 	alone     bool // it was compared with no majority
 	lostTouch bool // with a majority, since that comparison began
+
+	recheck, rechecked recheck // the one under way, and the last that passed
 
 	// While not current: the last page of each peer's feed, as of after it learned this replica's epoch.
 	vouched    host.Tally[*peerState]
@@ -204,7 +209,7 @@ func (u *CatchUp) ask(r *shard, node wire.NodeID) {
 		if reading.page != nil || r.Erased() || r.Mine() == 0 && u.h.Others(node.Operator) || !u.h.Reach(node) {
 			return false
 		}
-		m := &wire.AskFeed{After: u.readFrom(r, node.Operator)}
+		m := &wire.AskFeed{After: u.readFrom(r, node.Operator), Nonce: r.recheck.nonce}
 		if r.copied && !u.h.Others(node.Operator) {
 			m.Ticket = r.Ticket()
 		}
@@ -228,7 +233,7 @@ func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 		if s.Erased() {
 			return 0
 		}
-		page := &wire.Feed{After: m.After, Through: wire.FeedMark{Epoch: s.Last()}}
+		page := &wire.Feed{After: m.After, Through: wire.FeedMark{Epoch: s.Last()}, Nonce: m.Nonce}
 		if head := u.feeds.Head(s); head > m.After.Seq {
 			page.Chains = make([]wire.Summary, 0, min(head-m.After.Seq, wire.MaxFeedItems))
 		}
@@ -301,6 +306,7 @@ func (u *CatchUp) finishPage(r *shard, from host.Source, m *wire.Feed, leftOut b
 		u.ask(r, from.NodeID)
 	case r.Current():
 		u.onListed(r, from, m)
+		r.recheck.onLastPage(r, from, m)
 	case reading.skimmed == nil:
 		u.onLastPage(r, from, m)
 	}

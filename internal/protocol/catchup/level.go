@@ -140,13 +140,25 @@ func (u *CatchUp) answers(s *host.Replica, operator uint8) bool {
 
 // isLevel reports whether a replica holds all that a majority has listed, or all that can be had. Otherwise it asks for more.
 func (u *CatchUp) isLevel(r *shard) bool {
-	held, awaited := 1, false
+	held, awaited := u.holdsListed(r, &r.listed)
+	alone := held < u.h.Net.Majority()
+	if u.behind {
+		r.alone = alone
+	} else if alone && !awaited {
+		r.lostTouch = true
+	}
+	return !alone || !awaited
+}
+
+// holdsListed counts this replica and the peers of whose last pages it holds all, and asks the others for more.
+func (u *CatchUp) holdsListed(r *shard, pages *host.Tally[*peerState]) (held int, awaited bool) {
+	held = 1
 	quickest := u.h.Quickest(r.Replica)
 	for operator := range u.h.Operators() {
 		if !u.answers(r.Replica, operator) {
 			continue
 		}
-		v, listed := r.listed.Get(r.Replica, operator)
+		v, listed := pages.Get(r.Replica, operator)
 		if listed && (u.lanes.Space >= lane.Critical || u.fetchLanes(r, v)) {
 			held++
 			continue
@@ -156,13 +168,7 @@ func (u *CatchUp) isLevel(r *shard) bool {
 			u.ask(r, u.h.Home(operator, r.ID))
 		}
 	}
-	alone := held < u.h.Net.Majority()
-	if u.behind {
-		r.alone = alone
-	} else if alone && !awaited {
-		r.lostTouch = true
-	}
-	return !alone || !awaited
+	return held, awaited
 }
 
 // onListed notes the lanes on the last page of a peer's feed. Later pages would only move the goal.

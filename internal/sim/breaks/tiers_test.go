@@ -9,6 +9,12 @@ const (
 )
 
 var tiers = []breakage{
+	broken("a guard's question has nothing compared", "TestANodeThatNoticedNoCutCountsOnlyWithWhatItMissed", "no guard counts",
+		edit{"protocol/catchup/recheck.go", "shards.Add(s.ID)", ""}),
+	broken("an earlier comparison answers a guard", "TestANodeThatNoticedNoCutCountsOnlyWithWhatItMissed", "no guard counts",
+		edit{"protocol/catchup/recheck.go", " && last.began >= u.h.Now-ago", ""}),
+	broken("an earlier page answers a guard", "TestAPageFromBeforeTheQuestionVouchesForNothing", "no guard counts",
+		edit{"protocol/catchup/recheck.go", " && m.Nonce == c.nonce", ""}),
 	broken("what is pruned reads as empty", notDelivered, "wrong note delivered",
 		edit{"protocol/chain/horizon.go", "if pack.RankOf(id) >= c.Cold.Horizon {", "if true {"}),
 	broken("a fetch gives a note whose fate is unknown", freshNotes, "wrong note delivered",
