@@ -32,4 +32,8 @@ func TestARetiringNodeWarnsOfAGatewayThatIsStopped(t *testing.T) {
 	if !strings.Contains(said, "a stopped gateway") || strings.Contains(said, "safe to switch off") {
 		t.Errorf("it says %q", said)
 	}
+	said = n.run("node", "retire", "--json", "--config", n.nodeConfig(0, 1)).exits(0).stdout
+	if !strings.Contains(said, `"may_serve_stopped_gateways":true`) {
+		t.Errorf("with --json it says %q", said)
+	}
 }

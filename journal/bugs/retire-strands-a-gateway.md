@@ -6,6 +6,7 @@
 
 **Fix.** A node that has a gateway's link is not called safe, and the command says what to change first. A gateway still learns of no other node by itself.
 Nothing can tell what a stopped gateway dials, so the command also warns whenever the node's network file lists a gateway of its operator.
+At first `--json` lacked that warning, as another model found. The text and the field `may_serve_stopped_gateways` now come from one value.
 
 **Test.** `TestANodeThatServesAGatewayIsNotCalledSafeToSwitchOff` and `TestARetiringNodeWarnsOfAGatewayThatIsStopped`.
 

@@ -65,8 +65,9 @@ again to keep watching. It declines unless another of the operator's seeds runs 
 func (n *managedNode) emitRetired(cmd *cobra.Command, holding admin.Holding) error {
 	answer := struct {
 		admin.Holding
-		Web string `json:"serves_browsers_at,omitempty"`
-	}{holding, n.config.Web}
+		Web             string `json:"serves_browsers_at,omitempty"`
+		StoppedGateways bool   `json:"may_serve_stopped_gateways,omitempty"`
+	}{holding, n.config.Web, len(n.config.Network.Gateways[n.config.Key.Address()]) > 0}
 	var duties []string
 	if answer.Web != "" {
 		duties = append(duties, "serves browsers at "+answer.Web+". Keep it running until a web address of yours in the\n"+
@@ -74,7 +75,7 @@ func (n *managedNode) emitRetired(cmd *cobra.Command, holding admin.Holding) err
 	}
 	if holding.Gateways {
 		duties = append(duties, "serves a gateway. Keep it running until each gateway has been started with a node\n"+thatStays)
-	} else if len(n.config.Network.Gateways[n.config.Key.Address()]) > 0 {
+	} else if answer.StoppedGateways {
 		duties = append(duties, "may be the only one that a stopped gateway dials. See that each gateway has a node\n"+thatStays)
 	}
 	if len(duties) == 0 {
