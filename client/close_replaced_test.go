@@ -91,3 +91,18 @@ func TestADeskThatHasHandedOverAnswersForThePaymentsThatItLeavesWaiting(t *testi
 	a.pay(a.desks[0], usd(a.desks[1], 7))
 	a.closes("2000 = 2000 + 0", client.CloseOptions{}, a.desks...)
 }
+
+func TestKnownARemovalStaysInDoubtOnceASignersKeyIsReplaced(t *testing.T) {
+	a := newAudited(t, 3)
+	leaver, recovery := a.desks[2], a.protect(a.desks[1])
+	p, approvals := a.removalOf(leaver)
+	try.Value(a.client.TakeLeave(t.Context(), leaver, p))
+	present := try.Value(a.client.Recover(t.Context(), recovery))
+	if _, err := a.client.Amend(t.Context(), leaver, p, approvals); !errors.Is(err, client.ErrInDoubt) {
+		t.Fatalf("the repeat ends with %v", err)
+	}
+	approvals[1] = p.Sign(a.Network, present)
+	if account := try.Value(a.client.Amend(t.Context(), leaver, p, approvals)); !account.HasLeft(leaver.Address()) {
+		t.Error("a new signature does not end it")
+	}
+}

@@ -231,6 +231,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [failed-fsync-at-start](bugs/failed-fsync-at-start.md): An fsync that failed while a node started was forgotten
 - [failed-hand-over-waives-the-limits](bugs/failed-hand-over-waives-the-limits.md): A failed hand-over left a writer without limits
 - [failed-question-hides-a-recovery](bugs/failed-question-hides-a-recovery.md): A failed question hid a recovery
+- [failing-packs-are-stored-twice](bugs/failing-packs-are-stored-twice.md): Packs that fail for over two minutes are stored twice
 - [fast-clock-drops-rows-from-statements](bugs/fast-clock-drops-rows-from-statements.md): One moment of a fast clock dropped a day's rows from statements
 - [fast-clock-stops-daily-limits](bugs/fast-clock-stops-daily-limits.md): One payment under a fast clock stopped a daily limit from resetting
 - [fast-clock-stretches-the-claim-period](bugs/fast-clock-stretches-the-claim-period.md): One moment of a fast clock put a recall off by as much
@@ -423,6 +424,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [replaced-key-speaks-to-strangers](bugs/replaced-key-speaks-to-strangers.md): Strangers showed a replaced key's note as the desk's
 - [replaced-key-still-reads](bugs/replaced-key-still-reads.md): A replaced desk key still read roots, signed changes and deposited
 - [replaced-node-wakes-up](bugs/replaced-node-wakes-up.md): A hung node that woke after it was replaced spoiled its replacement
+- [replaced-signer-leaves-a-change-in-doubt](bugs/replaced-signer-leaves-a-change-in-doubt.md): A change of members stays in doubt once a signer's key is replaced
 - [restarted-node-throws-out-its-successor](bugs/restarted-node-throws-out-its-successor.md): A replaced node that was restarted threw its successor out
 - [restore-over-the-data-folder](bugs/restore-over-the-data-folder.md): A backup copied over the data folder hid a note
 - [restored-counter-outvotes-a-running-holder](bugs/restored-counter-outvotes-a-running-holder.md): A machine restored with its counter outvoted a running operator that had the write
@@ -522,6 +524,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [two-hung-nodes-time-writes-out](bugs/two-hung-nodes-time-writes-out.md): Two hung nodes of fifteen made writes time out
 - [two-wiped-successors-wait-for-each-other](bugs/two-wiped-successors-wait-for-each-other.md): Two operators that replaced their first node, and lose their disks, wait for each other
 - [typescript-guesses-a-fate](bugs/typescript-guesses-a-fate.md): TypeScript's `fate` guessed
+- [uncopied-archive-passes-while-the-old-place-is-down](bugs/uncopied-archive-passes-while-the-old-place-is-down.md): A node starts on an archive that was not copied, if the old place does not answer
 - [unhandled-direct-notes-stall-a-takeover](bugs/unhandled-direct-notes-stall-a-takeover.md): A takeover made a round trip for each transition with an unhandled direct note
 - [unjoined-desk-spoils-every-total](bugs/unjoined-desk-spoils-every-total.md): A desk that never joined kept every total "not final"
 - [unreadable-block-loops-a-node](bugs/unreadable-block-loops-a-node.md): One unreadable block made a node exit again and again

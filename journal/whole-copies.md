@@ -10,3 +10,5 @@ Since [skipping](skipping.md), a voter may lack its past. `node ready` looked at
 | One rule over the health report that nodes already send. | Chosen. No message changes, so a token's holder can apply it too, in `checkup` and `status`. |
 
 The rule errs towards no: one node that owes or has not checked its archive makes its whole operator count as a lost disk. A sibling whose report is late counts as down.
+
+A node cannot always know that it has missed something. So the tools that guard a disk also [have each replica compared](bugs/cut-off-operator-counts-as-whole.md#cuts-that-nobody-notices) after they ask.

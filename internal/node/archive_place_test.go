@@ -79,3 +79,16 @@ func TestAnArchiveThatWasNotCopiedIsABadSetting(t *testing.T) {
 	expect(false, second, "a lost archive")
 	expect(false, third, "a lost archive's successor")
 }
+
+func TestKnownAnUncopiedArchivePassesWhileItsOldPlaceIsDown(t *testing.T) {
+	c := &oldChain{rig: newRig(t, oneEach, alone, shortWindow), key: format.GenerateKey()}
+	c.grow(2)
+	m := c.first(0)
+	c.await("the node archives", func() bool { return m.view().Operators[0].ArchiveBytes > 0 })
+	m.Stop()
+	usual := filepath.Join(m.Data, node.ArchiveFolder)
+	c.ok(os.Rename(usual, usual+".away"))
+	c.ok(os.WriteFile(usual, nil, 0o600)) // so that every listing fails
+	_, err := node.Config{Network: m.Network, Key: m.Key, Data: m.Data, Runtime: t.TempDir(), Archive: t.TempDir()}.Check()
+	c.ok(err)
+}

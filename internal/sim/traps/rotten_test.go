@@ -1,6 +1,7 @@
 package traps
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -66,4 +67,21 @@ func TestPacksThatFailedEverywhereAreTakenBackOnceTheyRead(t *testing.T) {
 	p.Run(6 * ages)
 	p.untilOwing(false, n...)
 	each(p.remembers, n...)
+}
+
+func TestKnownPacksThatFailForLongAreStoredTwice(t *testing.T) {
+	p, n := withPast(t, sim.Config{})
+	before := n[0].Archive.Files.Packs()
+	n[0].Archive.Rotten = map[string]bool{}
+	for _, name := range before {
+		n[0].Archive.Rotten[name] = true
+	}
+	p.Until("it notices", func() bool { return !whole(n[0]) })
+	p.Until("it is whole", func() bool { return whole(n[0]) })
+	n[0].Archive.Rotten = nil
+	p.Run(ages)
+	files := n[0].Archive.Files
+	p.want(!slices.ContainsFunc(before, func(name string) bool { return files[name] == nil }), "no pack is deleted")
+	p.want(slices.ContainsFunc(files.Packs(), func(name string) bool { return !slices.Contains(before, name) }), "their history is in new ones too")
+	p.remembers(n[0])
 }
