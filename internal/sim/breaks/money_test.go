@@ -93,7 +93,7 @@ var tellerRules = []breakage{
 	atALimit("a teller's slow clock shortens the period", "TestNoWrongClockOfATellersShortensThePeriod", "want", "claims.go", "clocks{d.facts.Now, d.noteTime}", "clocks{d.facts.Now}"),
 	atALimit("a teller's fast clock shortens the period", "TestNoWrongClockOfATellersShortensThePeriod", "want", "claims.go", "min(d.facts.Now, d.noteTime)", "d.facts.Now"),
 	inEconomy("a wallet from before tellers is recalled from", "wrongly recalled", "claims.go", "d.isFromBeforeTellers(r, credit), ", ""),
-	atALimit("any member recalls a payment", "TestOnlyItsPayerRecallsACredit", "want read", "recall.go", "asker != nil && *asker != by", "false"),
+	inEconomy("any member recalls a payment", "wrongly recalled", "recall.go", "asker != nil && *asker != by", "false"),
 	inEconomy("any wallet recalls a payment", "recalled by another", "recall.go", "if r.Payer != note.From {", "if false {"),
 	inEconomy("a desk that has left cannot recall", "false verdict", "book.go", "is && d.isLeavers(note, r)", "is && false"),
 	inEconomy("a desk that has left recalls at once", "wrongly recalled", "book.go", "d.undoCredit(note, r, &note.From)", "d.undoCredit(note, r, nil)"),

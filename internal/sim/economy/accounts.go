@@ -212,9 +212,10 @@ func (j judge) question(q *slip.Question) {
 
 // hasClaimed reports a wallet that is in use, or may have been under the earlier release.
 func (a *account) hasClaimed(c *credit) bool {
-	passedOn := c.by.address != c.Payer && !c.by.isTeller()
-	return a.holder.usedAsWallet() || a.holder.treasury == nil && (passedOn || len(a.swept) > 0)
+	return a.holder.usedAsWallet() || a.holder.treasury == nil && (c.wasPassedOn() || len(a.swept) > 0)
 }
+
+func (c *credit) wasPassedOn() bool { return c.by.address != c.Payer && !c.by.isTeller() }
 
 func (j judge) isDue(c *credit) bool {
 	return c != nil && min(j.facts.Now, slip.At(j.arrival.id.Time())) >= c.at+slip.Time(claimPeriod.Milliseconds())
@@ -330,10 +331,12 @@ func (j judge) recall(r *slip.Recall) {
 	a := j.account(j.p, r.Payee)
 	c := a.credits[*r]
 	if r.Payer == r.Payee && from == a.holder && j.arrival.stamp != nil && from.treasury != nil && !j.isColleague(from) && a.open {
+		j.takesNothingBack()
 		j.takeAll(a)
 		return
 	}
 	if *r == (slip.Recall{Payer: from.address, Payee: from.address}) && j.arrival.stamp != nil && j.isColleague(from) {
+		j.takesNothingBack()
 		j.paidToOwner(a)
 		return
 	}
@@ -357,7 +360,7 @@ func (j judge) recall(r *slip.Recall) {
 	}
 	turnedDown := from == a.holder && j.arrival.stamp != nil || j.arrival.note.Stamp.IsBounce()
 	claimed := c != nil && a.hasClaimed(c)
-	if !turnedDown && c != nil && c.Payer != c.by.address && asker.keeps(c.Payer) && j.isColleague(asker) { // a wallet's home asks in place of the desk that passed it on
+	if !turnedDown && c != nil && c.wasPassedOn() && asker.keeps(c.Payer) && j.isColleague(asker) { // a wallet's home asks in place of the desk that passed it on
 		passedOnBy := c.by
 		defer func() { c.by = passedOnBy }()
 		c.by = asker
@@ -382,8 +385,29 @@ func (j judge) recall(r *slip.Recall) {
 	}
 	c.undone = true
 	j.move(a, slip.TakenBack, c.Asset, -int64(c.Amount))
+	j.checkOthersCredits(a, c.Asset)
 	if c.by == j.p && !j.e.byAddress[c.Payer].isTeller() {
 		j.refund(c.Payment)
+	}
+}
+
+// takesNothingBack is for a note that names no credit which could be undone.
+func (j judge) takesNothingBack() {
+	if j.verdict.Outcome == money.SentBack {
+		fail("wrongly recalled", "%v undoes a credit for %v", j.p, j.arrival.letter)
+	}
+}
+
+// checkOthersCredits fails if a credit went back with another payer's money.
+func (j judge) checkOthersCredits(a *account, asset string) {
+	var others int64
+	for _, c := range a.credits {
+		if !c.undone && c.Asset == asset {
+			others += int64(c.Amount)
+		}
+	}
+	if left := a.balances()[asset]; left < others {
+		fail("wrongly recalled", "%v is left with %d %s at %v, where others paid in %d", a.holder, left, asset, j.p, others)
 	}
 }
 

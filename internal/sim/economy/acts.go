@@ -197,6 +197,25 @@ func (e *economy) askAfterRecalls() {
 	e.quiesce()
 }
 
+// recallOthersPayments has a desk ask for each credit that is not its own, once its payer could have it. Few do by chance.
+func (e *economy) recallOthersPayments() {
+	e.now += claimPeriod + 2*time.Minute // more than any clock was ahead
+	for _, p := range e.payments {
+		name, home := slip.Recall{Payer: p.payer.address, Payee: p.payee.address, Ref: p.ref}, e.homeOf(p.treasury, p.payee.address)
+		a := e.oracle.account(home, name.Payee)
+		c := a.credits[name]
+		if c == nil || c.undone || a.open || a.hasClaimed(c) {
+			continue
+		}
+		desks := slices.DeleteFunc(e.staying(p.treasury), func(desk *party) bool { return desk == c.by || desk == p.payee })
+		if len(desks) > 0 {
+			e.counts["a desk asks for another's due credit"]++
+			e.commit(desks[0], &transition{outputs: []*letter{{from: desks[0], to: home, slip: &name, forged: true}}})
+		}
+	}
+	e.quiesce()
+}
+
 // recall has a payer take a payment back, or ask what that would come to.
 func (e *economy) recall() {
 	if len(e.payments) == 0 {

@@ -17,7 +17,7 @@ import (
 const cashOutRounds = 5
 
 func (e *economy) cashOut() {
-	e.OnBook, e.limited.Limits = nil, nil
+	e.limited.Limits = nil
 	for _, t := range []*treasury{e.home, e.abroad} {
 		for round := 0; len(e.unreturned(t)) > 0; round++ {
 			if round == cashOutRounds {

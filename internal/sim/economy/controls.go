@@ -53,6 +53,30 @@ func (e *economy) control() {
 	e.post(&letter{from: e.agent, to: home, slip: c})
 }
 
+// spendAcrossMidnight has the first desk use up a new day's limit, and try again with a clock that is still in the day before.
+// Few runs do either by chance.
+func (e *economy) spendAcrossMidnight() {
+	desk, limit := e.home.members[0], deskLimits[0]
+	if desk.closed {
+		return
+	}
+	e.post(&letter{from: e.bank, to: desk, plain: &seal.Content{From: e.bank.address, Asset: limit.Asset, Amount: 2 * limit.Day}})
+	e.quiesce()
+	now := time.UnixMilli(int64(e.timeAt(desk)))
+	e.now += now.Truncate(24 * time.Hour).Add(24*time.Hour + time.Second).Sub(now)
+	pay := func() money.Verdict {
+		batch := []money.Payment{{To: e.bank.address, Ref: e.newRef(desk), Asset: limit.Asset, Amount: limit.Payment}}
+		return e.write(desk, step{batch: batch}, func(d *money.Draft) money.Verdict { return d.Pay(batch...) })
+	}
+	for range limit.Day/limit.Payment + 1 {
+		e.counts["a desk's new day: "+pay().Reason.String()]++
+	}
+	desk.clock = -time.Minute
+	e.counts["a desk's slow clock: "+pay().Reason.String()]++
+	desk.clock = 0
+	e.quiesce()
+}
+
 func (j judge) control(c *slip.Control) {
 	a := &j.account(j.p, c.Wallet).allowance
 	switch {

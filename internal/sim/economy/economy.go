@@ -167,6 +167,11 @@ func Run(config Config) (counts map[string]int, err error) {
 	e.checkSales()
 	e.tendClose() // which ends any close that waits
 	e.tendClose()
+	e.OnBook = nil
+	e.recallOthersPayments()
+	if config.Retail {
+		e.spendAcrossMidnight()
+	}
 	e.cashOut()
 	e.askAfterRecalls()
 	e.tendClose()

@@ -41,7 +41,7 @@ var reached = []string{
 	"sweep credited", "earlier note paid", "earlier note read: " + slip.AtHome.String(), "earlier note sent back: " + slip.NotOwed.String(),
 	"books closed", "books proved", "advice omitted", "archive searched", "twins race", "a bank's debt is written off",
 	"a foreign desk's sweep is suspended", "a desk that has left recalls", "a sign of use stops a recall", "recall suspended: " + slip.PayeeIsDesk.String(),
-	"return suspended: " + slip.RemovedKey.String(),
+	"return suspended: " + slip.RemovedKey.String(), "a desk asks for another's due credit",
 	"question answered: " + slip.TooSoon.String(), "question answered: " + slip.Unclaimed.String(), "question answered: " + slip.Claimed.String(),
 	"question answered: " + slip.Recalled.String(), "question answered: " + slip.NoSuchCredit.String(),
 }
@@ -64,6 +64,7 @@ func TestTheModelBreaksNoRule(t *testing.T) {
 func TestRetailBreaksNoRule(t *testing.T) {
 	report(t, runModel(t, max(*seeds/3, 1), func(c *Config) { c.Retail = true }), []string{
 		"transfer sent back: " + slip.AlreadyPaid.String(), "refund paid: ", "refund waits: ", "books closed",
+		"a desk's new day: " + slip.OverDailyLimit.String(), "a desk's slow clock: " + slip.OverDailyLimit.String(),
 		"refund refused: " + slip.OverRefund.String(), "refund refused: " + slip.NoSuchSale.String(),
 		"order refused: " + slip.Frozen.String(), "order refused: " + slip.OverPaymentLimit.String(), "order refused: " + slip.OverDailyLimit.String(),
 		"order refused: " + slip.BarredAsset.String(), "control read: " + slip.ControlsChanged.String(), "control read: " + slip.Misrouted.String(),

@@ -152,6 +152,8 @@ func (j judge) booked() {
 		} else if advice, is := s.(*slip.Advice); is && a.from == j.p && a.note.Stamp.IsBounce() {
 			if advice.Event == slip.Credited && !advice.Open {
 				j.recall(&slip.Recall{Payer: advice.Party, Payee: a.to.address, Ref: advice.Ref})
+			} else {
+				j.takesNothingBack()
 			}
 			j.metDesk(j.account(j.p, a.to.address))
 		}
@@ -210,7 +212,7 @@ func (j judge) cameBack(r *slip.Return, sender *party) {
 		fail("forgery credited", "%v says whose payout it returns to %v", sender, j.p)
 	}
 	removed := !j.isColleague(sender) && !j.arrival.note.Stamp.IsBounce() && j.facts.Account.IsFormerBank(r.Payee)
-	switch settled := j.settlements[r.Ref] == payer && payer != nil && r.By == r.Payer && j.p.treasury != nil; {
+	switch settled := j.settlements[r.Ref] == payer && payer != nil && (payer == j.p || r.By == r.Payer) && j.p.treasury != nil; {
 	case j.verdict.Outcome == money.Credited && removed:
 		fail("forgery credited", "%v takes the word of %v, which is a bank no more", j.p, sender)
 	case j.verdict.Outcome == money.Credited && settled:
@@ -249,7 +251,12 @@ func (j judge) plain(c *seal.Content) {
 	if c.Route.For != nil {
 		returned.Payer = c.Route.For.Partition
 	}
+	removed := c.Route.Returns != nil && !a.note.Stamp.IsBounce() && j.facts.Account.IsFormerBank(returned.Payee)
 	switch {
+	case j.verdict.Reason == slip.RemovedKey && !removed:
+		fail("needless suspense", "%v calls %v removed", j.p, a.from)
+	case credited && removed:
+		fail("forgery credited", "%v takes the word of %v, which is a bank no more", j.p, a.from)
 	case (j.verdict.Reason == slip.PayerUnproved || j.verdict.Reason == slip.RemovedKey) && c.Route.Payout:
 		j.payouts[pot{j.p.treasury, c.Asset}] -= int64(c.Amount)
 	case !credited:
