@@ -1,21 +1,18 @@
 package breaks
 
-// unheeded takes out the digests on envelopes, which spread revocations too, and so would hide a break of the other ways.
-var unheeded = edit{"protocol/access/exchange.go", "if e.Session == 0 {", "if true {"}
-
 var revocations = []breakage{
 	broken("a node serves on the word of two", "TestANodeThatMissedARevocationLearnsItFromAnyMajority", "serves a revoked token",
 		edit{"protocol/access/poll.go", "Len() >= a.h.Net.Majority()", "Len() >= a.h.Net.Majority()-1"}),
 	broken("a disk that may be old vouches for revocations", "TestADiskThatMayBeOldSpeaksForNobody", "serves a revoked token",
 		edit{"protocol/access/exchange.go", "if s.Current() {", "if s.Mine() != 0 {"}),
-	broken("a replica catches up without revocations", "TestAReplicaVotesOnlyWithItsPeersRevocations", "serves a revoked token",
-		edit{"protocol/peers.go", "if !m.Last || from.Shard.Current() ||", "if true ||"}, unheeded),
+	broken("a replica catches up without revocations", "TestAReplicaThatGetsNoRevocationsDoesNotVote", "serves a revoked token",
+		edit{"protocol/peers.go", "if !m.Last || from.Shard.Current() ||", "if true ||"}),
 	broken("an old life confirms a revocation", "TestAnOutrankedReplicaConfirmsNoRevocation", "two voters make no revocation safe",
 		edit{"protocol/access/poll.go", " && life.voted >= life.newest", ""}),
 	broken("a revocation is confirmed before its fsync", "TestAHungDiskHoldsUpNoRevocationAndConfirmsNone", "only what is durable",
 		edit{"protocol/access/exchange.go", "a.h.SendNode(from,", "a.h.SendUnsynced(from,"}),
 	broken("a shard's holders tell each other nothing", "TestANodeThatIsNobodysContactHearsFromItsPartners", "a node that can save notes",
-		edit{"protocol/access/spread.go", "s.Current() && a.h.Others(operator)", "false"}, unheeded),
+		edit{"protocol/access/spread.go", "s.Current() && a.h.Others(operator)", "false"}),
 	broken("an answer counts before its sender's revocations", "TestANodeThatWasCutOffAdmitsNoWriteOfARevokedToken", "the revoked token's write is declined",
 		edit{"protocol/host/majority.go", " && !p.knowsMore", ""}),
 	broken("a write that has waited outlives its token", "TestANodeThatWasCutOffAdmitsNoWriteOfARevokedToken", "the revoked token's write is declined",

@@ -112,6 +112,30 @@ func TestAReplicaVotesOnlyWithItsPeersRevocations(t *testing.T) {
 	s.Until("it serves", s.learn(n[3], token))
 }
 
+// The digests on envelopes would bring it the revocation by chance, so the answers are held.
+func TestAReplicaThatGetsNoRevocationsDoesNotVote(t *testing.T) {
+	s, n := five(t)
+	token := s.revokeOnThree()
+	n[0].Wipe()
+	lists := s.Hold(sim.From(n[1], n[2]), isNotice(wire.TopicRevoked))
+	each(start, n[0], n[3], n[4])
+	s.Run(ages)
+	each(crash, n[1], n[2])
+	serves := s.learn(n[3], token)
+	s.neverServes(serves)
+	lists.Stop()
+	each(start, n[1], n[2])
+	s.untilVoting(n[0])
+	s.Until("it serves", serves)
+}
+
+func isNotice(topic uint8) sim.Match {
+	return func(p sim.Packet) bool {
+		notice, is := p.Body.(*wire.Notice)
+		return is && notice.Topic == topic
+	}
+}
+
 func TestAShardMovesWithItsSourcesRevocations(t *testing.T) {
 	s, n := fiveWith(t, sim.Config{Nodes: 2})
 	token, target := s.revokeOnThree(), s.Node(2, 1)
@@ -172,6 +196,7 @@ func TestANodeThatIsNobodysContactHearsFromItsPartners(t *testing.T) {
 	for _, node := range s.All() {
 		node.Steer(func(core *protocol.Core) { core.Access().SetNeighbours(core.Access().WithPartners(nil)) })
 	}
+	s.Hold(sim.From(apart), isNotice(wire.TopicAskRevoked)) // or a digest on an envelope would make it ask
 	r := s.revoke(s.N[0])
 	s.Run(ages)
 	s.want(r.spread.Safe && apart.Core.Access().Has(r.name), "a node that can save notes bars the token")
