@@ -53,6 +53,8 @@ var skips = []breakage{
 		edit{"protocol/chain/cold.go", "block != nil && block.First() == from", "false"}),
 	broken("what a skip leaves behind is dropped while history is owed", "TestWhatASkipLeavesBehindStaysUntilItIsArchived", "it keeps what it had",
 		edit{"protocol/chain/skip.go", " || c.Forest(c.name).Owed(0) != nil", ""}),
+	broken("a late page goes on joining blocks", "TestAPageJoinsNoBlocksOnceTheArchiveHasMadeItLate", "a late page has one block",
+		edit{"protocol/read/history.go", "late.Store(true)", ""}),
 	broken("an heir takes over while it owes", "TestASourceServesUntilItsHeirOwesNothing", "does not vote",
 		edit{"protocol/catchup/recover.go", "u.h.Owes(r.ID)", "false"}),
 	broken("an heir does not list the packs that it shares", "TestAShardMovesWithinOneArchiveWithNoCopy", "it lists the packs",

@@ -3,6 +3,7 @@ package traps
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim"
@@ -32,4 +33,25 @@ func TestAQuietChainsPastTakesFewRoundTrips(t *testing.T) {
 	p.want(alone <= old/20, "the chain is in many blocks")
 	p.want(pages <= 7, "a reader that goes on gets many blocks in a page")
 	p.want(p.pageEnd(n[0], 1) == alone, "one that looks up a transition gets one block")
+}
+
+func TestAPageJoinsNoBlocksOnceTheArchiveHasMadeItLate(t *testing.T) {
+	const old, delay, late = 40, 1900 * time.Millisecond, wire.DoubtAfter / 5
+	p, n := withPast(t, sim.Config{})
+	p.grow(p.owner, old)
+	p.untilCold(p.owner, old)
+	from := p.pageEnd(n[0], 1) + 1
+	joined, alone := p.pageEnd(n[0], from), p.pageEnd(n[0], from)
+	p.want(joined > alone, "a quick archive gives a reader that goes on several blocks")
+	for range 200 {
+		slowArchives(0, n[0])
+		p.pageEnd(n[0], 1)
+		slowArchives(delay, n[0])
+		began := p.Now
+		if end := p.pageEnd(n[0], from); p.Now-began > delay/2+late { // at most half of the delay comes after the read
+			p.want(end == alone, "a late page has one block")
+			return
+		}
+	}
+	t.Fatal("no page was late")
 }
