@@ -1,0 +1,61 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
+)
+
+// Each of these passes while its bug of docs/known-issues.md is there.
+
+func TestKnownALaterAuditorFaultsSoundBooksOnceTheHeirIsRecovered(t *testing.T) {
+	a := newAudited(t, 3)
+	a.pay(a.desks[2], usd(client.GenerateKey(), 40))
+	a.succeed(a.desks[2], a.desks[1])
+	a.desks[1] = try.Value(a.client.Recover(t.Context(), recoveryOf(a.desks[1])))
+	a.auditor = client.GenerateKey()
+	a.amend(func(r *client.Roster) { r.Auditors = []client.Address{a.auditor.Address()} }, a.desks...)
+	a.eventually("the close", func() bool {
+		a.answer(a.desks...)
+		a.try(client.CloseOptions{})
+		return a.report != nil
+	})
+	if got := a.describe(try.Value(a.report.Verify(a.Network))); !strings.HasPrefix(got, "reopened") {
+		t.Errorf("the close comes to %q, so the known issue may be gone", got)
+	}
+}
+
+func TestKnownAnotherKeysDrawnIDIsInDoubt(t *testing.T) {
+	tr := newTreasury(newWorld(t), 1)
+	payer, other, p := tr.paidWallet(100), tr.paidWallet(100), usd(tr.desks[0], 10)
+	id := try.Value(tr.device(payer).ChooseID(t.Context(), p))
+	if _, err := tr.device(other).Pay(t.Context(), id, p); !errors.Is(err, client.ErrKeyReused) && !errors.Is(err, client.ErrInvalid) {
+		t.Fatalf("another key's payment gets %v", err)
+	}
+	expect(t, try.Value(tr.client.Find(t.Context(), other, id)).Result, client.InDoubt)
+}
+
+func TestKnownAReplacedKeyDepositsAtAKeyThatCreditsAnyone(t *testing.T) {
+	tr, partner := newTreasury(newWorld(t), 1), client.GenerateKey()
+	replaced := tr.desks[0]
+	try.Value(tr.client.Recover(t.Context(), tr.protect(replaced)))
+	tr.sendFrom(replaced, usd(partner, 20))
+	if note := tr.receiveWith(partner, client.WriterOptions{Credit: &client.Policy{Anyone: true}}, 1)[0]; note.From != replaced.Address() {
+		t.Errorf("the note is %+v", note)
+	}
+	tr.expectBalance(partner, 20)
+}
+
+func TestKnownAnAuditorLearnsABalanceThatOnlyOneDeskHas(t *testing.T) {
+	a := newAudited(t, 2)
+	a.sendFrom(a.bank, client.Payment{To: a.desks[0].Address(), Asset: "EUR", Amount: 77})
+	a.receive(a.desks[0], 1)
+	a.closes("2000 = 2000 + 0", client.CloseOptions{}, a.desks...)
+	if total := try.Value(a.report.Verify(a.Network)).Totals[0]; fmt.Sprint(total.Held, " ", total.Asset) != "77 EUR" {
+		t.Errorf("the auditor sees %v %s, so the known issue may be gone", total.Held, total.Asset)
+	}
+}

@@ -1,0 +1,111 @@
+package money
+
+import (
+	"testing"
+
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/testnet/try"
+)
+
+// Each of these passes while its bug of docs/known-issues.md is there.
+
+func TestKnownAPassedOnPaymentToALostKeyCannotBeRecalled(t *testing.T) {
+	c := newChain(teller)
+	c.setUsed(alice, false)
+	c.Answers[Need{Question: Heirs, Desk: alice}] = Answer{}
+	c.book(t, Credited, from(desk, &slip.Transfer{Payment: slip.Payment{Payer: bob, Payee: alice, Asset: "USD", Amount: 5}}))
+	c.Now = 365 * day
+	denial := only[*slip.Denial](t, c.book(t, Read, dated(c.Now, from(desk, &slip.Recall{Payer: bob, Payee: alice}))))
+	if denial.Reason != slip.Claimed {
+		t.Errorf("the reason is %q", denial.Reason)
+	}
+}
+
+func TestKnownARefundOfTheFifthReleaseStillCountsOnceItIsBack(t *testing.T) {
+	c := newChain(shop)
+	c.book(t, Credited, paymentOfRequest(c.SignerKey))
+	refund := func(ref int, want Outcome) []Output {
+		return c.do(t, want, func(d *Draft) Verdict {
+			return d.Pay(Payment{To: alice, Ref: refAt(ref), Asset: "USD", Amount: 80, Refunds: "order"})
+		})
+	}
+	made := only[*slip.Transfer](t, refund(1, Paid))
+	record, _ := refundKeys(made.Ref)
+	delete(c.records, record) // which that release did not write
+	c.book(t, Credited, returnOf(made, shop, teller))
+	refund(2, Refused)
+}
+
+func TestKnownTheHeirOfTheFifthReleaseKeepsWhatWasPaidOutOfSuspense(t *testing.T) {
+	leaver, heir, key := newChain(desk), newChain(shop), SuspenseKey(slip.WalletOf(bank), "USD")
+	leaver.do(t, Suspended, func(d *Draft) Verdict { return d.suspend(slip.WalletOf(bank), "USD", amount{Lo: 400}, slip.None) })
+	paid := only[*slip.Transfer](t, leaver.do(t, Paid, func(d *Draft) Verdict { return d.Settle(key, Settlement{To: alice, Ref: refAt(1), Amount: 400}) }))
+	heir.Answers[Need{Question: EstateIn, Desk: desk}] = Answer{} // with no copy of that payment's record
+	heir.book(t, Credited, returnOf(paid, desk, teller))
+	if got := heir.balances.Of("USD"); !got.Equals64(400) {
+		t.Errorf("the heir has %v", got)
+	}
+}
+
+func TestKnownAPaymentOnItsWayToAnUpgradedTellerHasArrived(t *testing.T) {
+	c := newChain(teller)
+	c.book(t, Credited, wages(bob, "USD", 5))
+	c.Now = 100
+	c.endTransition(t, 2) // its first under this release
+	q := &slip.Question{Recall: slip.Recall{Payer: alice, Payee: bob, Ref: refAt(90)}, Asked: refAt(90)}
+	if got := only[*slip.Denial](t, c.book(t, Read, &Note{From: alice, Slip: q})).Reason; got != slip.Claimed {
+		t.Errorf("a payment that the teller has yet to see gets %q", got)
+	}
+}
+
+func TestKnownAFastClocksPaymentsCountOnTheDayThatItIsSetRight(t *testing.T) {
+	c := newChain(desk)
+	try.OK(t, c.balances.Credit("USD", 1000))
+	c.Limits = []slip.Limit{{Asset: "USD", Payment: 100, Day: 100}}
+	pay := func(d *Draft) Verdict { return d.Pay(Payment{To: shop, Asset: "USD", Amount: 60}) }
+	c.Now = 130 * day // on day 100
+	c.do(t, Paid, pay)
+	c.Now = 101 * day
+	c.do(t, Refused, pay)
+}
+
+func TestKnownAClockThatWasALittleAheadDelaysARecall(t *testing.T) {
+	const paid, ahead = 100 * day, 10 * day
+	c := newChain(teller)
+	c.setUsed(alice, false)
+	c.Now = paid + ahead
+	c.book(t, Credited, dated(paid, wages(alice, "USD", 5)))
+	c.Now = paid + ahead + 7*day - 1
+	c.book(t, Read, dated(c.Now, recallOfWages()))
+	c.Now++
+	c.book(t, SentBack, dated(c.Now, recallOfWages()))
+}
+
+func TestKnownTwoClocksThatAreFarWrongAllowARecallAtOnce(t *testing.T) {
+	const paid = 100 * day
+	c := newChain(teller)
+	c.setUsed(alice, false)
+	c.Now = paid + 8*day
+	c.book(t, Credited, dated(paid-8*day, wages(alice, "USD", 5)))
+	c.Now = paid
+	c.book(t, SentBack, dated(paid, recallOfWages()))
+}
+
+func TestKnownAReturnToAnAccountWithTooManyAssetsGoesToSuspense(t *testing.T) {
+	c := fullAccount(t)
+	paid := only[*slip.Transfer](t, c.book(t, Paid, purchase(alice, 1, shop, assetAt(0), 1)))
+	c.book(t, Credited, wages(alice, "EUR", 5)) // in the place that she has freed
+	c.book(t, Suspended, returnOf(paid, teller, shop))
+}
+
+func TestKnownOneCentOpensAnyNumberOfAccounts(t *testing.T) {
+	c := newChain(teller)
+	c.Strangers = 0
+	c.book(t, Credited, wages(addressOf(10), "USD", 1))
+	for i := byte(10); i < 250; i++ {
+		c.book(t, Paid, purchase(addressOf(i), 1, addressOf(i+1), "USD", 1))
+	}
+	if c.records[AccountKey(slip.WalletOf(addressOf(10)))] == nil {
+		t.Error("the first account, which is empty, is gone")
+	}
+}
