@@ -359,7 +359,7 @@ func (j judge) recall(r *slip.Recall) {
 		asker = j.p
 	}
 	turnedDown := from == a.holder && j.arrival.stamp != nil || j.arrival.note.Stamp.IsBounce()
-	claimed := c != nil && a.hasClaimed(c)
+	claimed := c != nil && (a.givenUp || a.hasClaimed(c))
 	if !turnedDown && c != nil && c.wasPassedOn() && asker.keeps(c.Payer) && j.isColleague(asker) { // a wallet's home asks in place of the desk that passed it on
 		passedOnBy := c.by
 		defer func() { c.by = passedOnBy }()
