@@ -6,6 +6,6 @@
 
 **Fix.** The runbook's recovery now does. No node can: the two disks that are left are the same as if nothing had been revoked.
 
-**Test.** None in the repository, since only the manual changed.
+**Test.** `TestKnownARecoveryForgetsARevocation` shows the loss, which only the manual mends.
 
 **Cost.** None.

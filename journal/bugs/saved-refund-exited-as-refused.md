@@ -8,4 +8,4 @@
 
 **Fix.** `command.BeforeRepeat` leaves in doubt whatever an outage stops before a write that an earlier run may have made. `refund`, `pay`, its files and requests, and `desk suspense --settle` use it.
 
-**Test.** `TestASavedRefundIsInDoubtInAnOutage`.
+**Tests.** `TestASavedRefundIsInDoubtInAnOutage`, `TestAPaymentThatMayBeARepeatIsInDoubtIfOnlyItsOwnShardIsDown`.

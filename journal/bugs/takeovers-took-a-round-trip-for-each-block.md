@@ -10,7 +10,7 @@ A profile showed no other culprit.
 
 **Fix.** A read that begins where its connection's last page ended gets four times as many blocks, up to 64, as far as they come within a sixth of the time after which a call is in doubt.
 
-A model testing this slowed a quick bucket to 1.2 s a read. The pages under way then held every place for 10 s. So a page also stops growing once that sixth has passed.
+A model testing this slowed a quick bucket to 1.2 s a read. The pages under way then held every place for 10 s. So a page also stops growing once that sixth has passed (`TestAPageJoinsNoBlocksOnceTheArchiveHasMadeItLate`).
 
 | other option | why not |
 | --- | --- |
