@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -27,16 +26,6 @@ func TestKnownALaterAuditorFaultsSoundBooksOnceTheHeirIsRecovered(t *testing.T) 
 	if got := a.describe(try.Value(a.report.Verify(a.Network))); !strings.HasPrefix(got, "reopened") {
 		t.Errorf("the close comes to %q, so the known issue may be gone", got)
 	}
-}
-
-func TestKnownAnotherKeysDrawnIDIsInDoubt(t *testing.T) {
-	tr := newTreasury(newWorld(t), 1)
-	payer, other, p := tr.paidWallet(100), tr.paidWallet(100), usd(tr.desks[0], 10)
-	id := try.Value(tr.device(payer).ChooseID(t.Context(), p))
-	if _, err := tr.device(other).Pay(t.Context(), id, p); !errors.Is(err, client.ErrKeyReused) && !errors.Is(err, client.ErrInvalid) {
-		t.Fatalf("another key's payment gets %v", err)
-	}
-	expect(t, try.Value(tr.client.Find(t.Context(), other, id)).Result, client.InDoubt)
 }
 
 func TestKnownAReplacedKeyDepositsAtAKeyThatCreditsAnyone(t *testing.T) {

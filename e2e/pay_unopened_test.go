@@ -36,7 +36,9 @@ func TestAPaymentThatMayBeARepeatIsInDoubtIfOnlyItsOwnShardIsDown(t *testing.T) 
 	for operator := range 3 {
 		n.killNode(operator, 1)
 	}
-	for _, flags := range [][]string{payment, payout, request} {
+	told := object[struct{ Outcome, ID string }](pay(append(payment, "--timeout", "2s")...).exits(4))
+	equal(t, "the outcome", told.Outcome+" "+told.ID, "in_doubt rent")
+	for _, flags := range [][]string{payout, request} {
 		pay(append(flags, "--timeout", "2s")...).exits(4)
 	}
 }
