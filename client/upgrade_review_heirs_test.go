@@ -95,3 +95,40 @@ func TestKnownTheHeirOfTwoEldersIsAskedAboutASettledEntry(t *testing.T) {
 		t.Errorf("the heir has the entries %+v", entries)
 	}
 }
+
+// Both pasts leave the heir the same sum. So a rule that spared it the entry in the first would lose 300 in the second.
+func TestTheHeirOfTwoEldersAsksAboutWhatOneMayNotHaveEntered(t *testing.T) {
+	for name, bothEntered := range map[string]bool{"400 and 300 are settled": true, "700 are settled, and 300 are missed": false} {
+		t.Run(name, func(t *testing.T) {
+			l, second, folder := newLateJoin(t, tagged), client.GenerateKey(), t.TempDir()
+			settleAll := func(desk client.Key, folder string, paid uint64) {
+				l.convert(desk, folder)
+				for _, entry := range l.expectBooks(desk, deposit-paid, 0, paid) {
+					try.OK(t, l.settle(desk, entry, client.Decision{To: client.ToBalance}))
+				}
+			}
+			l.account = l.amend(func(r *client.Roster) { r.Joined = append(r.Joined, second.Address()) }, l.desks...)
+			l.joinAsElder(second, l.account)
+			l.extendAsEarlier(second, func(_ *format.Transition, change *ledger.Change) { try.OK(t, change.Balances.Credit("USD", deposit)) })
+			l.payAsEarlier(tagged, folder, second, l.late, 300, client.Route{})
+			balance := uint64(2 * deposit)
+			if bothEntered {
+				settleAll(l.payer, l.folder, 400)
+				settleAll(second, folder, 300)
+			} else {
+				l.payAsEarlier(tagged, l.folder, l.payer, l.late, 300, client.Route{})
+				settleAll(l.payer, l.folder, 700)
+				l.setReviewed(second, []byte{1})
+				balance -= 300
+			}
+			l.join()
+			l.list(l.payer)
+			l.list(second)
+			l.succeed(l.payer, second)
+			l.succeed(second, l.late)
+			if entries := l.review(l.late, balance, 0); len(entries) != 1 {
+				t.Errorf("the heir has the entries %+v", entries)
+			}
+		})
+	}
+}

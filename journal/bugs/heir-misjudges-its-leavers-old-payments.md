@@ -24,3 +24,6 @@ The heir finds the transition of its own that consumed the estate. A bequest tha
 and B paid 300 and converted after the join, so it made no entry. The heir's chain gets the sum 700 in both, since that record names no desk. Trade can even out the balances,
 and a folder's events do not keep what an estate held. So a rule that drops the entry in the first past loses 300 in the second. The entry has no amount, and counts in no total.
 `TestKnownTheHeirOfTwoEldersIsAskedAboutASettledEntry` shows it.
+
+**That was then tried.** `TestTheHeirOfTwoEldersAsksAboutWhatOneMayNotHaveEntered` makes both pasts on real nodes. A review that drops the entry whenever an estate has such a sum ends the needless
+question, and in the second past leaves the 300 in nobody's books and on no list. So the question stays.

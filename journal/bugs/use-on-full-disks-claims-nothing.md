@@ -11,3 +11,8 @@ and any command that succeeds warns of it. A balance is marked `unclaimed` in Go
 
 **Why there is no full fix.** A network that stores nothing is the same after an `inbox` as before, so no later recall can depend on it. Signs could take the room that is kept for consuming,
 but keys are free, so they could use it all up, and then no disk would ever empty. `receive` does leave a trace in the wallet's own chain. Showing that to a teller would tell anyone which addresses are in use.
+
+**An attempt for `receive`, which failed.** Full disks still take the transition that consumes, and its outputs wait for room. So a build had the transition that consumes a wallet's first credit
+send its home an `Inquiry`, which tells nobody else anything. With that, the case's `receive` kept its money, and its `inbox` lost it as before.
+But a recall that was asked for while the disks were still full took the money in five runs of five: the inquiry waits for room too, and nothing makes it arrive first.
+A teller cannot wait for an output of which it knows nothing. It was not landed: it narrows half of the loss, and adds an output to transitions that must get through on full disks.
