@@ -2,11 +2,13 @@ package client_test
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"strings"
 	"testing"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/protocol/placement"
 	"noterelay.example/noterelay/internal/testnet"
@@ -34,10 +36,14 @@ func newHalvedWorld(t *testing.T) *world {
 	return w
 }
 
+func (w *world) nodeOf(key client.Key) uint32 {
+	return placement.First(w.Network.Shards, 2)[w.Network.ShardOf(key.Address())].Node
+}
+
 // keyOn draws a key whose shard is on that node.
 func (w *world) keyOn(index uint32) client.Key {
 	for {
-		if key := client.GenerateKey(); placement.First(w.Network.Shards, 2)[w.Network.ShardOf(key.Address())].Node == index {
+		if key := client.GenerateKey(); w.nodeOf(key) == index {
 			return key
 		}
 	}
@@ -107,4 +113,31 @@ func TestKnownAWalletsRepeatSaysSavedOfALostNote(t *testing.T) {
 	expect(t, result(tr.device(wallet).Pay(t.Context(), "tea", tea)), client.Saved)
 	tr.receive(tr.desks[0], 0)
 	tr.expectBalance(tr.desks[0], deposit-100)
+}
+
+// Only the nodes that have lost something know of a recovery, and the teller's have not.
+func TestAnOrderIsNotPaidFromAnotherSourceIfOnlyItsRecordsNodeIsRestored(t *testing.T) {
+	w, ctx := newHalvedWorld(t), t.Context()
+	desk, key := w.keyOn(spared), w.keyOn(spared)
+	w.send(usd(key, 1000))
+	w.receiveWith(key, client.WriterOptions{Accept: client.AcceptAll}, 1)
+	tr := foundWith(w, 1, desk, w.keyOn(spared))
+	tr.pay(desk, usd(key, 200))
+	tr.awaitUSD(key, 1200)
+	var ids []string
+	for i := 0; len(ids) < 2; i++ {
+		if id := fmt.Sprint("rent ", i); w.nodeOf(keyed.RecordKey(w.Network, key, id)) == restored {
+			ids = append(ids, id)
+		}
+	}
+	rent := usd(client.GenerateKey(), 100)
+	w.losing(func() {
+		for _, id := range ids { // which empties the account
+			expect(t, result(tr.device(key).Pay(ctx, id, rent)), client.Saved)
+		}
+	})
+	expect(t, result(tr.device(key).Pay(ctx, ids[0], rent)), client.Saved)
+	tr.expectBalance(key, 1000)
+	tr.newDevice().call("pay", key, ids[1], rent)
+	tr.expectBalance(key, 1000)
 }

@@ -125,7 +125,11 @@ func (w *Writer) unlessOrderedBefore(ctx context.Context, id string, chosen Hash
 	known := w.wallet.copy()
 	d, _ := w.client.trial(w.key, known.records, nil)
 	isOther := func(treasury Hash) bool { return treasury != chosen && d.View(treasury).Open }
-	if !slices.ContainsFunc(w.client.treasuries(), isOther) || w.wallet.mishaps(ctx).recovered < slip.At(w.client.now().Add(-repeatedWithin)) {
+	if !slices.ContainsFunc(w.client.treasuries(), isOther) {
+		return chosen, nil
+	}
+	side := keyed.RecordKey(w.client.net, w.key, id).Address() // only the nodes of a shard that was merged are sure to know
+	if w.client.mishapsOf(ctx, side, w.key.Address()).recovered < slip.At(w.client.now().Add(-repeatedWithin)) {
 		return chosen, nil
 	}
 	if record, err := w.client.findRecord(ctx, w.key, id); err != nil {

@@ -14,3 +14,7 @@ That index fitted the teller's cache. Past about four million records each searc
 
 **A bug that it caused.** In that week even the repeat of an id whose record had survived read the whole history, and so was in doubt while no archive answered.
 Both languages now read the record first (`TestARepeatWhoseRecordOutlastsARecoveryNeedsNoHistory`). That is one read more in that week. A new id still needs the history (`TestKnownAWalletsNewIDNeedsItsHistoryAfterARecovery`).
+
+**A gap in the fix.** A model working on lost debits found that a node which loses nothing may never hear of a recovery, since the news travels in each shard's feeds. The wallet asked its tellers' nodes.
+So with the record lost and the teller spared, it did not look, and paid again from its own balance. It now asks the node of the record's shard (`TestAnOrderIsNotPaidFromAnotherSourceIfOnlyItsRecordsNodeIsRestored`, in both languages).
+An id whose record's node was spared then needs no archive either.

@@ -10,7 +10,7 @@ import { check } from "./errors.js";
 import { zeroHash } from "./format.js";
 import type { History } from "./history.js";
 import { isPayID, isRefusal, isUseOf, RecordChain, recordKey, reused, termsOf } from "./keyed.js";
-import { formatAddress } from "./keys.js";
+import { formatAddress, type Key } from "./keys.js";
 import type { Head } from "./ledger.js";
 import { failed, saved, type Obstacle, type Verdict } from "./outcome.js";
 import { paidSince, type Payer, type Paying, type Result } from "./payer.js";
@@ -111,13 +111,14 @@ export class Orders {
       const named = sourceOf(network, key, id, terms, network.trustedAccounts.map(hexToBytes));
       return own ? { ...named, treasury: await this.accounts.choose(order, head) } : named;
     }
-    const records = new RecordChain(this.pool, recordKey(network, key, id));
+    const side = recordKey(network, key, id);
+    const records = new RecordChain(this.pool, side);
     const unlessBound = async (error: unknown) => {
       if (error instanceof TellerSilent && (await records.read())) return zeroHash; // a repeat needs no choice
       throw error;
     };
     const ref = source?.ref ?? orderRef(network, key, id);
-    const known = source?.treasury ?? (await this.#orderedBefore(records, ref, head));
+    const known = source?.treasury ?? (await this.#orderedBefore(side, ref, head));
     const treasury = known ?? (await this.accounts.choose(order, head).catch(unlessBound));
     const bound = equalBytes(treasury, zeroHash) ? { note: zeroHash } : { note: hexToBytes(noteIDOf(bytesToHex(ref))), treasury };
     const wanted = { paid: true, terms, to: order.to, saved: false, ...bound };
@@ -128,10 +129,11 @@ export class Orders {
   }
 
   /** Returns the account that has a verdict on a ref, if a recovery may have lost its record, and the wallet could now choose another source. */
-  async #orderedBefore(records: RecordChain, ref: Uint8Array, head: Head): Promise<Uint8Array | undefined> {
-    const hasChoice = this.pool.login.network.tellers.size > 1 || head.balances.size > 0;
-    if (!hasChoice || (await this.accounts.mishaps()).recovered < Date.now() - repeatedWithinMs) return undefined;
-    const recorded = await records.read();
+  async #orderedBefore(side: Key, ref: Uint8Array, head: Head): Promise<Uint8Array | undefined> {
+    const hasChoice = this.pool.login.network.tellers.size + Number(head.balances.size > 0) > 1;
+    // Only the nodes of a shard that was merged are sure to know.
+    if (!hasChoice || (await this.tellers.mishapsOf(side.address)).recovered < Date.now() - repeatedWithinMs) return undefined;
+    const recorded = await new RecordChain(this.pool, side).read();
     if (recorded) return recorded.record.treasury ?? zeroHash; // which decides, so no history is needed
     const verdicts = (await this.history.statement()).entries.filter(({ kind }) => kind === "paid" || kind === "refused");
     const treasury = verdicts.find((entry) => entry.treasury && entry.ref === bytesToHex(ref))?.treasury;
