@@ -207,13 +207,19 @@ func (w *wallet) lookAndInquire(ctx context.Context, limit int, atLeast uint64) 
 	return state, g, err
 }
 
-// mishaps sums up those of all the wallet's homes.
+// mishaps sums up those of all the wallet's homes. Their nodes may not know of a recovery that has lost only the wallet's advices.
 func (w *wallet) mishaps(ctx context.Context) (all mishaps) {
 	c, self := w.client, w.key.Address()
+	if len(c.treasuries()) == 0 {
+		return all
+	}
+	own := make(chan mishaps, 1)
+	go func() { own <- c.mishapsOf(ctx, self, self) }()
 	for _, treasury := range c.treasuries() {
 		m := c.mishapsOf(ctx, c.homeOf(treasury, self), self)
 		all = mishaps{all.heldBack || m.heldBack, max(all.recovered, m.recovered)}
 	}
+	all.recovered = max(all.recovered, (<-own).recovered)
 	return all
 }
 

@@ -141,3 +141,21 @@ func TestAnOrderIsNotPaidFromAnotherSourceIfOnlyItsRecordsNodeIsRestored(t *test
 	tr.newDevice().call("pay", key, ids[1], rent)
 	tr.expectBalance(key, 1000)
 }
+
+func TestAWalletWhoseAdvicesAreLostAsksItsSparedTeller(t *testing.T) {
+	w := newHalvedWorld(t)
+	desk, inGo, inTypeScript := w.keyOn(spared), w.keyOn(restored), w.keyOn(restored)
+	tr := foundWith(w, 1, desk, w.keyOn(spared))
+	credit := func(total uint64) {
+		for _, key := range []client.Key{inGo, inTypeScript} {
+			tr.pay(desk, usd(key, 100))
+			tr.awaitUSD(key, total)
+		}
+	}
+	credit(100)
+	w.losing(func() { credit(200) })
+	tr.expectBalance(inGo, 200)
+	if got := tr.newDevice().call("balance", inTypeScript, "", client.Payment{}).USD; got != 200 {
+		t.Errorf("TypeScript shows %d", got)
+	}
+}

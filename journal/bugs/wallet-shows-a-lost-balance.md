@@ -9,3 +9,7 @@
 **Test.** `TestNoWalletShowsABalanceThatARecoveryHasLost`.
 
 **Cost.** After a recovery each read of a balance asks the teller, until it has an advice from five minutes later. Feeds and one answer to clients have a field more, which takes no bytes before a recovery.
+
+**A gap in the fix.** A model working on lost debits found that a node which loses nothing may never hear of a recovery. A wallet that lost its latest advices, while its teller's node was spared, showed its older balance with no mark.
+It now asks its own shard too (`TestAWalletWhoseAdvicesAreLostAsksItsSparedTeller`, in both languages). That is one small call more for each read of a balance, sent with the others.
+Telling all nodes would spare that call, but needs a message between the nodes of different shards.

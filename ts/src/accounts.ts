@@ -248,10 +248,13 @@ export class Accounts {
     return network.trustedAccounts.flatMap((treasury) => network.homeOf(key.address, hexToBytes(treasury)) ?? []);
   }
 
+  /** Sums up those of all the wallet's homes. Their nodes may not know of a recovery that has lost only the wallet's advices. */
   async mishaps(): Promise<Mishaps> {
-    const all = await Promise.all(this.#homes().map((home) => this.tellers.mishapsOf(home)));
+    const homes = this.#homes();
+    const asked = homes.length > 0 ? [...homes, this.pool.login.key.address] : [];
+    const all = await Promise.all(asked.map((mailbox) => this.tellers.mishapsOf(mailbox)));
     const recovered = all.reduce((last, { recovered }) => (recovered > last ? recovered : last), 0n);
-    return { heldBack: all.some(({ heldBack }) => heldBack), recovered };
+    return { heldBack: all.slice(0, homes.length).some(({ heldBack }) => heldBack), recovered };
   }
 
   /** Returns the number of the last advice that the chain has taken in. */
