@@ -82,6 +82,7 @@ type glance struct {
 	bytes    int        // that it read
 	whole    *wire.Page // the mailbox, if one page held it
 	heldBack bool       // a survey has found that advices wait for room
+	merged   bool       // or that a recent recovery may have lost them all
 	silent   []Hash     // treasuries whose tellers a survey has asked in vain
 }
 
@@ -182,7 +183,7 @@ func (w *wallet) lookAndInquire(ctx context.Context, limit int, atLeast uint64) 
 		return State{}, g, err
 	}
 	known := <-found
-	g.heldBack = known.heldBack
+	g.heldBack, g.merged = known.heldBack, known.recovered >= slip.At(w.client.now().Add(-repeatedWithin))
 	w.doubt(w.client.treasuries(), known.recovered)
 	p := w.copy()
 	state, err := p.state(ctx, w.client, w.key)
@@ -243,7 +244,7 @@ func (w *wallet) unsure(p *purse, state *State, g *glance) []Hash {
 		case g.partial, g.heldBack, len(state.Dues) > 0:
 			return false
 		case i < 0: // a sweep advises only an account that is open
-			return p.number == 0 && !slices.Contains(g.earlier, treasury)
+			return p.number == 0 && !g.merged && !slices.Contains(g.earlier, treasury)
 		}
 		return state.Accounts[i].Open && !state.Accounts[i].stale && !g.mayLackAdvices()
 	})

@@ -154,8 +154,26 @@ func TestAWalletWhoseAdvicesAreLostAsksItsSparedTeller(t *testing.T) {
 	}
 	credit(100)
 	w.losing(func() { credit(200) })
-	tr.expectBalance(inGo, 200)
-	if got := tr.newDevice().call("balance", inTypeScript, "", client.Payment{}).USD; got != 200 {
-		t.Errorf("TypeScript shows %d", got)
+	w.eventually("Go's true balance", func() bool {
+		return try.Value(tr.client.Balance(t.Context(), inGo)).Balances.Of("USD").Equals64(200)
+	})
+	w.eventually("TypeScript's", func() bool { return w.newDevice().call("balance", inTypeScript, "", client.Payment{}).USD == 200 })
+}
+
+func TestAWalletWhoseFirstAdviceIsLostAsksItsTeller(t *testing.T) {
+	w := newHalvedWorld(t)
+	desk, inGo, inTypeScript := w.keyOn(spared), w.keyOn(restored), w.keyOn(restored)
+	tr := foundWith(w, 1, desk, w.keyOn(spared))
+	w.losing(func() {
+		for _, key := range []client.Key{inGo, inTypeScript} {
+			tr.pay(desk, usd(key, 500))
+			tr.awaitUSD(key, 500)
+		}
+	})
+	if got := tr.newDevice().call("balance", inTypeScript, "", client.Payment{}); got.USD != 500 && !got.MayBeOld {
+		t.Errorf("TypeScript shows %d", got.USD)
+	}
+	if got := try.Value(tr.client.Balance(t.Context(), inGo)); !got.Balances.Of("USD").Equals64(500) && !got.MayBeOld {
+		t.Errorf("Go shows %v", got.Balances)
 	}
 }

@@ -117,10 +117,11 @@ func (w *Writer) sourceOf(ctx context.Context, id string, p *Payment, terms Hash
 	return c.recordedSource(id, record, terms)
 }
 
-// repeatedWithin is how long after a recovery a wallet looks for such orders. That reads its whole history, and so needs an archive.
+// repeatedWithin is how long after a recovery a wallet looks for what that may have lost: an id's record, or every sign of its money.
 const repeatedWithin = 7 * 24 * time.Hour
 
 // unlessOrderedBefore returns the source that was chosen for an id, unless a recovery has lost its record, and an account has its verdict.
+// That reads the wallet's whole history, and so needs an archive.
 func (w *Writer) unlessOrderedBefore(ctx context.Context, id string, chosen Hash) (Hash, error) {
 	known := w.wallet.copy()
 	d, _ := w.client.trial(w.key, known.records, nil)

@@ -13,3 +13,7 @@
 **A gap in the fix.** A model working on lost debits found that a node which loses nothing may never hear of a recovery. A wallet that lost its latest advices, while its teller's node was spared, showed its older balance with no mark.
 It now asks its own shard too (`TestAWalletWhoseAdvicesAreLostAsksItsSparedTeller`, in both languages). That is one small call more for each read of a balance, sent with the others.
 Telling all nodes would spare that call, but needs a message between the nodes of different shards.
+
+**A second gap.** A model testing the clients found the first too, and that a wallet whose only advices were lost showed nothing, since a key with no sign of money asks no teller.
+For a week after a recovery such a key now asks (`TestAWalletWhoseFirstAdviceIsLostAsksItsTeller`, in both languages). So each new key that reads its balance in that week opens an account, at the pace of strangers, and is marked if its teller is silent.
+A wallet that first looks later than that still shows nothing until its next advice.

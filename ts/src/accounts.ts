@@ -30,6 +30,8 @@ const inquiryMs = 1500;
 const choiceMs = 5000;
 /** Nothing is asked again this soon. An inquiry waits for a teller that is down, and a later sweep is advised unasked. */
 const askAgainMs = 60_000;
+/** How long after a recovery a wallet looks for what that may have lost: an id's record, or every sign of its money. */
+export const repeatedWithinMs = 7 * 24 * 3_600_000;
 /** How many of its last transitions a wallet with no money searches for another treasury's advices. */
 const unexplainedTail = 1024n;
 
@@ -298,7 +300,8 @@ export class Accounts {
     const [name, teller] = [bytesToHex(treasury), this.pool.login.network.homeOf(this.pool.login.key.address, treasury)];
     const [view, desks] = [books.view(treasury), duesIn(edits).map(({ desk }) => desk)];
     const isEarlierPayment = ({ stamp, plain }: Waiting) => plain && stamp && isOfAccount(stamp) && bytesToHex(stamp.account) === name;
-    const mayHaveMoney = view.number > 0n || head.number > 0n || waiting.some(isEarlierPayment);
+    const merged = mishaps.recovered >= Date.now() - repeatedWithinMs; // which may have lost every advice
+    const mayHaveMoney = merged || view.number > 0n || head.number > 0n || waiting.some(isEarlierPayment);
     const mayOmit = doubted || mishaps.heldBack || (this.tellers.mayOmit && view.number > 0n);
     if (!teller || !(!whole || mayOmit || view.stale || desks.length > 0 || (!view.open && mayHaveMoney))) return true;
 

@@ -3,7 +3,7 @@
 // Each source pays an id once, and knows nothing of the others. Only the teller's verdict ends an order that may have left.
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import type { Accounts } from "./accounts.js";
+import { repeatedWithinMs, type Accounts } from "./accounts.js";
 import { deskKey, type Chain } from "./chain.js";
 import { clearAt, type Collector } from "./collector.js";
 import { check } from "./errors.js";
@@ -27,8 +27,6 @@ import { checkListed, hasTellers } from "./unlisted.js";
 
 /** A teller refuses an order that is older, so that nobody is charged long after leaving the till. */
 const lifeMs = 5 * 60_000;
-/** How long after a recovery a wallet looks for orders whose records it has lost. That reads its whole history, and so needs an archive. */
-const repeatedWithinMs = 7 * 24 * 3_600_000;
 
 const obstacles: Record<number, Obstacle> = {
   [reasons.lowBalance]: "overdraft",
