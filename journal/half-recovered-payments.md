@@ -27,7 +27,7 @@ The `Ref`'s time also kept two slow tellers from shortening the period for claim
 ## A view
 
 The first guess was to have a wallet notice advices whose times and numbers disagree. But a wallet that gets no new advice sees nothing amiss, and a fast clock looks the same.
-Comparing with the teller's head works only until that has passed the lost number. So the nodes tell when they last recovered. They do not after a plain power cut, which three restored disks can pass for.
+Comparing with the teller's head works only until that has passed the lost number. So the nodes tell when they last recovered. Only those of a merged shard are sure to know, so a wallet asks about each shard that it depends on. They do not after a plain power cut, which three restored disks can pass for.
 
 ## What is left
 
@@ -56,17 +56,30 @@ These are three runs each, with five operators in the same process, on three cor
 - Both grow a desk's folder by 21 bytes for each credit, for ever, where trimming now leaves nothing.
 - Neither covers a payout, or a credit from before the upgrade. And no person could dismiss that entry of suspense, so the surplus would be paid on in the end.
 
-Speed alone would not have stopped it. A next try needs a way to write such an entry off in a close, and records that a desk can forget. It could put the `Ref` in each credit's movement, and read those only after a recovery.
+Speed alone would not have stopped it. A next try needs a way to write such an entry off in a close, and records that a desk can forget.
+
+**Built, and not landed: the payee looks only after a recovery** ([the patch](second-credits.patch)). Each transition lists its colleagues' credits under one key, which the next overwrites. So no folder grows, and a chain grows by 16 bytes a credit.
+After a recovery a member reads those lists from its chain, and puts a second credit in suspense. The tester's script then gave 600 and 400, and the teller's repeat credited nothing. Its speed was not measured.
+
+- The first version changed nothing in either case. It asked the payee's own node about a recovery, and only the nodes of a merged shard know of one. So it must ask about every colleague, at each claim. That finding led to two other fixes.
+- The surplus stays: the test's desk had the 40 in suspense, which nobody can dismiss. To drop the note would mend the total, but would lose money where both debits stand, and a payee cannot tell those cases apart.
+- By the code, every colleague's credit then waits for the member's whole chain, at each start and for ever, and so for an archive. That is just when archives may be gone. A shorter read misses a lost debit of any greater age.
+- By the code, a writer that runs through the recovery hears of it only at its next look at the roster, and a wallet can repeat sooner.
+- It covers no payout, and no credit from before the upgrade. The economy's simulator loses no transitions, so it could not check the rule.
 
 **A wallet's debit without its note.** The repeat says `saved`, since the teller has the verdict. A note can be searched for only by its id, and that depends on a random salt which no chain keeps.
 Calling every order from before a recovery in doubt would be true, but the runbook's repeats could then settle none. A fix needs the transfer's id in each verdict, which is written before that note is sealed.
 
 A `Question` to the payee's home would help only between wallets, and its answer is the same for a transfer that is lost, on its way, or sent back. This was not built.
 
+**Built, and not landed: such a repeat is in doubt** if the payee's shard was recovered after its `Ref`'s time. That is three lines in `Writer.order`, and the lost note's repeat was then in doubt.
+But so was each repeat of a sound order that was first paid *after* the recovery, since an id of the user's own has an undated `Ref`. Those would never settle.
+Only the wallet's history dates such a verdict, and that needs an archive. Sound orders from before the recovery would stay in doubt even then. And a repeat that found the first advice still said `saved`.
+
 **A wallet's `fate` and statement.** They go by advices, which can outlast the teller's transition. Calling every verdict from before a recovery `unknown` was not built either:
 the runbook takes that for lost, and the page's user would then pay a sound order anew, under another id.
 
-**The week in which a wallet with several sources needs an archive.** A new id looks just like one whose record is lost, and that record can be of any age. To go on when the history cannot be read would risk paying twice.
+**The week in which a wallet with several sources needs an archive.** An id whose record survived needs none now, and nor does one whose record's node was spared. But a new id looks just like one whose record is lost, and that record can be of any age. To go on when the history cannot be read would risk paying twice.
 An inquiry that names a `Ref` would spare the wallet that read, but the other teller would then need its own archive. This was not built.
 
 The runbook has payers compare with their payees before they repeat. That is no fix.
