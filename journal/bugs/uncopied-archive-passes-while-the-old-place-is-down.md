@@ -17,4 +17,7 @@ It must start, since the majority may need its vote. So no rule refuses the one 
 | Ask the other service. | The node has only the new service's keys, which the old one must not see. |
 | End the node once the old place answers. | A voter would stop at a moment that nobody chose. |
 
+**The same with the new place down.** Another model found that any error there passes too, and the old place is then forgotten. No fix was tried, and the argument above does not cover it.
+To refuse would stop a node whose copy is complete and merely down. To keep the old record would refuse a later start, after the node has fetched its history into packs of other names.
+
 **Test.** `TestKnownAnUncopiedArchivePassesWhileItsOldPlaceIsDown`.
