@@ -21,6 +21,9 @@ var ErrDelivered = errors.New("its payee has this payment, so do not repeat it i
 // tellAstray ends a repeat in doubt, and says whether its payee has the payment. It runs in the loop.
 func (w *Writer) tellAstray(r repeat, astray error) {
 	legs, err := w.legsBeside(r.id)
+	if legs[r.id] == nil {
+		legs = w.openLegs()
+	}
 	w.repeats.searching.Add(1)
 	go func() {
 		if err == nil {
@@ -45,6 +48,7 @@ func withSearch(astray, search error) error {
 // checkRowsUndelivered names the first row of a payout that its payee has. It reads each event once, and searches once for each consignment.
 func (w *Writer) checkRowsUndelivered(ctx context.Context, rows []Row) error {
 	asked, stored, searched := time.Now(), map[string][]Leg{}, map[consignment]bool{}
+	w.inLoop(func() { stored = w.openLegs() })
 	isRepeat := func(leg Leg) bool {
 		sent := consignment{leg.Number, leg.Via}
 		before := searched[sent]
@@ -76,6 +80,15 @@ func (w *Writer) legsBeside(id string) (map[string][]Leg, error) {
 		return nil, err
 	}
 	return event.legs(), nil
+}
+
+// openLegs returns the notes of each id in a transition that is not known to be committed. After a crash, that may be a lost one. It runs in the loop.
+func (w *Writer) openLegs() map[string][]Leg {
+	legs := map[string][]Leg{}
+	for _, t := range w.core.Pipeline() {
+		maps.Copy(legs, pendingOf(t).legs())
+	}
+	return legs
 }
 
 // checkUndelivered returns ErrDelivered if the operators have any of the notes, or its recipient has consumed it.

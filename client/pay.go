@@ -107,9 +107,12 @@ func (w *Writer) enqueue(batch []Outgoing, done func(Result)) {
 		}
 	}
 	ended := func(r writer.Result) {
-		if next.Recalled {
+		switch {
+		case next.Recalled:
 			w.tellAgain(next.ID, r, tell)
-		} else {
+		case r.Outcome == writer.InDoubt && errors.Is(r.Cause, ErrAstray) && w.openLegs()[next.ID] != nil:
+			w.tellAstray(repeat{id: next.ID, asked: w.core.Now, tell: tell}, r.Cause)
+		default:
 			tell(r)
 		}
 	}

@@ -18,3 +18,5 @@ A model testing this found that `pay --file` gave no such warning. It now names 
 
 A model testing the clients found two faults in that. The warning named no id, and ended with the advice to repeat, while `fate` does not know a run's id and sent its user to a new folder. Both now say what to do.
 And it searched for each lost row, which took 10 minutes for 20,000. It now searches once for each transition and mailbox (`TestTheFolderThatPaidALostFileSearchesForFewOfItsRows`).
+
+A model testing those fixes found that a killed desk's last transition was never searched for, since its folder does not yet call it committed. A repeat now looks there too (`TestACrashedDeskSaysThatItsPayeeHasItsLastLostPayment`).
