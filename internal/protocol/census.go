@@ -72,7 +72,7 @@ func (c *Core) Depths(mailboxes []format.Address) []mailbox.Depth {
 	room := mailbox.Usage{Notes: depthNotes, Bytes: depthBytes}
 	runs := 0
 	for i, address := range mailboxes {
-		usage := c.boxes.Usage(address)
+		usage := c.boxes.Waiting(address)
 		depths[i] = mailbox.Depth{Mailbox: address, Notes: usage.Notes}
 		if usage.Notes < 2 {
 			continue

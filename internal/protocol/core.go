@@ -153,6 +153,7 @@ func Start(cfg Config) (*Core, error) {
 	c.outputs.Resume(c.chains.Committed)
 	c.lanes.PastQuota, c.chains.OnClosed, c.bounces.Send = c.chains.PastQuota, c.bounces.Wake, c.send
 	c.lanes.Ending, c.lanes.Refuses, c.lanes.Undecided = c.chains.Ending, c.chains.Refuses, c.chains.Undecided
+	c.boxes.Closed = c.chains.Closed
 	c.lanes.Overcounts = c.chains.Overcounts
 	c.chains.ResumeClosed()
 	if cfg.DiskIsCurrent {

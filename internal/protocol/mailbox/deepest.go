@@ -38,12 +38,22 @@ func Fullest(depths []Depth) []Depth {
 	return depths[:min(len(depths), Listed)]
 }
 
+// Waiting is Usage for counts of waiting notes. A closed mailbox has none, though it keeps those that have bounced.
+func (b *Boxes) Waiting(mailbox format.Address) Usage {
+	if b.isClosed(mailbox) {
+		return Usage{}
+	}
+	return b.Usage(mailbox)
+}
+
+func (b *Boxes) isClosed(mailbox format.Address) bool { return b.Closed != nil && b.Closed(mailbox) }
+
 // Deepest returns the fullest mailbox that it has seen grow. It looks at those of the last few
 // runs that were filed, so it soon finds one that gets a large share of them.
 func (b *Boxes) Deepest() Depth {
-	deepest := Depth{Mailbox: b.deepest, Notes: b.Usage(b.deepest).Notes}
+	deepest := Depth{Mailbox: b.deepest, Notes: b.Waiting(b.deepest).Notes}
 	for _, mailbox := range b.lately {
-		if notes := b.Usage(mailbox).Notes; notes > deepest.Notes {
+		if notes := b.Waiting(mailbox).Notes; notes > deepest.Notes {
 			deepest = Depth{Mailbox: mailbox, Notes: notes}
 		}
 	}
@@ -67,7 +77,7 @@ func (b *Boxes) Count(c *Census) (wrapped bool) {
 		found = b.fullestTallied(found)
 	}
 	for i := range found {
-		found[i].Notes = b.Usage(found[i].Mailbox).Notes
+		found[i].Notes = b.Waiting(found[i].Mailbox).Notes
 	}
 	from, room := host.TableMailbox.Key(c.shard).Name(c.from), stepMailboxes
 	c.shard, c.from = to, format.Address{}
@@ -77,6 +87,9 @@ func (b *Boxes) Count(c *Census) (wrapped bool) {
 		if room < 0 {
 			c.shard, c.from = b.h.Net.ShardOf(address), address
 			return false
+		}
+		if b.isClosed(address) {
+			return true
 		}
 		var u Usage
 		host.MustDecode(value, &u)
@@ -101,7 +114,7 @@ func (b *Boxes) fullestIndexed(found []Depth, from format.Shard) (_ []Depth, to 
 		boxes := b.shards[to].boxes
 		seen += len(boxes)
 		for i := range boxes {
-			if uint64(boxes[i].notes) <= least {
+			if uint64(boxes[i].notes) <= least || b.isClosed(boxes[i].address) {
 				continue
 			}
 			found = Fullest(append(found, Depth{Mailbox: boxes[i].address, Notes: uint64(boxes[i].notes)}))

@@ -61,6 +61,8 @@ type Boxes struct {
 
 	// Attended says whether a mailbox's owner is at work on it.
 	Attended func(format.Address) bool
+	// Closed says whether a mailbox's chain is closed. It may be nil.
+	Closed func(format.Address) bool
 	// OnArrival is told of each run that is added, and OnFiled of each that is still there a moment later.
 	OnArrival func(format.Address)
 	OnFiled   func(*format.Run)

@@ -7,6 +7,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/mailbox"
 	"noterelay.example/noterelay/internal/sim"
 	"noterelay.example/noterelay/internal/sim/scene"
 )
@@ -86,6 +87,32 @@ func TestAClosedMailboxBouncesPaymentsPastItsQuota(t *testing.T) {
 		expectBounces(t, s, payer, account.ID(s.Net), paid)
 		s.Commit(s.N[0], payer, payer.Next(s.Fetch(s.N[0], payer.Client)))
 	}
+}
+
+func TestBouncedPaymentsDoNotCountAsWaiting(t *testing.T) {
+	s := scene.New(t, sim.Config{})
+	desks := boundDesks(s, 3)
+	payer, leaver := desks[0], desks[2]
+	paid := []format.Note{pay(s, s.N[0], payer, leaver.Address), pay(s, s.N[0], payer, leaver.Address)}
+	expect := func(want uint64) {
+		t.Helper()
+		s.Run(10 * time.Second)
+		for _, n := range s.N {
+			var census mailbox.Census
+			for !n.Core.Count(&census) {
+			}
+			depth, deepest := n.Core.Depths([]format.Address{leaver.Address})[0].Notes, n.Core.Health().Deepest
+			if depth != want || deepest > want || (len(census.Fullest) > 0) != (want > 0) {
+				t.Fatalf("the leaver has %d notes, the deepest mailbox %d, and the census lists %v", depth, deepest, census.Fullest)
+			}
+		}
+	}
+	expect(2)
+	account := amend(s, leaver.Account, leaves(leaver), desks...)
+	scene.Reply[*wire.Claimed](s, payer.Call(s.N[1], &wire.Close{Account: *account, Desk: leaver.Address}))
+	expectBounces(t, s, payer, account.ID(s.Net), paid...)
+	s.Commit(s.N[0], payer, payer.Next(s.Fetch(s.N[0], payer.Client)))
+	expect(0)
 }
 
 func TestALeavingDeskGetsNoDirectNotesButRepeatsOfThoseItConsumed(t *testing.T) {
