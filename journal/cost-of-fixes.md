@@ -101,3 +101,21 @@ At 2bde8b86, `peak-two-lost` ran as above. Every note was acknowledged.
 | 2bde8b86 | 138, 6, 1 | 227, 29, 21 | 8,859, 101, 115 | 2,198, 285, 187 | 923, 875, 858 |
 
 On a quiet host that is as at 8c9c5a9c: twice the p99, still untraced. The starved run fell seconds behind. 31ef0d4c had no run that was as starved, so it is not known how much of that the fixes cause.
+
+### Where the peak's cost lies
+
+Profiles of `peak-two-lost`, cut to 22 s, gave the nodes 125 and 123 s of CPU at f9e76e18, against 108 and 102 at 31ef0d4c. About a quarter of the difference is the checking of signatures.
+In the load process, the largest new item is the [sign of use](sign-of-use.md), at 13 of 276 s. Each wallet that collects writes one, as a transition that all operators vote on, and the workload's wallets are nearly all new.
+
+### Slow operators and slow disks
+
+Both workloads ran three times in turn, sealed, with ten cores for the nodes. No run had a violation.
+
+| | | refused | in doubt | longest stall, s |
+| --- | --- | --- | --- | --- |
+| `ailing-needed`, 819,000 notes | 31ef0d4c | 296, 4, 205 | 0, 0, 0 | 14.0, 11.8, 12.4 |
+| | f9e76e18 | 22,287, 3,205, 27,460 | 2, 1, 0 | 16.5, 14.3, 20.9 |
+| `disk-bound`, 356,000 notes | 31ef0d4c | 103,990, 104,342, 106,320 | 633, 639, 742 | 9.6, 14.8, 9.4 |
+| | f9e76e18 | 103,345, 95,617, 100,462 | 579, 437, 635 | 12.8, 8.7, 8.7 |
+
+So the stall with a needed slow operator is **not fixed, and the fixes have made it worse**: the backlog drains more slowly, and more payments run out of time. `disk-bound` is as it was.

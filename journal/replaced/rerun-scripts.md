@@ -1,0 +1,8 @@
+# Testers' scripts that later fixes left with no verdict
+
+Each ran with one change, and then passed.
+
+| Script | Why it gave none | The change |
+| --- | --- | --- |
+| `shared-runtime-folder-lets-an-old-disk-vote.sh` | It waited for `node ready` of one node while the other was stopped, and that now needs both. | It waits until the node votes. |
+| `partial-return-counts-as-the-whole.sh`, `removed-banks-key-refunds-a-settled-cash-out.sh` | Their bank's altered program addresses a teller, which a client now refuses to pay. | That program lacks the refusal too. The tellers and desks are unchanged. |
