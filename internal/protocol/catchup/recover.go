@@ -128,7 +128,7 @@ func (u *CatchUp) inherit(r *shard, source wire.NodeID) {
 			r.retryAt = u.h.Now + wire.DoubtAfter
 			u.ask(r, source)
 		}
-	case r.Ticket() == 0 && u.h.Owes(r.ID): // the source can serve the past meanwhile, and this node could not
+	case r.Ticket() == 0 && u.h.Owes(r.ID) && v.kind == wire.Current: // a source that votes can serve the past meanwhile, and this node could not
 		if u.h.Now-r.pass.began >= shortPass {
 			r.vouched, r.pass = host.Tally[*peerState]{}, pass{}
 		}

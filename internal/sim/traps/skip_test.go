@@ -7,6 +7,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/catchup"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/lane"
 	"noterelay.example/noterelay/internal/sim"
@@ -296,6 +297,22 @@ func TestASourceServesUntilItsHeirOwesNothing(t *testing.T) {
 	p.remembers(n[0])
 	archivesDown(false, heir)
 	p.untilVoting(heir)
+	p.remembers(heir)
+}
+
+func TestAnHeirThatOwesDoesNotWaitBehindASourceWithNoVote(t *testing.T) {
+	p, n := withPast(t, sim.Config{Nodes: 2})
+	heir := p.Node(0, 1)
+	archivesDown(true, heir)
+	move(n[0], heir)
+	p.neverVotes(heir)
+	n[0].Crash()
+	n[0].PowerCut()
+	n[0].Start()
+	n[0].Place(0, catchup.Order{})
+	p.untilVoting(heir)
+	archivesDown(false, heir)
+	p.untilOwing(false, heir)
 	p.remembers(heir)
 }
 
