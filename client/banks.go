@@ -5,8 +5,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
+	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/money"
+	"noterelay.example/noterelay/internal/pause"
 )
 
 // Money enters and leaves a treasury at the banks that its roster names. A desk reads the roster after it has fetched money from
@@ -54,8 +57,47 @@ func (w *Writer) meetBanks(ctx context.Context, notes []Incoming, silent *silenc
 	}
 }
 
-func (d *draft) paysBank(payments []money.Payment) bool {
-	return !d.opaque && slices.ContainsFunc(payments, func(p money.Payment) bool { return p.Amount > 0 && d.account.IsBank(p.To) })
+var rosterRead = money.Need{Question: money.RosterRead}
+
+func paysBank(account *Account, batch []Outgoing) bool {
+	return slices.ContainsFunc(batch, func(out Outgoing) bool { return out.Amount > 0 && account.IsBank(out.To) })
+}
+
+// informQueued begins a read of the roster for the payments to banks that have none. An earlier read may be
+// too old for them, and they must not wait for its end, so reads overlap. It runs in the loop.
+func (w *Writer) informQueued(account *Account) {
+	if w.core.Now.Before(w.asking.rosterDue) {
+		return
+	}
+	var asked []*writer.Payment
+	for _, p := range w.core.Queued() {
+		if r := &p.Roster; !r.Read && !r.Reading && paysBank(account, p.Content.([]Outgoing)) {
+			r.Since, r.Reading, asked = cmp.Or(r.Since, w.core.Now), true, append(asked, p)
+		}
+	}
+	if len(asked) == 0 {
+		return
+	}
+	due := w.core.Now.Add(askAgainAfter)
+	w.asking.rosterDue = due
+	go func() {
+		_, err := w.refreshAccount(w.life, account)
+		if err != nil { // an outage is for whoever waits to report
+			pause.For(w.life, askAgainAfter)
+		}
+		w.post(func() {
+			for _, p := range asked {
+				p.Roster.Reading, p.Roster.Read = false, err == nil
+			}
+			if w.asking.rosterDue.Equal(due) {
+				w.asking.rosterDue = time.Time{}
+			}
+			if err == nil {
+				w.resumePassed(rosterRead)
+				w.core.Unblocked()
+			}
+		})
+	}()
 }
 
 const banksChanged = "the treasury's banks have changed"

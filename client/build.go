@@ -80,8 +80,8 @@ func (d drafting) Pay(p *writer.Payment) (fits bool, err error) {
 		d.writer.core.Postpone(p.To)
 		return false, nil
 	}
-	verdict, err := d.draft.pay(batch, p.Informed)
-	d.writer.passIfSlow(p.To, verdict.Need)
+	verdict, err := d.draft.pay(batch, p.Roster.Read)
+	d.writer.passIfSlow(p, verdict.Need)
 	return verdict.Done(), err
 }
 

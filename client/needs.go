@@ -33,10 +33,12 @@ type asking struct {
 	out     map[money.Need]bool      // what is being asked for them
 	since   map[money.Need]time.Time // when each question that is still open was first asked
 	passed  map[Address]money.Need   // the recipients whose payments are postponed for one of those
+
+	rosterDue time.Time // when another read of the roster may begin; zero once the last has ended
 }
 
 func newAsking() asking {
-	return asking{answers{}, answers{}, map[money.Need]bool{}, map[money.Need]time.Time{}, map[Address]money.Need{}}
+	return asking{forever: answers{}, forNow: answers{}, out: map[money.Need]bool{}, since: map[money.Need]time.Time{}, passed: map[Address]money.Need{}}
 }
 
 func (a *asking) learn(need money.Need, answer money.Answer) {
@@ -49,10 +51,6 @@ func (a *asking) learn(need money.Need, answer money.Answer) {
 func (w *Writer) answer(ctx context.Context, need money.Need) (money.Answer, error) {
 	if need.Question == money.Archived {
 		return money.Answer{}, w.lookUp(ctx, layout.RecordPrefix+need.Key)
-	}
-	if need.Question == money.RosterRead {
-		_, err := w.refreshAccount(ctx, w.account.Load())
-		return money.Answer{}, err
 	}
 	if need.Question == money.UsedAsWallet {
 		used, err := w.client.wasUsedAsWallet(ctx, w.key, need.Desk)
@@ -75,14 +73,18 @@ func (w *Writer) answer(ctx context.Context, need money.Need) (money.Answer, err
 
 // askForDraft starts to find what a draft's payments and duties have waited for.
 func (w *Writer) askForDraft(d *draft) {
-	if !slices.ContainsFunc(d.needs, func(n money.Need) bool { return n.Question != money.RosterRead }) { // which steady payouts always need
+	if !slices.ContainsFunc(d.needs, func(n money.Need) bool { return n != rosterRead }) { // which steady payouts always need
 		clear(w.asking.forNow)
 	}
 	if len(d.needs) == 0 {
 		return
 	}
 	for _, need := range d.needs {
-		w.askOnce(need)
+		if need == rosterRead {
+			w.informQueued(d.account)
+		} else {
+			w.askOnce(need)
+		}
 	}
 	queued := w.core.Queued() // or each desk's first payment would wait for a round trip of its own
 	for _, p := range queued[:min(len(queued), format.MaxOutputs)] {
@@ -105,10 +107,6 @@ func (w *Writer) askOnce(need money.Need) {
 	if a.since[need].IsZero() {
 		a.since[need] = w.core.Now
 	}
-	var asked []*writer.Payment // a roster can be too old for any later one
-	if need.Question == money.RosterRead {
-		asked = slices.Clone(w.core.Queued())
-	}
 	go func() {
 		answer, err := w.answer(w.life, need)
 		if err != nil { // an outage is for whoever waits to report
@@ -116,33 +114,26 @@ func (w *Writer) askOnce(need money.Need) {
 		}
 		w.post(func() {
 			delete(a.out, need)
-			if err != nil {
-				return
-			}
-			delete(a.since, need)
-			for _, p := range asked {
-				p.Informed = true
-			}
-			if need.Question != money.RosterRead {
+			if err == nil {
+				delete(a.since, need)
 				a.forNow[need] = answer
+				a.learn(need, answer)
+				w.resumePassed(need)
+				w.core.Unblocked()
 			}
-			a.learn(need, answer)
-			w.resumePassed(need)
-			w.core.Unblocked()
 		})
 	}()
 }
 
 // passIfSlow postpones a payment whose answer is late, since one shard's silence must not hold up those behind it.
-func (w *Writer) passIfSlow(to Address, need money.Need) {
-	if since := w.asking.since[need]; since.IsZero() || w.core.Now.Sub(since) <= rosterPatience {
-		return
+func (w *Writer) passIfSlow(p *writer.Payment, need money.Need) {
+	since, postpone := w.asking.since[need], w.core.Postpone
+	if need == rosterRead { // which is not about the recipient
+		since, postpone = p.Roster.Since, w.core.PassOver
 	}
-	w.asking.passed[to] = need
-	if need.Question == money.RosterRead { // which is not about the recipient
-		w.core.PassOver(to)
-	} else {
-		w.core.Postpone(to)
+	if !since.IsZero() && w.core.Now.Sub(since) > rosterPatience {
+		w.asking.passed[p.To] = need
+		postpone(p.To)
 	}
 }
 

@@ -47,8 +47,8 @@ func (d *draft) pay(batch []Outgoing, informed bool) (money.Verdict, error) {
 	}
 	d.listOutputs(false)
 	verdict := d.step(func() money.Verdict {
-		if !informed && d.paysBank(payments) {
-			return money.Verdict{Outcome: money.Waits, Need: money.Need{Question: money.RosterRead}}
+		if !informed && !d.opaque && paysBank(d.account, batch) {
+			return money.Verdict{Outcome: money.Waits, Need: rosterRead}
 		}
 		return d.payBy(d.Draft, payments...)
 	})

@@ -78,7 +78,12 @@ type Payment struct {
 	Searched bool // and that part of the chain which the host has skipped was searched for it
 	Familiar bool // the host has probably paid its key long ago, and must search for that
 	Recalled bool // and its result is the one that Recall gave
-	Informed bool // the host has read its account's members since this was asked for
+
+	// Roster is for the host: how its read of the account's members stands, which must begin after this was asked for.
+	Roster struct {
+		Since         time.Time // its first try
+		Reading, Read bool
+	}
 
 	asked    moment    // when a caller last asked for it
 	deadline time.Time // zero while it is in doubt and nobody waits
