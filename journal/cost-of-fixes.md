@@ -119,3 +119,12 @@ Both workloads ran three times in turn, sealed, with ten cores for the nodes. No
 | | f9e76e18 | 103,345, 95,617, 100,462 | 579, 437, 635 | 12.8, 8.7, 8.7 |
 
 So the stall with a needed slow operator is **not fixed, and the fixes have made it worse**: the backlog drains more slowly, and more payments run out of time. `disk-bound` is as it was.
+
+A throwaway build of f9e76e18 that writes no sign of use shows that this one fix is the whole difference. It ran three times, in turn with the real one.
+
+| | the peak, cut to 20 s: ack p99, ms | nodes' CPU a note, µs | `ailing-needed`: refused | its longest stall, s |
+| --- | --- | --- | --- | --- |
+| f9e76e18 | 336, 107, 102 | 163, 159, 153 | 15,419, 9,725, 213 | 12.8, 19.2, 14.8 |
+| with no sign of use | 42, 60, 43 | 135, 138, 132 | 3, 151, 173 | 11.8, 11.9, 11.3 |
+
+It stays, since without it a wallet that is in use can lose its wages to a recall.

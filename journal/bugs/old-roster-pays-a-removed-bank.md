@@ -11,7 +11,10 @@
 | A desk credited a removed bank's return, which belongs in suspense. | Deposits had the roster read for them, and returns did not. | Both have. | `TestARunningDeskJudgesAReturnByTheLatestRoster` |
 | With answers of 1.2 s, a command never learned of a new bank or desk, so each payout came back. | A claim dropped its read of the roster after a second. | It gives up only once its own shard has answered a later question. | `TestADeskThatStartsOnASlowLineKnowsOfANewBank` |
 
-**Cost.** A payout that comes during another's read waits for up to two reads. While the roster's shard is silent, a bank's returns wait at a desk, and a claim takes one read longer.
+**Cost.** Reads overlap, up to four a second. At first they did not, and a model testing that saw 16 of 60 payouts saved at the first try on a line of 1.5 s, where 40 had been. While the roster's shard is silent, a bank's returns wait at a desk, and a claim takes one read longer.
 Anyone can send a teller that notice, and so hold up its cash-outs for the rest of such a silence.
+
+With 5 payouts and 10 other payments a second and the default timeout, in one run each, the others' median on a line of 0.9 s went from 1.4 to 1.9 s. On one of 1.5 s, 34 of 60 payouts were saved at the first try, against 25.
+On one of 2.5 s a read and a commit outlast the timeout, and all 180 payments ended in doubt, against 32. Such a line needs a longer timeout.
 
 **What is left.** While that shard is silent, a teller treats a bank that was just added as the wallet that it was, since it cannot know which notes concern it.

@@ -1,6 +1,6 @@
 # Testers' scripts that later fixes left with no verdict
 
-Each ran with one change, and then passed.
+Each ran with one change, and then passed. A model that did not write the first judged it as strict, and saw it catch its bug in 04f6aac.
 
 | Script | Why it gave none | The change |
 | --- | --- | --- |
