@@ -76,6 +76,9 @@ func (c *Client) findUnrecorded(ctx context.Context, key Key, id string) (Sent, 
 			return sent, err
 		}
 	}
+	if isSendID(id) {
+		return Sent{}, fmt.Errorf("only the state folder that sent under %.80q knows what became of it, since operators keep no record of a drawn id%.0w", id, ErrUnknownKey)
+	}
 	return Sent{}, fmt.Errorf("%w: %.80q", ErrUnknownKey, id)
 }
 

@@ -9,3 +9,6 @@
 **Fix.** It asks the operators before it says that. If they know the id, it says how to get the receipt.
 
 **Test.** `TestAFolderWithNoReceiptDoesNotDenyTheNote`.
+
+**What that missed.** A model testing the desk got the same denial for an id that `send` had drawn, of which operators keep no record. `fate` gave it too.
+`Find` now says that only the sending folder knows. The error is still `ErrUnknownKey`. `TestAnotherFolderDoesNotDenyANoteWhoseIDWasDrawn` shows it.
