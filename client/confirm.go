@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"time"
 
 	"noterelay.example/noterelay/internal/clientcore/writer"
 )
@@ -28,16 +29,26 @@ func (w *Writer) HasClaimed() (granted bool) {
 }
 
 // CheckCurrent returns nil if the chain still leads to the writer's State, and no other writer has added to it. Unlike Confirm, that holds up no payment.
-func (w *Writer) CheckCurrent(ctx context.Context) error {
+// After a claim, calls share their reads, and may wait up to a second for their turn.
+func (w *Writer) CheckCurrent(ctx context.Context) error { return w.CheckCurrentWithin(ctx, 0) }
+
+// CheckCurrentWithin is CheckCurrent that gives the operators so long, not counting the wait for a turn. 0 sets no limit of its own.
+func (w *Writer) CheckCurrentWithin(ctx context.Context, limit time.Duration) error {
 	if err := w.Err(); err != nil {
 		return err
 	}
 	if !w.HasClaimed() {
+		ctx, cancel := within(ctx, time.Now(), limit)
+		defer cancel()
 		_, err := w.readRegister(ctx)
 		return err
 	}
 	before, _ := w.book.head()
-	head, err := w.client.Head(ctx, w.key, w.key.Address())
+	read := w.heads.join(w.life)
+	defer w.heads.leave(read)
+	ctx, cancel := within(ctx, read.begins, limit)
+	defer cancel()
+	head, err := read.wait(ctx)
 	if err != nil {
 		return err
 	}
@@ -53,4 +64,11 @@ func (w *Writer) CheckCurrent(ctx context.Context) error {
 		return nil
 	}
 	return w.Confirm(ctx)
+}
+
+func within(ctx context.Context, from time.Time, limit time.Duration) (context.Context, context.CancelFunc) {
+	if limit == 0 {
+		return ctx, func() {}
+	}
+	return context.WithDeadline(ctx, from.Add(limit))
 }

@@ -34,8 +34,12 @@ type repeats struct {
 // The reads get one part in so many of the token's rate, or a loop of lookups would leave none for payments.
 const repeatShare = 8
 
+func newReadPace(tokenRate uint32) *rate.Limiter {
+	return rate.NewLimiter(max(rate.Limit(tokenRate)/repeatShare, 1), 1)
+}
+
 func newRepeats(tokenRate uint32) repeats {
-	return repeats{pace: rate.NewLimiter(max(rate.Limit(tokenRate)/repeatShare, 1), 1), searches: newSearchQueue(tokenRate), searching: new(atomic.Int64)}
+	return repeats{pace: newReadPace(tokenRate), searches: newSearchQueue(tokenRate), searching: new(atomic.Int64)}
 }
 
 // A privateRefusal is the cause of a refusal that no transition holds, so no loss can undo it.

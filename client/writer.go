@@ -118,6 +118,7 @@ type Writer struct {
 	book      *book
 	intake    intake
 	turns     *mailboxTurns
+	heads     *headReads
 	keeper    kept.Keeper
 	recheck   recheck
 
@@ -199,6 +200,7 @@ func (c *Client) OpenWriter(ctx context.Context, key Key, options WriterOptions)
 	w.reserving.asked = map[*writer.Payment]bool{}
 	w.turns = newMailboxTurns()
 	w.repeats = newRepeats(c.pool.Rate())
+	w.heads = &headReads{pace: newReadPace(c.pool.Rate()), read: func(ctx context.Context) (Header, error) { return c.Head(ctx, key, key.Address()) }}
 	w.duties.returns = newReturnPace(c.pool.Rate())
 	w.duties.blocked = map[Address]time.Time{}
 	w.duties.fullHomes = map[Address]time.Time{}

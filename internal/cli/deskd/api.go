@@ -189,9 +189,7 @@ type currency struct {
 }
 
 func (a *api) currency(r *http.Request) currency {
-	ctx, cancel := context.WithTimeout(r.Context(), confirmWithin)
-	defer cancel()
-	return currency{a.writer.CheckCurrent(ctx) != nil}
+	return currency{a.writer.CheckCurrentWithin(r.Context(), confirmWithin) != nil}
 }
 
 // checkReached keeps a desk from calling a number invalid that its standby may have committed.
