@@ -239,7 +239,7 @@ func (w *wallet) unsure(p *purse, state *State, g *glance) []Hash {
 	return slices.DeleteFunc(w.client.treasuries(), func(treasury Hash) bool {
 		i := slices.IndexFunc(state.Accounts, func(h Holding) bool { return h.Treasury == treasury })
 		switch {
-		case p.desk:
+		case p.desk, w.awaitsJoining(p) && (i < 0 || !state.Accounts[i].Open):
 			return true
 		case g.partial, g.heldBack, len(state.Dues) > 0:
 			return false
@@ -250,6 +250,9 @@ func (w *wallet) unsure(p *purse, state *State, g *glance) []Hash {
 	})
 }
 
+// awaitsJoining reports whether the key is meant for a desk. An account that it opened could keep it from joining.
+func (w *wallet) awaitsJoining(p *purse) bool { return w.key.ForDesk() && p.number == 0 }
+
 // inquireAll returns the treasuries whose tellers have not answered.
 func (w *wallet) inquireAll(ctx context.Context, treasuries []Hash, dues []Due, patience time.Duration) (silent []Hash) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -257,7 +260,7 @@ func (w *wallet) inquireAll(ctx context.Context, treasuries []Hash, dues []Due, 
 	var inquiries sync.WaitGroup
 	answered := make([]bool, len(treasuries))
 	for i, treasury := range treasuries {
-		inquiries.Go(func() { answered[i] = w.inquire(ctx, treasury, dues) })
+		inquiries.Go(func() { answered[i] = w.inquire(ctx, treasury, dues) != nil })
 	}
 	inquiries.Wait()
 	for i, treasury := range treasuries {
@@ -268,8 +271,8 @@ func (w *wallet) inquireAll(ctx context.Context, treasuries []Hash, dues []Due, 
 	return silent
 }
 
-// inquire opens an account, and learns its balances. It reports whether its teller has answered.
-func (w *wallet) inquire(ctx context.Context, treasury Hash, dues []Due) bool {
+// inquire opens an account, and learns its balances. It returns nil if its teller has not answered.
+func (w *wallet) inquire(ctx context.Context, treasury Hash, dues []Due) *Incoming {
 	q := &slip.Inquiry{Ref: keyed.NewSource(treasury, w.client.now()).Ref}
 	for _, due := range dues {
 		if !slices.Contains(q.Desks, due.Desk) {
@@ -279,7 +282,7 @@ func (w *wallet) inquire(ctx context.Context, treasury Hash, dues []Due) bool {
 	return w.ask(ctx, &request{
 		key: w.key, teller: w.client.homeOf(treasury, w.key.Address()), kind: KindInquiry, ref: q.Ref,
 		slip: func() slip.Slip { return q }, isDone: func(n *Incoming) bool { return n.Advice != nil },
-	}).answer != nil
+	}).answer
 }
 
 // ask is Client.ask that puts the answer in the purse.

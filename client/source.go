@@ -98,7 +98,7 @@ func (w *Writer) sourceOf(ctx context.Context, id string, p *Payment, terms Hash
 		}
 	}
 	if err == nil && id != "" {
-		source.Treasury, err = w.unlessOrderedBefore(ctx, id, source.Treasury)
+		source.Treasury, err = w.unlessOrderedBefore(ctx, id, p, source.Treasury)
 	}
 	if err != nil || id == "" || source.Treasury == (Hash{}) {
 		return source, err
@@ -120,12 +120,13 @@ func (w *Writer) sourceOf(ctx context.Context, id string, p *Payment, terms Hash
 // repeatedWithin is how long after a recovery a wallet looks for what that may have lost: an id's record, or every sign of its money.
 const repeatedWithin = 7 * 24 * time.Hour
 
-// unlessOrderedBefore returns the source that was chosen for an id, unless a recovery has lost its record, and an account has its verdict.
+// unlessOrderedBefore returns the source that was chosen for an id, unless a recovery has lost its record, and an account may have its verdict.
 // That reads the wallet's whole history, and so needs an archive.
-func (w *Writer) unlessOrderedBefore(ctx context.Context, id string, chosen Hash) (Hash, error) {
+func (w *Writer) unlessOrderedBefore(ctx context.Context, id string, p *Payment, chosen Hash) (Hash, error) {
 	known := w.wallet.copy()
 	d, _ := w.client.trial(w.key, known.records, nil)
-	isOther := func(treasury Hash) bool { return treasury != chosen && d.View(treasury).Open }
+	mayPay := p.Amount > 0 && !known.desk && !w.wallet.awaitsJoining(&known) // even from an account whose every advice is lost
+	isOther := func(treasury Hash) bool { return treasury != chosen && (mayPay || d.View(treasury).Open) }
 	if !slices.ContainsFunc(w.client.treasuries(), isOther) {
 		return chosen, nil
 	}
@@ -139,10 +140,13 @@ func (w *Writer) unlessOrderedBefore(ctx context.Context, id string, chosen Hash
 		return record.Treasury, nil
 	}
 	sent, err := w.client.findUnrecorded(ctx, w.key, id)
-	if errors.Is(err, ErrUnknownKey) {
-		return chosen, nil
+	switch {
+	case !errors.Is(err, ErrUnknownKey):
+		return sent.place.treasury, err
+	case mayPay:
+		return w.unlessUnadvised(ctx, id, p, chosen)
 	}
-	return sent.place.treasury, err
+	return chosen, nil
 }
 
 func (c *Client) recordedSource(id string, record *idRecord, terms Hash) (source keyed.Source, err error) {

@@ -8,7 +8,7 @@ A model testing the operator's tools showed each of these on real processes.
 | The debit | The note | A repeat said `saved`. | [Fixed](bugs/repeat-calls-a-lost-note-saved.md), but for a wallet's order |
 | The root | A transition | `audit` passed. | [Fixed](bugs/audit-misses-a-lost-transition.md) |
 | The note | The debit | The repeat pays again. | Open in a new folder, and at a teller. [The folder that paid it now tells](bugs/old-folder-advises-paying-twice.md). |
-| An order's payment | Its id's record | The repeat drew a new order, and paid again. | [Fixed](bugs/lost-record-pays-an-order-twice.md), unless the wallet has several sources, and its advice is lost too |
+| An order's payment | Its id's record | The repeat drew a new order, and paid again. | [Fixed](bugs/lost-record-pays-an-order-twice.md), also [if its advice is lost too](bugs/lost-advice-pays-from-another-source.md) |
 | Advices | The teller's transitions | The teller used their numbers again, and the wallet ignored its new advices. | [Fixed](bugs/wallet-shows-a-lost-balance.md) for the balance. The history keeps the lost rows, beside the new ones. |
 
 **The rule.** Only the chain that holds the money answers for it. What lies in another shard, an id's record or an advice, is a copy that may be lost or left over.
@@ -21,6 +21,14 @@ A model testing the operator's tools showed each of these on real processes.
 | The teller keeps a second record under the tag, and reads it only after a recovery | The payment then has two `Ref`s, and `fate` and `recall` know the wrong one. |
 | Each account has a filter of its ids, to spare the search | A host of the last release would not update it, and a plain repeat would pay twice. |
 | **The whole `Ref` follows from the id** | Chosen. Tellers of the last release honour it too. It costs a search, which ids from `NewID` are spared. |
+
+If the advice is lost too, only a teller knows the id, and no slip asks for a verdict without making one.
+
+| Option | Why not |
+| --- | --- |
+| Try each other account with an expired order | It leaves a refusal in the history under an id that is then paid, which a later search would believe. |
+| The id is in doubt while an account's history has a gap | Only the repeat closes that gap, so it would never settle. |
+| **The id goes to the account with the gap** | Chosen. That teller may refuse a new id which another source covers. |
 
 The `Ref`'s time also kept two slow tellers from shortening the period for claiming. The payer's home now sees to that.
 

@@ -36,7 +36,11 @@ func addMark(path, mark, value string) error {
 // IsDeskKey reports whether MarkDeskKey marked a key's file.
 func IsDeskKey(path string) (bool, error) {
 	text, err := ReadText(path)
-	return deskLine.Match(text) || bytes.Contains(text, []byte(deskMark)), err
+	return hasDeskMark(text), err
+}
+
+func hasDeskMark(text []byte) bool {
+	return deskLine.Match(text) || bytes.Contains(text, []byte(deskMark))
 }
 
 // creditMark travels with the key too, and tells a chain whom to credit.

@@ -21,6 +21,10 @@ func readLine(path, what string, parse func(line string) error) error {
 	if err != nil {
 		return err
 	}
+	return parseLine(path, text, what, parse)
+}
+
+func parseLine(path string, text []byte, what string, parse func(line string) error) error {
 	found := false
 	for i, line := range strings.Split(string(text), "\n") {
 		line = strings.TrimSpace(line)
@@ -52,7 +56,11 @@ func keyLine(key format.Key) string {
 
 // ReadKey reads a key file. Its errors never quote the file.
 func ReadKey(path string) (key format.Key, err error) {
-	err = readLine(path, "key", func(line string) (err error) {
+	text, err := ReadText(path)
+	if err != nil {
+		return key, err
+	}
+	err = parseLine(path, text, "key", func(line string) (err error) {
 		line = strings.TrimSuffix(line, deskSuffix)
 		if digits, found := strings.CutPrefix(line, replacementPrefix); found {
 			key, err = parseReplacement(digits)
@@ -69,6 +77,9 @@ func ReadKey(path string) (key format.Key, err error) {
 		}
 		return nil
 	})
+	if hasDeskMark(text) {
+		key = key.MarkedForDesk()
+	}
 	return key, err
 }
 

@@ -67,6 +67,7 @@ func (n *Network) ShardOf(name [32]byte) Shard {
 type Key struct {
 	private  ed25519.PrivateKey
 	replaced *replacement // nil unless it came from a recovery
+	forDesk  bool
 }
 
 // GenerateKey returns a new random key.
@@ -84,6 +85,15 @@ func (k Key) Seed() [32]byte { return [32]byte(k.private) }
 
 // Address returns the key's public half.
 func (k Key) Address() Address { return Address(k.private[32:]) }
+
+// MarkedForDesk returns the key as one whose file says that it is a desk's.
+func (k Key) MarkedForDesk() Key {
+	k.forDesk = true
+	return k
+}
+
+// ForDesk reports whether the key was read from such a file.
+func (k Key) ForDesk() bool { return k.forDesk }
 
 // String keeps the secret out of logs.
 func (k Key) String() string { return "key of " + k.Address().String() }

@@ -184,7 +184,7 @@ export class Accounts {
    * look shows a source that covers the payment, the tellers are asked. It throws a TellerSilent if one that is silent may have the money.
    */
   async choose({ to, asset, amount }: Order, head: Head): Promise<Uint8Array> {
-    const all = [...this.pool.login.network.tellers].flatMap(([treasury, tellers]) => (tellers.length > 0 ? treasury : []));
+    const all = this.#withTellers();
     const onlyOf = ([first, second]: string[]) => first && !second && !head.balances.get(asset) && hexToBytes(first);
     if (all.length === 0 || amount === 0n) return zeroHash;
     let only = onlyOf(all);
@@ -224,6 +224,24 @@ export class Accounts {
     const mayHaveIt = (other: string) => other !== bytesToHex(treasury) && usable.includes(other);
     if (treasury !== zeroHash && !covers && silent.some(mayHaveIt)) throw new TellerSilent();
     return treasury;
+  }
+
+  /** Returns the treasuries whose accounts can pay a payee. */
+  async usableFor(payee: Uint8Array): Promise<string[]> {
+    const all = this.#withTellers();
+    const payees = all.length > 1 ? await this.#treasuriesOf(payee, all) : [];
+    return payees.length > 0 ? payees.filter((treasury) => all.includes(treasury)) : all;
+  }
+
+  #withTellers(): string[] {
+    return [...this.pool.login.network.tellers].flatMap(([treasury, tellers]) => (tellers.length > 0 ? treasury : []));
+  }
+
+  /** Returns what a teller now says of the wallet's account. */
+  async statedIn(treasury: Uint8Array): Promise<{ number: bigint; balances: Balances }> {
+    const { slip } = await this.#state(treasury, [], this.pool.timeoutMs);
+    check(slip?.type === "advice", "bad_reply", "a statement is an advice");
+    return slip;
   }
 
   /** Returns the treasuries of which a payee is a desk or a bank. It takes no other's money. */

@@ -9,9 +9,10 @@ import { clearAt, type Collector } from "./collector.js";
 import { check } from "./errors.js";
 import { zeroHash } from "./format.js";
 import type { History } from "./history.js";
-import { isPayID, isRefusal, isUseOf, RecordChain, recordKey, reused, termsOf } from "./keyed.js";
+import { isPayID, isRefusal, isUseOf, RecordChain, recordKey, reused, termsOf, type Order } from "./keyed.js";
 import { formatAddress, type Key } from "./keys.js";
 import type { Head } from "./ledger.js";
+import { unlessUnadvised } from "./lost.js";
 import { failed, saved, type Obstacle, type Verdict } from "./outcome.js";
 import { paidSince, type Payer, type Paying, type Result } from "./payer.js";
 import type { Pool } from "./pool.js";
@@ -116,8 +117,10 @@ export class Orders {
       throw error;
     };
     const ref = source?.ref ?? orderRef(network, key, id);
-    const known = source?.treasury ?? (await this.#orderedBefore(side, ref, head));
-    const treasury = known ?? (await this.accounts.choose(order, head).catch(unlessBound));
+    const treasury =
+      source?.treasury ??
+      (await this.#orderedBefore(side, ref, order, head)) ??
+      (await this.accounts.choose(order, head).catch(unlessBound));
     const bound = equalBytes(treasury, zeroHash) ? { note: zeroHash } : { note: hexToBytes(noteIDOf(bytesToHex(ref))), treasury };
     const wanted = { paid: true, terms, to: order.to, saved: false, ...bound };
     const { record } = await records.begin(wanted);
@@ -126,8 +129,8 @@ export class Orders {
     return { treasury: (isOpen && record.treasury) || zeroHash, ref: record.note.slice(0, 16) };
   }
 
-  /** Returns the account that has a verdict on a ref, if a recovery may have lost its record, and the wallet could now choose another source. */
-  async #orderedBefore(side: Key, ref: Uint8Array, head: Head): Promise<Uint8Array | undefined> {
+  /** Returns the source that may have a verdict on a ref, if a recovery may have lost its record, and the wallet could now choose another source. */
+  async #orderedBefore(side: Key, ref: Uint8Array, order: Order, head: Head): Promise<Uint8Array | undefined> {
     const hasChoice = this.pool.login.network.tellers.size + Number(head.balances.size > 0) > 1;
     // Only the nodes of a shard that was merged are sure to know.
     if (!hasChoice || (await this.tellers.mishapsOf(side.address)).recovered < Date.now() - repeatedWithinMs) return undefined;
@@ -135,7 +138,8 @@ export class Orders {
     if (recorded) return recorded.record.treasury ?? zeroHash; // which decides, so no history is needed
     const verdicts = (await this.history.statement()).entries.filter(({ kind }) => kind === "paid" || kind === "refused");
     const treasury = verdicts.find((entry) => entry.treasury && entry.ref === bytesToHex(ref))?.treasury;
-    return treasury ? hexToBytes(treasury) : undefined;
+    if (treasury) return hexToBytes(treasury);
+    return order.amount > 0n ? unlessUnadvised(this.accounts, this.history, order, await this.accounts.choose(order, head)) : undefined;
   }
 
   /** Reports whether another payment was made since the caller last looked, unless this one has its verdict. */
