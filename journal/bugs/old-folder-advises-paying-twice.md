@@ -20,3 +20,6 @@ A model testing the clients found two faults in that. The warning named no id, a
 And it searched for each lost row, which took 10 minutes for 20,000. It now searches once for each transition and mailbox (`TestTheFolderThatPaidALostFileSearchesForFewOfItsRows`).
 
 A model testing those fixes found that a killed desk's last transition was never searched for, since its folder does not yet call it committed. A repeat now looks there too (`TestACrashedDeskSaysThatItsPayeeHasItsLastLostPayment`).
+
+**Open.** A model testing that found that the old folder still pays again if its open transition is the only lost one, and another folder has used that number since. It then looks like any beaten transition. `fate` does warn.
+No fix was tried: it needs a search for the notes of each beaten transition, in every takeover. `killed-desks-own-folder-pays-again.sh` shows it.
