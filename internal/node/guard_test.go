@@ -25,7 +25,7 @@ func TestEachQuestionOfAGuardHasEveryOperatorCompareAgain(t *testing.T) {
 	r.await("a question that is repeated gets its yes", func() bool { return all(guarded(asked), whole) })
 	r.await("a new one counts nobody at first, and other viewers notice nothing", func() bool {
 		view := guarded(time.Now())
-		return all(view, func(o web.Operator) bool { return o.Comparing && o.Copy == outlook.Behind }) && view.Without.NodeScarce > 0 && all(m.view(), whole)
+		return all(view, func(o web.Operator) bool { return o.Comparing && o.Advancing && o.Copy == outlook.Behind }) && view.Without.NodeScarce > 0 && all(m.view(), whole)
 	})
 	r.await("one request is enough for `node ready`", m.callsItselfWhole)
 }

@@ -51,6 +51,9 @@ func (c *Core) Uncompared(ago time.Duration) wire.ShardSet {
 	return c.catchUp.Uncompared(ago).Intersection(c.Writable())
 }
 
+// Advancing reports whether that comparison is getting on.
+func (c *Core) Advancing(ago time.Duration) bool { return c.catchUp.Advancing(ago) }
+
 // Writable returns the shards in which this node has a majority now.
 func (c *Core) Writable() wire.ShardSet { return outlook.Of(c.h.Net, c.h.Stance()).Majority }
 

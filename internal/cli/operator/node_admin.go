@@ -71,24 +71,31 @@ func nodeReadyCommand(path *string) *cobra.Command {
 		Short: "Wait until the node takes notes, and its operator holds a whole, checked copy",
 		Long: `Wait until the node is caught up, reaches a majority and takes notes, and until the
 operator's nodes together hold a whole, checked copy of all history. Until then the
-operator counts as one that has lost a disk. Start all your nodes before you wait for any.`,
+operator counts as one that has lost a disk. Start all your nodes before you wait for any.
+
+If all that is left is to compare that copy with the others, the timeout does not end a
+comparison that is getting on.`,
 		Example: "  noterelay node ready --config node.toml --timeout 10m",
 	}
 	timeout := cmd.Flags().Duration("timeout", time.Minute, "how long to wait; 0 asks once")
 	return asAdmin(cmd, path, func(n *managedNode) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
-		for asked, shown := time.Now(), time.Now(); ; {
+		for q, shown := newQuestion(), time.Now(); ; {
 			why := n.Ready(cmd.Context())
 			// Another operator's node may never become ready.
-			holding, err := n.HoldingSince(cmd.Context(), asked)
+			holding, err := n.holding(cmd.Context(), q)
 			if stranger := n.own(holding.Operator); err == nil && stranger != nil {
 				return stranger
+			}
+			patience := ctx
+			if why == nil && holding.Advancing { // only the check itself is left, and a new command would begin it anew
+				patience = cmd.Context()
 			}
 			why = cmp.Or(why, err, lack(holding))
 			if why == nil {
 				return command.Emit(cmd, map[string]bool{"ready": true}, "The node is ready.")
-			} else if !pause.For(ctx, adminPoll) {
+			} else if !pause.For(patience, adminPoll) {
 				if !errors.Is(why, admin.ErrUnreachable) {
 					why = fmt.Errorf("%w\n'noterelay node status --config %s' shows what it waits for", why, *path)
 				}
@@ -107,6 +114,8 @@ func lack(h admin.Holding) error {
 	switch {
 	case h.Copy == outlook.Whole:
 		return nil
+	case h.Advancing:
+		why = "this operator is still comparing its copy with the others"
 	case h.Owes:
 		why = "still owes history"
 	case h.Unchecked:

@@ -68,20 +68,22 @@ func withoutSeat(seat int) func(*web.Without) absence {
 }
 
 // steadyView is view, but while a stop would be refused it gives operators that have just started some time to fetch what they missed, and to check their archives.
+// A comparison that is getting on uses up none of that time.
 func (n *managedNode) steadyView(ctx context.Context, stop func(*web.Without) absence) (web.View, error) {
-	for began := time.Now(); ; {
-		view, err := n.checkView(n.GuardedView(ctx, began))
+	for q := newQuestion(); ; {
+		view, err := n.checkView(n.GuardedView(ctx, q.since()))
+		q.note(slices.ContainsFunc(view.Operators, func(o web.Operator) bool { return o.Advancing }))
 		if err == nil && view.Without.OperatorsScarce == nil {
 			err = errEarlierRelease
 		}
 		comparing := slices.ContainsFunc(view.Operators, func(o web.Operator) bool { return o.Comparing })
-		if err != nil || stop(view.Without) == (absence{}) && (!comparing || time.Since(began) > sparePatience) {
+		if err != nil || stop(view.Without) == (absence{}) && (!comparing || time.Since(q.asked) > sparePatience) {
 			return view, err
 		}
 		settling := comparing || slices.ContainsFunc(view.Operators, func(o web.Operator) bool {
 			return o.Unsteady && o.Writable == view.Shards || o.Copy == outlook.Ailing && o.Owed == 0 && !o.ArchiveFailing
 		})
-		if !settling || time.Since(began) > steadyPatience || !pause.For(ctx, adminPoll) {
+		if !settling || q.idle() > steadyPatience || !pause.For(ctx, adminPoll) {
 			return view, nil
 		}
 	}
@@ -94,7 +96,8 @@ func nodeMayRestartCommand(path *string) *cobra.Command {
 		Long: `Say whether writes would go on if this node stopped now: that is, whether in every
 shard a majority of operators would still vote, reach each other, have room for notes, and
 hold a whole, checked copy of the history.
-The exit status is 0 if so, and 1 if not. It waits up to 15 s for one that is catching up.
+The exit status is 0 if so, and 1 if not. It waits up to 15 s for one that is catching up,
+and for as long as the operators get on with comparing their copies.
 
 It reserves nothing. Two operators that ask at the same moment may both hear yes.`,
 		Example: "  noterelay node may-restart --config node.toml && systemctl reboot",

@@ -38,7 +38,7 @@ again to keep watching. It declines unless another of the operator's seeds runs 
 		if err := n.checkSeeds(cmd.Context()); err != nil {
 			return err
 		}
-		asked := time.Now()
+		q := newQuestion()
 		holding, err := n.Retire(cmd.Context())
 		for shown, shownAt := -1, (time.Time{}); err == nil && !holding.SafeToStop; {
 			if holding.Shards != shown && time.Since(shownAt) > time.Second {
@@ -48,7 +48,7 @@ again to keep watching. It declines unless another of the operator's seeds runs 
 			if !pause.For(cmd.Context(), adminPoll) {
 				return errors.New("stopped watching; the node is still retiring, and not yet safe to switch off")
 			}
-			holding, err = n.HoldingSince(cmd.Context(), asked)
+			holding, err = n.holding(cmd.Context(), q)
 		}
 		if err == nil { // another seed may have retired or died meanwhile
 			err = n.checkSeeds(cmd.Context())

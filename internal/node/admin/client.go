@@ -28,7 +28,8 @@ type Holding struct {
 	Unchecked  bool `json:"archive_unchecked,omitempty"` // so it may owe history without knowing
 	Gateways   bool `json:"serves_gateways,omitempty"`
 
-	Copy outlook.Copy `json:"copy"` // of all the operator's nodes; the fields above are about this one
+	Copy      outlook.Copy `json:"copy"`                // of all the operator's nodes; the fields above are about this one
+	Advancing bool         `json:"advancing,omitempty"` // that copy lacks only a comparison, which is getting on
 }
 
 // A Wait says why a node cannot vote yet.

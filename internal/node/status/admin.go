@@ -118,11 +118,11 @@ func (p *Process) route(serve func(*Node, *http.Request) (any, error)) http.Hand
 var errNotRunning = errors.New("the node is opening its disk, or waiting for room on it")
 
 func (n *Node) serveHolding(r *http.Request) (any, error) {
-	judged := n.judgeCopy(r.Context(), firstAsked(r))
+	judged, advancing := n.judgeCopy(r.Context(), firstAsked(r))
 	shards, safe := n.Cluster.Holding()
 	ctx, cancel := context.WithTimeout(r.Context(), majorityPatience) // the loop may be stuck
 	defer cancel()
-	holding := admin.Holding{Operator: int(n.Self.Operator), Shards: shards, SafeToStop: safe, Unchecked: true, Copy: judged}
+	holding := admin.Holding{Operator: int(n.Self.Operator), Shards: shards, SafeToStop: safe, Unchecked: true, Copy: judged, Advancing: advancing}
 	holding.Gateways = n.Server.GatewayLinks() > 0
 	if f := loop.Get(ctx, n.Loop, func(core *protocol.Core) *tier.Figures { return new(core.Archive()) }); f != nil {
 		holding.Owes, holding.Unchecked = f.Owed+f.Gone > 0, f.Unchecked
@@ -131,22 +131,23 @@ func (n *Node) serveHolding(r *http.Request) (any, error) {
 }
 
 // judgeCopy gives the operator's nodes a moment to look at their archives, and to compare with their peers.
-func (n *Node) judgeCopy(ctx context.Context, asked time.Time) outlook.Copy {
+// It also reports whether the copy lacks only a comparison that is getting on.
+func (n *Node) judgeCopy(ctx context.Context, asked time.Time) (judged outlook.Copy, advancing bool) {
 	ctx, cancel := context.WithTimeout(ctx, majorityPatience)
 	defer cancel()
 	judge := func(h *wire.Health) outlook.Copy {
 		return outlook.CopyOf(n.Network, int(n.Self.Operator), h, n.Network.Shards)
 	}
-	judged := outlook.Unknown
+	judged = outlook.Unknown
 	for going := n.Loop.Do(ctx, func(*protocol.Core) {}); going; going = pause.For(ctx, majorityPatience/100) {
 		r := n.operatorReport(n.life, wish{guards: true, asked: asked})
-		judged = judge(r.guarded())
+		judged, advancing = judge(r.guarded()), r.advancing && judge(&r.Health) == outlook.Whole
 		looking := judged == outlook.Ailing && r.storage.owed == 0 && !r.storage.failing
 		if comparing := judged != judge(&r.Health); !looking && !comparing {
 			break
 		}
 	}
-	return judged
+	return judged, advancing
 }
 
 func (n *Node) serveRetire(r *http.Request) (any, error) {

@@ -34,6 +34,7 @@ func (n *Node) view(w wish) (*web.View, outlook.Network) {
 			operator.Paid, operator.Estimate, operator.WaitsFor = report.traffic.Paid(), report.Estimate, report.waitsFor
 			operator.Standing, operator.Storage = network.Operator(i), report.storage.forView()
 			operator.Comparing = w.guards && report.uncompared.Len() > 0
+			operator.Advancing = w.guards && report.advancing
 			total.Add(&report.traffic)
 		}
 		view.Operators = append(view.Operators, operator)

@@ -51,6 +51,7 @@ type report struct {
 	partial  bool          // of this operator, and not sent: one of its nodes did not answer
 
 	uncompared wire.ShardSet // with a majority, since a guard asked
+	advancing  bool          // some node is getting on with those
 }
 
 // A wish goes with a question for a report.
@@ -94,6 +95,7 @@ func (r *report) Code(c *codec.Coder) {
 	r.storage.Code(c)
 	r.behind.Code(c)
 	r.uncompared.Code(c)
+	c.Bool(&r.advancing)
 	(*depthList)(&r.fullest).Code(c)
 	c.Text(&r.waitsFor, maxWaitText)
 }
@@ -104,7 +106,7 @@ func (r *report) add(more *report) {
 	r.VolatileCounter = r.VolatileCounter || more.VolatileCounter
 	r.ArchiveInData, r.ArchiveAiling = r.ArchiveInData || more.ArchiveInData, r.ArchiveAiling || more.ArchiveAiling
 	r.traffic.Add(&more.traffic)
-	r.uncompared = r.uncompared.Union(more.uncompared)
+	r.uncompared, r.advancing = r.uncompared.Union(more.uncompared), r.advancing || more.advancing
 	r.waitsFor = cmp.Or(r.waitsFor, more.waitsFor)
 	r.fullest = mailbox.Fullest(slices.Concat(r.fullest, more.fullest))
 	if len(r.fullest) > 0 {
@@ -259,6 +261,7 @@ func (n *Node) nodeReport(ctx context.Context, w wish) *report {
 		r := n.look(core)
 		if w.guards {
 			r.ArchiveAiling, r.uncompared = !core.GlanceAtArchive() || r.ArchiveAiling, core.Uncompared(age)
+			r.advancing = r.uncompared.Len() > 0 && core.Advancing(age)
 		}
 		return r
 	}

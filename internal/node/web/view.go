@@ -82,6 +82,7 @@ type Operator struct {
 	Storage
 
 	Comparing bool `json:"comparing,omitempty"` // with its peers, since a guard has asked
+	Advancing bool `json:"advancing,omitempty"` // in that comparison
 }
 
 // Storage is what an operator's nodes hold.

@@ -12,13 +12,16 @@ import (
 // it compares with a majority again. The pages name the recheck that asked for them, so none is older than the question.
 // Only the asker waits for this. It changes no vote, and no readiness.
 
-// recheckLasts is how long a result is of use to one who goes on asking, and how long a recheck outlives its last asker.
-const recheckLasts = 30 * time.Second
+const (
+	recheckLasts = 30 * time.Second // after its last asker
+	stalledAfter = 6 * time.Second  // over two turns of advanceRechecks, with the most shards
+)
 
 // A recheck is one such comparison of a replica.
 type recheck struct {
 	nonce        uint64 // 0 unless it is under way
 	began, ended time.Duration
+	prior        time.Duration // once it has passed: when the one that passed before it began
 	listed       host.Tally[*peerState]
 }
 
@@ -27,7 +30,7 @@ func (u *CatchUp) Uncompared(ago time.Duration) (shards wire.ShardSet) {
 	u.askedAt = u.h.Now
 	for s := range u.h.Shards {
 		r := u.of(s)
-		if last := r.rechecked; !s.Current() || last.ended != 0 && last.began >= u.h.Now-ago && u.h.Now-last.ended < recheckLasts {
+		if last := r.rechecked; !s.Current() || last.ended != 0 && last.began >= u.h.Now-ago {
 			continue
 		}
 		shards.Add(s.ID)
@@ -42,6 +45,18 @@ func (u *CatchUp) Uncompared(ago time.Duration) (shards wire.ShardSet) {
 	return shards
 }
 
+// Advancing reports whether a recheck that such a question needs has just begun or passed. Those for later questions do not count, or it might never end.
+func (u *CatchUp) Advancing(ago time.Duration) bool {
+	asked, lately := max(u.h.Now-ago, 1), max(u.h.Now-stalledAfter, 0) // a time of 0 means never
+	for s := range u.h.Shards {
+		next, last := &u.of(s).recheck, &u.of(s).rechecked
+		if next.began > lately && last.began < asked || last.ended > lately && last.prior < asked {
+			return true
+		}
+	}
+	return false
+}
+
 func (u *CatchUp) advanceRechecks() {
 	left := 0
 	for s := range u.h.Shards {
@@ -52,7 +67,7 @@ func (u *CatchUp) advanceRechecks() {
 		if !s.Current() || u.h.Now-u.askedAt >= recheckLasts {
 			r.recheck = recheck{}
 		} else if held, _ := u.holdsListed(r, &r.recheck.listed); held >= u.h.Net.Majority() {
-			r.recheck, r.rechecked = recheck{}, recheck{began: r.recheck.began, ended: u.h.Now}
+			r.recheck, r.rechecked = recheck{}, recheck{began: r.recheck.began, ended: u.h.Now, prior: r.rechecked.began}
 		} else {
 			left++
 		}

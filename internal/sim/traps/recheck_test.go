@@ -1,12 +1,14 @@
 package traps
 
 import (
+	"io"
 	"testing"
 	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/sim"
+	"noterelay.example/noterelay/internal/sim/scene"
 )
 
 // askGuard returns what repeats a question that is first asked now: whether a node has all that was saved.
@@ -88,5 +90,47 @@ func TestAGuardHearsYesUnderLoadWithTwoOperatorsDown(t *testing.T) {
 			s.Offer(n[3], s.NewNote(s.NewKey().Address(), 0))
 			return counts()
 		}, 5*time.Second), "it counts, though the writes never rest")
+	}
+}
+
+// progress repeats a question, and returns how many shards are left, and whether the node is getting on with them.
+func (s stage) progress(n *sim.Node, asked time.Duration) (left int, advancing bool) {
+	n.Steer(func(core *protocol.Core) {
+		left, advancing = core.Uncompared(s.Now-asked).Len(), core.Advancing(s.Now-asked)
+	})
+	return left, advancing
+}
+
+func TestASlowComparisonKeepsWhatItHasCompared(t *testing.T) {
+	const shards = 64
+	s := stage{scene.New(t, sim.Config{Shards: shards, Trace: io.Discard}), t}
+	s.Trace = nil
+	n := s.N[4]
+	s.Run(time.Second)
+	passing := 0
+	s.Hold(sim.Is[*wire.Feed], sim.To(n), func(p sim.Packet) bool { return int(p.Shard) >= passing })
+	asked := s.Now
+	for before := shards; before > 0; passing += shards / 16 {
+		s.Run(4 * time.Second)
+		left, advancing := s.progress(n, asked)
+		s.want(left <= before && advancing, "it gets on, and loses nothing")
+		s.want(s.Now-asked < 3*time.Minute, "it ends")
+		before = left
+	}
+	s.want(s.Now-asked > time.Minute, "it was slow")
+}
+
+func TestAStalledComparisonSaysSoThoughOthersGoOnAsking(t *testing.T) {
+	s := stage{scene.New(t, sim.Config{Shards: 2}), t}
+	n := s.N[4]
+	s.Run(time.Second)
+	s.Hold(sim.Is[*wire.Feed], sim.To(n), func(p sim.Packet) bool { return p.Shard == 1 })
+	asked := s.Now
+	for range 40 {
+		s.progress(n, s.Now)
+		s.Run(time.Second)
+		left, advancing := s.progress(n, asked)
+		s.want(left == 1, "one shard is never compared")
+		s.want(!advancing || s.Now-asked < ages, "nobody is kept waiting for it")
 	}
 }

@@ -1,0 +1,26 @@
+package operator
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAQuestionIsAskedAnewOnlyAfterItsComparisonHasRested(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQuestion()
+		first := q.since()
+		for range 10 {
+			time.Sleep(answerLasts - time.Second)
+			if !q.since().Equal(first) {
+				t.Fatal("a comparison that was getting on has expired")
+			}
+			q.note(true)
+		}
+		time.Sleep(answerLasts)
+		q.note(false)
+		if !q.since().Equal(time.Now()) {
+			t.Fatal("an old comparison still counts")
+		}
+	})
+}
