@@ -3,6 +3,7 @@ package client_test
 import (
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -10,8 +11,13 @@ import (
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
+// Its clock is not the machine's, since a client rightly passes over an operator that is slow to connect.
 func TestAStandbyAsksEveryOperatorAboutNotesThatOneCannotJudge(t *testing.T) {
-	s := newStage(t)
+	synctest.Test(t, asksEveryOperator)
+}
+
+func asksEveryOperator(t *testing.T) {
+	s := newPipedStage(t)
 	var asked atomic.Uint32
 	s.play(func(operator int, _ codec.Value) codec.Value {
 		asked.Or(1 << operator)

@@ -28,4 +28,4 @@ An exact count of the tables was the other choice. But a put does not read what 
 
 **Cost.** The operator does not vote in a silent node's shards that did not fit, and a retirement waits for room.
 
-**Left.** Sizes are only in memory. If all live nodes have started since a sibling fell silent, its shards count as the mean. The history that an heir then copies into an archive on the same disk is not counted.
+**Left.** A size takes up to 12 s to be measured, told and saved at a sibling, so a shard that grew just before its node died can still fill the heir's disk. A tester's script, which waits 5 s, showed that in one of two runs. The history that an heir then copies into an archive on the same disk is not counted.
