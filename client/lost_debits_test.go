@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format/keyed"
@@ -175,5 +176,20 @@ func TestAWalletWhoseFirstAdviceIsLostAsksItsTeller(t *testing.T) {
 	}
 	if got := try.Value(tr.client.Balance(t.Context(), inGo)); !got.Balances.Of("USD").Equals64(500) && !got.MayBeOld {
 		t.Errorf("Go shows %v", got.Balances)
+	}
+}
+
+func TestKnownAWalletWhoseFirstAdviceIsLostShowsNothingAWeekLater(t *testing.T) {
+	w := newHalvedWorld(t)
+	desk, wallet := w.keyOn(spared), w.keyOn(restored)
+	tr := foundWith(w, 1, desk, w.keyOn(spared))
+	w.losing(func() {
+		tr.pay(desk, usd(wallet, 500))
+		tr.awaitUSD(wallet, 500)
+	})
+	later := patient
+	later.Now = func() time.Time { return time.Now().Add(8 * 24 * time.Hour) }
+	if got := try.Value(tr.connect(later).Balance(t.Context(), wallet)); got.Balances.Of("USD").Equals64(500) || got.MayBeOld {
+		t.Errorf("it shows %+v, so take this bug off the known issues", got)
 	}
 }

@@ -168,8 +168,10 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [backdated-notes-stall-a-teller](bugs/backdated-notes-stall-a-teller.md): A stranger's backdated notes stalled a teller
 - [bad-input-is-not-rejected](bugs/bad-input-is-not-rejected.md): Bad input to the TypeScript client threw a TypeError, or ended the process
 - [bad-settings-exit-with-1](bugs/bad-settings-exit-with-1.md): Some bad settings exited with 1, and two founding mistakes got the wrong answer
+- [balance-bars-a-future-desk](bugs/balance-bars-a-future-desk.md): Reading a balance after a recovery kept a future desk from joining
 - [balancer-fills-a-siblings-disk](bugs/balancer-fills-a-siblings-disk.md): A move by load filled a sibling's disk
 - [benchmark-changes-a-shared-network](bugs/benchmark-changes-a-shared-network.md): The benchmark changed a network that its clients were reading
+- [bounced-payments-count-as-waiting](bugs/bounced-payments-count-as-waiting.md): Bounced payments counted as waiting
 - [browser-test-misses-a-button](bugs/browser-test-misses-a-button.md): A browser test's click had no effect, once
 - [busy-and-outage-are-confused](bugs/busy-and-outage-are-confused.md): A burst was called an outage, and an outage was called busy
 - [busy-node-outgrows-its-gib](bugs/busy-node-outgrows-its-gib.md): A busy node outgrew its 1 GiB
@@ -197,6 +199,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [crash-hangs-on-an-unread-log](bugs/crash-hangs-on-an-unread-log.md): A node that crashed while nothing read its log never ended
 - [crash-looks-like-a-bad-setting](bugs/crash-looks-like-a-bad-setting.md): A crash ended with the status of a bad setting
 - [cures-without-tests](bugs/cures-without-tests.md): Five cures of stalls had no test of their own
+- [cut-off-desk-gives-old-events-as-whole](bugs/cut-off-desk-gives-old-events-as-whole.md): A desk that was cut off listed its events as if they were all
 - [cut-off-node-takes-a-revoked-token](bugs/cut-off-node-takes-a-revoked-token.md): A node that was cut off took a revoked token
 - [cut-off-operator-counts-as-whole](bugs/cut-off-operator-counts-as-whole.md): An operator that was back from a cut counted as a whole copy with nothing fetched
 - [cut-short-clear-collects-twice](bugs/cut-short-clear-collects-twice.md): A clearing that was cut short gave each payment twice
@@ -232,6 +235,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [failed-hand-over-waives-the-limits](bugs/failed-hand-over-waives-the-limits.md): A failed hand-over left a writer without limits
 - [failed-question-hides-a-recovery](bugs/failed-question-hides-a-recovery.md): A failed question hid a recovery
 - [failing-packs-are-stored-twice](bugs/failing-packs-are-stored-twice.md): Packs that fail for over two minutes are stored twice
+- [far-operators-never-pass-the-guards](bugs/far-operators-never-pass-the-guards.md): With many shards and distant operators, the guards never said yes
 - [fast-clock-drops-rows-from-statements](bugs/fast-clock-drops-rows-from-statements.md): One moment of a fast clock dropped a day's rows from statements
 - [fast-clock-stops-daily-limits](bugs/fast-clock-stops-daily-limits.md): One payment under a fast clock stopped a daily limit from resetting
 - [fast-clock-stretches-the-claim-period](bugs/fast-clock-stretches-the-claim-period.md): One moment of a fast clock put a recall off by as much
@@ -241,6 +245,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [fate-believes-a-return-of-spent-money](bugs/fate-believes-a-return-of-spent-money.md): `fate` believed a return of spent money, and `bringsBack` a forged notice
 - [fate-beside-a-running-desk-after-a-recovery](bugs/fate-beside-a-running-desk-after-a-recovery.md): After a recovery, `fate` beside a running desk blamed the key, or missed a note
 - [fate-calls-a-lost-payment-waiting](bugs/fate-calls-a-lost-payment-waiting.md): After `node recover`, `fate` called a lost payment waiting
+- [fate-doubts-another-keys-drawn-id](bugs/fate-doubts-another-keys-drawn-id.md): `fate` calls another key's drawn id "in doubt"
 - [fate-elsewhere-doubts-a-refused-note](bugs/fate-elsewhere-doubts-a-refused-note.md): `fate` in another folder called a refused direct note in doubt
 - [fate-elsewhere-misses-a-credited-return](bugs/fate-elsewhere-misses-a-credited-return.md): `fate` in another folder called a returned payment consumed
 - [fate-hides-a-declined-deposit](bugs/fate-hides-a-declined-deposit.md): `fate` said `consumed` of a declined deposit, with no warning
@@ -279,6 +284,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [heir-keeps-a-wallets-refund](bugs/heir-keeps-a-wallets-refund.md): An heir came to own a wallet's refund
 - [heir-keeps-settled-money](bugs/heir-keeps-settled-money.md): An heir kept a returned payment out of suspense as its own
 - [heir-misjudges-its-leavers-old-payments](bugs/heir-misjudges-its-leavers-old-payments.md): An heir missed its leaver's old payment, or entered it again
+- [heir-waits-behind-a-source-with-no-vote](bugs/heir-waits-behind-a-source-with-no-vote.md): A shard's heir waited for ever behind a node that did not vote
 - [heir-with-no-table-spoils-its-shard](bugs/heir-with-no-table-spoils-its-shard.md): An heir that had lost its placement file spoiled its shard
 - [held-return-keeps-a-leaver](bugs/held-return-keeps-a-leaver.md): A held return kept a desk that had handed over
 - [held-returns-pass-for-sent](bugs/held-returns-pass-for-sent.md): The wallet page calls a held return sent, and offers no way to send it
@@ -313,6 +319,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [lone-node-waits-for-a-rival](bugs/lone-node-waits-for-a-rival.md): A lone node waited 10 s for a rival that could not exist
 - [long-outage-wedges-the-network](bugs/long-outage-wedges-the-network.md): A network outage of 90 s stopped writes for good
 - [long-run-says-not-ready](bugs/long-run-says-not-ready.md): A node under a long load says "not ready" (partly fixed)
+- [lost-advice-pays-from-another-source](bugs/lost-advice-pays-from-another-source.md): A wallet whose advice was lost paid again from its other source
 - [lost-disk-forgets-a-signature](bugs/lost-disk-forgets-a-signature.md): An operator that lost its disk signed a rival handover
 - [lost-placement-hides-good-replicas](bugs/lost-placement-hides-good-replicas.md): A lost placement file hid good replicas, and empty ones outranked them
 - [lost-record-pays-an-order-twice](bugs/lost-record-pays-an-order-twice.md): A wallet's repeat paid again after a recovery
@@ -343,6 +350,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [old-payout-lets-a-desk-leave-with-no-heir](bugs/old-payout-lets-a-desk-leave-with-no-heir.md): An earlier release's payout, on a chain that this one began, let a desk leave with no heir
 - [old-repeat-holds-up-new-orders](bugs/old-repeat-holds-up-new-orders.md): One old repeat held up other wallets' new orders
 - [old-return-cancels-the-heirs-debt](bugs/old-return-cancels-the-heirs-debt.md): At an heir, an old payment's return cancelled a newer debt, or did not reach its wallet
+- [old-roster-pays-a-removed-bank](bugs/old-roster-pays-a-removed-bank.md): An old list of members paid or credited a removed bank
 - [old-standby-keeps-a-lost-debt](bugs/old-standby-keeps-a-lost-debt.md): An earlier release's standby kept the records of lost transitions
 - [old-state-folder-still-pays-twice](bugs/old-state-folder-still-pays-twice.md): An earlier release's state folder with a hole in it paid saved ids again
 - [old-unhandled-note-slows-a-takeover](bugs/old-unhandled-note-slows-a-takeover.md): One old unhandled note makes a takeover read the whole chain
@@ -386,11 +394,13 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [payout-file-pays-1-for-a-million](bugs/payout-file-pays-1-for-a-million.md): A payout file paid 1 for 1,250,000
 - [payout-file-pays-again-without-its-id](bugs/payout-file-pays-again-without-its-id.md): A payout file with ids paid again without its `--id`
 - [peer-that-cannot-save-blocks-restarts](bugs/peer-that-cannot-save-blocks-restarts.md): A peer that cannot save its revocations keeps restarted nodes from serving
+- [polling-events-holds-up-payments](bugs/polling-events-holds-up-payments.md): Programs that polled a desk held up its payments
 - [prepare-during-a-claim-blames-a-restore](bugs/prepare-during-a-claim-blames-a-restore.md): A fenced writer blamed a restored network
 - [quota-share-never-falls](bugs/quota-share-never-falls.md): A sender's share of a mailbox never fell
 - [ready-passes-while-a-sibling-owes-history](bugs/ready-passes-while-a-sibling-owes-history.md): `node ready` passed while a sibling owed the lost disk's history
 - [ready-while-cut-off](bugs/ready-while-cut-off.md): A node that took no notes was ready
 - [reboot-during-a-move](bugs/reboot-during-a-move.md): A clean reboot during a move left shards with no majority
+- [receipt-from-another-folder-denies-the-note](bugs/receipt-from-another-folder-denies-the-note.md): `save receipt` denied a note that another folder had sent
 - [receive-fetches-for-ever](bugs/receive-fetches-for-ever.md): `Receive` never ended if its fetch kept starting again
 - [receive-succeeds-and-leaves-a-deposit](bugs/receive-succeeds-and-leaves-a-deposit.md): `receive` succeeded, and left an acknowledged deposit in the mailbox
 - [receive-waits-for-a-postponed-return](bugs/receive-waits-for-a-postponed-return.md): `receive` beside a healthy desk fails while an heir's return waits
@@ -406,6 +416,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [recovery-waits-unseen-for-a-retired-node](bugs/recovery-waits-unseen-for-a-retired-node.md): A recovery waited for a retired node, and did not name it
 - [refused-apply-stops-a-desk-for-good](bugs/refused-apply-stops-a-desk-for-good.md): A refused `apply` or `hand-over` stopped a desk for good
 - [refused-commands-take-effect](bugs/refused-commands-take-effect.md): Commands exited with 3, and took effect
+- [refused-deposit-to-an-abandoned-desk-is-called-saved](bugs/refused-deposit-to-an-abandoned-desk-is-called-saved.md): A refused deposit to an abandoned desk was later called saved
 - [refused-desk-waits-for-itself](bugs/refused-desk-waits-for-itself.md): A refused desk sat idle for a second, and an overload outlasted 10 s
 - [refused-hand-over-stops-a-desk](bugs/refused-hand-over-stops-a-desk.md): A hand-over is called refused after it has stopped the desk
 - [refused-limit-freezes-a-thawed-wallet](bugs/refused-limit-freezes-a-thawed-wallet.md): A refused change of limits froze a thawed wallet again
@@ -420,6 +431,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [repeated-hand-over-is-called-refused](bugs/repeated-hand-over-is-called-refused.md): The repeat of a hand-over in doubt was called refused
 - [repeated-recall-is-called-refused](bugs/repeated-recall-is-called-refused.md): In an outage, the repeat of a saved recall said that nothing had moved
 - [repeats-keep-a-payment-unanswered](bugs/repeats-keep-a-payment-unanswered.md): Repeats of an id kept all its callers waiting
+- [replaced-key-makes-a-paid-sale-look-unpaid](bugs/replaced-key-makes-a-paid-sale-look-unpaid.md): A replaced key made a paid sale look unpaid
 - [replaced-key-sees-whom-the-desk-pays](bugs/replaced-key-sees-whom-the-desk-pays.md): A replaced key can watch whom its desk pays
 - [replaced-key-speaks-to-strangers](bugs/replaced-key-speaks-to-strangers.md): Strangers showed a replaced key's note as the desk's
 - [replaced-key-still-reads](bugs/replaced-key-still-reads.md): A replaced desk key still read roots, signed changes and deposited
@@ -495,6 +507,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [standby-lacks-what-receive-consumed](bugs/standby-lacks-what-receive-consumed.md): A standby lacked an order that `receive` had consumed
 - [standby-teller-never-answers-a-close](bugs/standby-teller-never-answers-a-close.md): A standby teller never answered a close
 - [start-on-a-full-disk](bugs/start-on-a-full-disk.md): A node that started on a full disk exited once there was room
+- [statement-across-an-outage-omits-advices](bugs/statement-across-an-outage-omits-advices.md): A statement that outlasted an outage left out a wallet's payments
 - [status-misses-lists-in-doubt](bugs/status-misses-lists-in-doubt.md): Status found a majority while lists in doubt stopped every write
 - [stopped-desks-limits-bind-nothing](bugs/stopped-desks-limits-bind-nothing.md): A crashed desk's limits bound nothing
 - [stopping-desk-makes-a-paid-sale-look-unpaid](bugs/stopping-desk-makes-a-paid-sale-look-unpaid.md): A desk that was stopping made a paid sale look unpaid
