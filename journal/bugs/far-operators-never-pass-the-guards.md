@@ -9,6 +9,8 @@ A node also dropped each shard's result after 30 s, so the first had expired bef
 **Fix.** A node says whether a comparison that the question needs has begun or passed in the last 6 s. While one has, the commands use up no patience, and `node ready` outlasts its timeout if nothing else is lacking.
 Nodes no longer expire results. The command asks anew once no node has got on for 30 s. A replica still counts only if it was compared after the question.
 
+A model testing that saw `may-restart` give no answer while two operators kept restarting, since each restart began a comparison. So progress counts only in a command's first 5 minutes (`TestComparisonsThatKeepBeginningAgainEndTheWait`).
+
 **Rejected.** An expiry that each node counts from its own last progress: a quick node would begin again before a slow one ended.
 A falling count of shards as the sign of progress: a request that is delayed more than the first has a finished shard compared once more, so the count can stand still for a whole pass.
 Any passed comparison as that sign: other askers could keep a stalled command waiting for ever. A wider window would change how nodes catch up.

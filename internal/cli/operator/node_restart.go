@@ -97,7 +97,7 @@ func nodeMayRestartCommand(path *string) *cobra.Command {
 shard a majority of operators would still vote, reach each other, have room for notes, and
 hold a whole, checked copy of the history.
 The exit status is 0 if so, and 1 if not. It waits up to 15 s for one that is catching up,
-and for as long as the operators get on with comparing their copies.
+and up to 5 minutes while the operators get on with comparing their copies.
 
 It reserves nothing. Two operators that ask at the same moment may both hear yes.`,
 		Example: "  noterelay node may-restart --config node.toml && systemctl reboot",

@@ -24,3 +24,16 @@ func TestAQuestionIsAskedAnewOnlyAfterItsComparisonHasRested(t *testing.T) {
 		}
 	})
 }
+
+func TestComparisonsThatKeepBeginningAgainEndTheWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, began := newQuestion(), time.Now()
+		for ; q.idle() <= steadyPatience; time.Sleep(time.Second) {
+			q.since()
+			q.note(true)
+			if time.Since(began) > time.Hour {
+				t.Fatal("the guard still waits")
+			}
+		}
+	})
+}
