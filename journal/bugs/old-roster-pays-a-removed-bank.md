@@ -16,5 +16,6 @@ Anyone can send a teller that notice, and so hold up its cash-outs for the rest 
 
 With 5 payouts and 10 other payments a second and the default timeout, in one run each, the others' median on a line of 0.9 s went from 1.4 to 1.9 s. On one of 1.5 s, 34 of 60 payouts were saved at the first try, against 25.
 On one of 2.5 s a read and a commit outlast the timeout, and all 180 payments ended in doubt, against 32. Such a line needs a longer timeout.
+With a token of 3 a second, 12 of 60 payouts were saved in time, against 31 before reads overlapped. At rates of 2, 4, 5 and 7 the two were close. Each was one run.
 
 **What is left.** While that shard is silent, a teller treats a bank that was just added as the wallet that it was, since it cannot know which notes concern it.
