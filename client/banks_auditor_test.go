@@ -1,6 +1,10 @@
 package client
 
-import "testing"
+import (
+	"testing"
+
+	"noterelay.example/noterelay/client/internal/partition"
+)
 
 func TestATellerHeedsAChangeOfBanksFromAnyMember(t *testing.T) {
 	desk, auditor, stranger := GenerateKey().Address(), GenerateKey().Address(), GenerateKey().Address()
@@ -8,7 +12,7 @@ func TestATellerHeedsAChangeOfBanksFromAnyMember(t *testing.T) {
 	for from, heeded := range map[Address]bool{desk: true, auditor: true, stranger: false} {
 		var note Incoming
 		note.From = from
-		if note.announces(account) != heeded {
+		if partition.Announces(&note, account) != heeded {
 			t.Errorf("heeding the note of %v is not %v", from, heeded)
 		}
 	}

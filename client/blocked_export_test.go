@@ -1,8 +1,17 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"noterelay.example/noterelay/client/internal/partition"
+)
+
+// blockForAnHour has the writer take a mailbox for full.
+func blockForAnHour(w *partition.Writer, mailbox Address) {
+	w.InLoop(func() { w.Block(mailbox, w.Core.Now.Add(time.Hour)) })
+}
 
 // BlockForAnHour has the writer take a mailbox for full.
 func (w *Writer) BlockForAnHour(mailbox Address) {
-	w.inLoop(func() { w.block(mailbox, w.core.Now.Add(time.Hour)) })
+	blockForAnHour(w.writer, mailbox)
 }

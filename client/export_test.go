@@ -7,8 +7,13 @@ import (
 	"math"
 	"time"
 
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/history"
 	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/client/internal/members"
+	"noterelay.example/noterelay/client/internal/partition"
+	"noterelay.example/noterelay/client/internal/remote"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/clientcore/pool"
 	"noterelay.example/noterelay/internal/clientcore/writer"
@@ -20,29 +25,39 @@ import (
 	"noterelay.example/noterelay/internal/money"
 )
 
-// Submit commits transitions that no Writer made, and fences the key's writers.
-func (c *Client) Submit(ctx context.Context, key Key, all ...*format.Transition) error {
+// submit commits transitions that no Writer made, and fences the key's writers.
+func submit(ctx context.Context, c *remote.Conn, key Key, all ...*format.Transition) error {
 	claim := format.Claim{Counter: uint64(time.Now().UnixMicro())}
 	t := all[len(all)-1]
-	c.pool.With(func(p *pool.Pool) {
+	c.Pool.With(func(p *pool.Pool) {
 		for _, earlier := range all[:len(all)-1] {
 			p.Call(link.Call{Body: &wire.Submit{Claim: claim, Transition: earlier}, Key: &key}, func(codec.Value, int, error) {})
 		}
 	})
-	_, _, err := link.Do[*Stretch](ctx, c.pool, link.Call{Body: &wire.Submit{Claim: claim, Transition: t}, Key: &key}, nil)
+	_, _, err := link.Do[*Stretch](ctx, c.Pool, link.Call{Body: &wire.Submit{Claim: claim, Transition: t}, Key: &key}, nil)
 	if problem, declined := errors.AsType[*wire.Problem](err); declined && problem.Reason == wire.Gap && len(all) > 1 {
 		// An earlier one was told to wait, and those behind it overtook its retry. A writer would send them again too.
-		return cmp.Or(c.Submit(ctx, key, all[:len(all)/2]...), c.Submit(ctx, key, all[len(all)/2:]...))
+		return cmp.Or(submit(ctx, c, key, all[:len(all)/2]...), submit(ctx, c, key, all[len(all)/2:]...))
 	}
 	return err
 }
 
-// ForgetTags leaves this folder with no tags and no salt for a transition, as the first release did.
-func (w *Writer) ForgetTags(number uint64) error {
-	if err := w.book.write(); err != nil {
+// Submit commits transitions that no Writer made, and fences the key's writers.
+func (c *Client) Submit(ctx context.Context, key Key, all ...*format.Transition) error {
+	return submit(ctx, c.conn, key, all...)
+}
+
+// forgetTags leaves this folder with no tags and no salt for a transition, as the first release did.
+func forgetTags(w *partition.Writer, number uint64) error {
+	if err := w.Book.Write(); err != nil {
 		return err
 	}
-	return w.book.write(statestore.Edit{Key: layout.RecordPrefix + ledger.TagsKey(number)})
+	return w.Book.Write(statestore.Edit{Key: layout.RecordPrefix + ledger.TagsKey(number)})
+}
+
+// ForgetTags leaves this folder with no tags and no salt for a transition, as the first release did.
+func (w *Writer) ForgetTags(number uint64) error {
+	return forgetTags(w.writer, number)
 }
 
 // HeldReturn returns the register's record of a return that waits for room.
@@ -51,33 +66,43 @@ func HeldReturn(p Payment) []byte {
 	return codec.Encode(&money.Held{To: p.To, Slip: &slip.Return{By: p.To, Payment: paid, Why: slip.Why{Reason: slip.Untrusted}}})
 }
 
+// readAmendments is the read behind Latest, with its denial.
+func readAmendments(ctx context.Context, c *remote.Conn, key Key, account *Account) error {
+	_, err := c.ReadChain(ctx, key, wire.ReadChain{Partition: Address(account.ID(c.Net)), Changes: true}, 0)
+	return err
+}
+
 // ReadAmendments is the read behind Latest, with its denial.
 func (c *Client) ReadAmendments(ctx context.Context, key Key, account *Account) error {
-	_, err := c.readChain(ctx, key, wire.ReadChain{Partition: Address(account.ID(c.net)), Changes: true}, 0)
-	return err
+	return readAmendments(ctx, c.conn, key, account)
+}
+
+// payAsBefore is Pay as the first release did it for a wallet: only the state folder learns of the id.
+func payAsBefore(w *partition.Writer, id string, p Payment) Result {
+	results := make(chan writer.Result, 1)
+	w.Post(func() {
+		w.Core.Pay(partition.NewPayment([]Outgoing{{Payment: p}}), func(r writer.Result) {
+			e, _ := w.Book.EventAfter(r.Number - 1)
+			e.Paid[0].ID = id
+			w.Unstored = append(w.Unstored, layout.Put(layout.Numbered(layout.EventPrefix, r.Number), func(c *codec.Coder) { api.CodeEvent(e, c) }))
+			results <- r
+		})
+	})
+	return api.ResultOf(<-results)
 }
 
 // PayAsBefore is Pay as the first release did it for a wallet: only the state folder learns of the id.
 func (w *Writer) PayAsBefore(id string, p Payment) Result {
-	results := make(chan writer.Result, 1)
-	w.post(func() {
-		w.core.Pay(newPayment([]Outgoing{{Payment: p}}), func(r writer.Result) {
-			e, _ := w.book.eventAfter(r.Number - 1)
-			e.Paid[0].ID = id
-			w.unstored = append(w.unstored, layout.Put(layout.Numbered(layout.EventPrefix, r.Number), e.code))
-			results <- r
-		})
-	})
-	return resultOf(<-results)
+	return payAsBefore(w.writer, id, p)
 }
 
-// Register returns all the records that the writer knows.
-func (w *Writer) Register() (map[string]string, error) {
+// register returns all the records that the writer knows.
+func register(w *partition.Writer) (map[string]string, error) {
 	records := map[string]string{}
-	for key, err := range w.book.register.Keys("", ledger.PastKeys) {
+	for key, err := range w.Book.Register.Keys("", ledger.PastKeys) {
 		var value []byte
 		if err == nil {
-			value, err = w.book.register.Get(key)
+			value, err = w.Book.Register.Get(key)
 		}
 		if err != nil {
 			return nil, err
@@ -87,84 +112,155 @@ func (w *Writer) Register() (map[string]string, error) {
 	return records, nil
 }
 
+// Register returns all the records that the writer knows.
+func (w *Writer) Register() (map[string]string, error) {
+	return register(w.writer)
+}
+
+// archiveAll archives the whole of a chain now.
+func archiveAll(ctx context.Context, c *remote.Conn, key Key) error {
+	s := history.Shelf{Client: c, Key: key}
+	last, listed, err := s.Latest(ctx)
+	if err != nil {
+		return err
+	}
+	tail, _, err := s.ReadTail(ctx, last, math.MaxUint64)
+	if err != nil {
+		return err
+	}
+	return s.Publish(ctx, last, listed, tail)
+}
+
 // Archive archives the whole of a chain now.
 func (c *Client) Archive(ctx context.Context, key Key) error {
-	s := shelf{c, key}
-	last, listed, err := s.latest(ctx)
-	if err != nil {
-		return err
-	}
-	tail, _, err := s.readTail(ctx, last, math.MaxUint64)
-	if err != nil {
-		return err
-	}
-	return s.publish(ctx, last, listed, tail)
+	return archiveAll(ctx, c.conn, key)
+}
+
+// archived returns the last transition that a chain's archive covers, and the weight at which the next is due.
+func archived(ctx context.Context, c *remote.Conn, key Key) (number, due uint64, err error) {
+	last, _, err := history.Shelf{Client: c, Key: key}.Latest(ctx)
+	return last.Number, history.TailAfter(last), err
 }
 
 // Archived returns the last transition that a chain's archive covers, and the weight at which the next is due.
 func (c *Client) Archived(ctx context.Context, key Key) (number, due uint64, err error) {
-	last, _, err := shelf{c, key}.latest(ctx)
-	return last.Number, tailAfter(last), err
+	return archived(ctx, c.conn, key)
+}
+
+// archiving reports whether the writer is working on an archive.
+func archiving(w *partition.Writer) (running bool) {
+	w.InLoop(func() { running = w.Archiving.Running })
+	return running
 }
 
 // Archiving reports whether the writer is working on an archive.
 func (w *Writer) Archiving() (running bool) {
-	w.inLoop(func() { running = w.archiving.running })
-	return running
+	return archiving(w.writer)
 }
 
-// LeaveGap has a new writer never fill its gap, as if its chain were endless.
-func (w *Writer) LeaveGap() { w.filling.Do(func() {}) }
+// leaveGap has a new writer never fill its gap, as if its chain were endless.
+func leaveGap(w *partition.Writer) { w.Filling.Do(func() {}) }
 
-// Gap returns how many transitions are in the writer's gap.
-func (w *Writer) Gap() uint64 {
-	filled, end := w.book.gap.bounds()
+// LeaveGap has a new writer never fill its gap, as if its chain were endless.
+func (w *Writer) LeaveGap() {
+	leaveGap(w.writer)
+}
+
+// gap returns how many transitions are in the writer's gap.
+func gap(w *partition.Writer) uint64 {
+	filled, end := w.Book.Gap.Bounds()
 	return end - filled
 }
 
-// StallSearches has the writer wait for ever for a search of its archive.
-func (w *Writer) StallSearches() { w.inLoop(func() { w.checking = true }) }
+// Gap returns how many transitions are in the writer's gap.
+func (w *Writer) Gap() uint64 {
+	return gap(w.writer)
+}
 
-// SuccessorOf returns where the writer sends a return that has bounced from a closed desk.
-func (w *Writer) SuccessorOf(desk Address) (*Address, error) {
-	line, err := w.answerAboutDesk(w.life, money.Need{Question: money.Heirs, Desk: desk})
+// stallSearches has the writer wait for ever for a search of its archive.
+func stallSearches(w *partition.Writer) { w.InLoop(func() { w.Checking = true }) }
+
+// StallSearches has the writer wait for ever for a search of its archive.
+func (w *Writer) StallSearches() {
+	stallSearches(w.writer)
+}
+
+// successorOf returns where the writer sends a return that has bounced from a closed desk.
+func successorOf(w *partition.Writer, desk Address) (*Address, error) {
+	line, err := w.AnswerAboutDesk(w.Life, money.Need{Question: money.Heirs, Desk: desk})
 	if !line.Yes || len(line.Heirs) == 0 {
 		return nil, err
 	}
 	return &line.Heirs[len(line.Heirs)-1], nil
 }
 
+// SuccessorOf returns where the writer sends a return that has bounced from a closed desk.
+func (w *Writer) SuccessorOf(desk Address) (*Address, error) {
+	return successorOf(w.writer, desk)
+}
+
 // StandStill is what Amend does for a desk after its first check.
-var StandStill = (*Writer).standStill
+func StandStill(w *Writer, ctx context.Context, account *Account) error {
+	return w.writer.StandStill(ctx, account)
+}
+
+// takeLeave is all that Amend does for a desk before it submits the amendment.
+func takeLeave(ctx context.Context, c *remote.Conn, key Key, p *Proposal) (*format.Farewell, error) {
+	return partition.TakeLeave(ctx, c, key, p)
+}
 
 // TakeLeave is all that Amend does for a desk before it submits the amendment.
 func (c *Client) TakeLeave(ctx context.Context, key Key, p *Proposal) (*format.Farewell, error) {
-	return c.takeLeave(ctx, key, p)
+	return takeLeave(ctx, c.conn, key, p)
+}
+
+// pause is the first step of that.
+func pause(ctx context.Context, w *partition.Writer) error {
+	w.InLoop(func() { w.Leaving.Pauses = true })
+	return errors.Join(w.Claim(ctx), w.StateLeaving(ctx, new(format.Leaving)))
 }
 
 // Pause is the first step of that.
 func (w *Writer) Pause(ctx context.Context) error {
-	w.inLoop(func() { w.leaving.pauses = true })
-	return errors.Join(w.Claim(ctx), w.stateLeaving(ctx, new(format.Leaving)))
+	return pause(ctx, w.writer)
+}
+
+// submitAmendment is Amend that closes no chain.
+func submitAmendment(ctx context.Context, c *remote.Conn, key Key, p *Proposal, approvals []Approval) error {
+	_, err := members.SubmitAmendment(ctx, c, key, &format.Amendment{Proposal: *p, Approvals: approvals})
+	return err
 }
 
 // SubmitAmendment is Amend that closes no chain.
 func (c *Client) SubmitAmendment(ctx context.Context, key Key, p *Proposal, approvals []Approval) error {
-	_, err := c.submitAmendment(ctx, key, &format.Amendment{Proposal: *p, Approvals: approvals})
-	return err
+	return submitAmendment(ctx, c.conn, key, p, approvals)
 }
 
 // CheckMayBegin is the check that a hand-over makes before it hands anything over.
-var CheckMayBegin = (*Writer).checkMayBegin
+func CheckMayBegin(w *Writer, ctx context.Context, heir Address) error {
+	return w.writer.CheckMayBegin(ctx, heir)
+}
 
 // LastPublic returns a chain's last header, and the public part of its change.
-var LastPublic = (*Client).lastPublic
+func LastPublic(c *Client, ctx context.Context, key Key) (Header, format.Public, error) {
+	return c.conn.LastPublic(ctx, key)
+}
 
-// HasSuspense reports whether the rules have put any money in suspense.
-func (w *Writer) HasSuspense() bool {
-	first, _ := w.book.register.NextKey(money.SuspenseTable, money.SettledTable)
+// hasSuspense reports whether the rules have put any money in suspense.
+func hasSuspense(w *partition.Writer) bool {
+	first, _ := w.Book.Register.NextKey(money.SuspenseTable, money.SettledTable)
 	return first != ""
 }
 
+// HasSuspense reports whether the rules have put any money in suspense.
+func (w *Writer) HasSuspense() bool {
+	return hasSuspense(w.writer)
+}
+
+// hasExchanged reports whether the writer has had to find a line.
+func hasExchanged(w *partition.Writer) bool { return w.Wallet.Seals.SaveLines() != nil }
+
 // HasExchanged reports whether the writer has had to find a line.
-func (w *Writer) HasExchanged() bool { return w.wallet.seals.saveLines() != nil }
+func (w *Writer) HasExchanged() bool {
+	return hasExchanged(w.writer)
+}

@@ -1,10 +1,19 @@
 package client
 
-// WhileHeld runs f while the writer takes up neither answers nor payments.
-func (w *Writer) WhileHeld(f func()) {
+import (
+	"noterelay.example/noterelay/client/internal/partition"
+)
+
+// whileHeld runs f while the writer takes up neither answers nor payments.
+func whileHeld(w *partition.Writer, f func()) {
 	held, released := make(chan struct{}), make(chan struct{})
 	defer close(released)
-	w.post(func() { close(held); <-released })
+	w.Post(func() { close(held); <-released })
 	<-held
 	f()
+}
+
+// WhileHeld runs f while the writer takes up neither answers nor payments.
+func (w *Writer) WhileHeld(f func()) {
+	whileHeld(w.writer, f)
 }

@@ -3,10 +3,17 @@ package client
 import (
 	"context"
 
+	"noterelay.example/noterelay/client/internal/remote"
+	"noterelay.example/noterelay/client/internal/wallets"
 	"noterelay.example/noterelay/internal/format/slip"
 )
 
+// lastRecovery returns when a wallet takes the operators to have last recovered.
+func lastRecovery(ctx context.Context, c *remote.Conn, teller, wallet Address) slip.Time {
+	return wallets.MishapsOf(ctx, c, teller, wallet).Recovered
+}
+
 // LastRecovery returns when a wallet takes the operators to have last recovered.
 func (c *Client) LastRecovery(ctx context.Context, teller, wallet Address) slip.Time {
-	return c.mishapsOf(ctx, teller, wallet).recovered
+	return lastRecovery(ctx, c.conn, teller, wallet)
 }

@@ -5,6 +5,10 @@ import (
 	"math"
 	"testing"
 
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/booking"
+	"noterelay.example/noterelay/client/internal/folder"
+	"noterelay.example/noterelay/client/internal/partition"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
@@ -21,12 +25,12 @@ func TestTheFullestDraftFitsATransition(t *testing.T) {
 		for i := range format.MaxOutputs { // a payout has a record
 			facts.Policy.Senders = append(facts.Policy.Senders, stranger(-i-1))
 		}
-		facts.Policy = *sortedPolicy(&facts.Policy)
-		d := &draft{terms: terms{net: net, key: key, account: account}, facts: facts, event: new(Event)}
-		d.Draft = money.NewDraft(facts, readFunc(func(string) ([]byte, error) { return nil, nil }), nil)
+		facts.Policy = *api.SortedPolicy(&facts.Policy)
+		d := &booking.Draft{Terms: booking.Terms{Net: net, Key: key, Account: account}, Facts: facts, Event: new(Event)}
+		d.Draft = money.NewDraft(facts, booking.ReadFunc(func(string) ([]byte, error) { return nil, nil }), nil)
 		for i := range format.MaxConsumed {
 			opened := &money.Note{From: stranger(i), Plain: &seal.Content{Asset: asset(i), Amount: math.MaxUint64}}
-			if !d.consume(new(incomingOf(net, key, nil, opened))).Done() {
+			if !d.Consume(new(api.IncomingOf(net, key, nil, opened))).Done() {
 				break
 			}
 		}
@@ -35,23 +39,23 @@ func TestTheFullestDraftFitsATransition(t *testing.T) {
 			payments[i] = Outgoing{ID: fmt.Sprintf("%0*d", MaxID, i), Payment: Payment{To: stranger(-i - 1), Asset: asset(i), Amount: math.MaxUint64}}
 			if batched {
 				payments[i].ID = payments[0].ID
-			} else if _, err := d.pay(payments[i:i+1], true); err != nil {
+			} else if _, err := d.PayBatch(payments[i:i+1], true); err != nil {
 				t.Fatal(err)
 			}
 		}
 		if batched {
-			if verdict, err := d.pay(payments[:MaxBatch], true); !verdict.Done() || err != nil {
+			if verdict, err := d.PayBatch(payments[:MaxBatch], true); !verdict.Done() || err != nil {
 				t.Fatalf("the largest batch does not fit beside the most notes: %v", err)
 			}
 		}
-		p := &pending{Event: d.event, signed: &format.Transition{Header: Header{Number: 1}}}
-		change := ledger.Change{Balances: d.Balances, Registered: true, Payouts: make([]ledger.Payout, len(d.event.Paid)), Movements: p.recordMovements(net, account)}
+		p := &folder.Pending{Event: d.Event, Signed: &format.Transition{Header: Header{Number: 1}}}
+		change := ledger.Change{Balances: d.Balances, Registered: true, Payouts: make([]ledger.Payout, len(d.Event.Paid)), Movements: partition.RecordMovements(p, net, account)}
 		for key, value := range d.Edits {
 			change.Edits = append(change.Edits, ledger.Edit{Key: key, Value: value})
 		}
-		ledger.Record(net, key, p.signed, nil, change, format.MaxChange)
-		if size := len(p.signed.Change); size > format.MaxChange {
-			t.Errorf("%d notes and %d payments make a change of %d bytes", len(d.event.Received), len(d.event.Paid), size)
+		ledger.Record(net, key, p.Signed, nil, change, format.MaxChange)
+		if size := len(p.Signed.Change); size > format.MaxChange {
+			t.Errorf("%d notes and %d payments make a change of %d bytes", len(d.Event.Received), len(d.Event.Paid), size)
 		}
 	}
 }

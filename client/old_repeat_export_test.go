@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"noterelay.example/noterelay/client/internal/layout"
+	"noterelay.example/noterelay/client/internal/partition"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/money"
 )
@@ -25,12 +26,17 @@ func (s *failingStore) Apply(edits []statestore.Edit) error {
 	return s.Store.Apply(edits)
 }
 
-// FailToFetch fails each search of a new writer that fetches an order's old verdict, as when the operators' archives are down.
-func (w *Writer) FailToFetch(ref Ref) (mend func()) {
+// failToFetch fails each search of a new writer that fetches an order's old verdict, as when the operators' archives are down.
+func failToFetch(w *partition.Writer, ref Ref) (mend func()) {
 	s := &failingStore{prefix: layout.RecordPrefix + money.VerdictTable + string(ref[:6])} // which is its time
-	w.inLoop(func() { s.Store, w.book.store = w.book.store, s })
+	w.InLoop(func() { s.Store, w.Book.Store = w.Book.Store, s })
 	return func() {
 		s.mended.Store(true)
-		w.inLoop(w.retryPostponed)
+		w.InLoop(w.RetryPostponed)
 	}
+}
+
+// FailToFetch fails each search of a new writer that fetches an order's old verdict, as when the operators' archives are down.
+func (w *Writer) FailToFetch(ref Ref) (mend func()) {
+	return failToFetch(w.writer, ref)
 }

@@ -4,28 +4,46 @@ import (
 	"context"
 	"time"
 
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/folder"
 	"noterelay.example/noterelay/client/internal/layout"
+	"noterelay.example/noterelay/client/internal/sending"
 )
 
-// RefuseAsBefore marks a stored note as refused, with no word to the operators, as an earlier release did.
-func (o *Outbox) RefuseAsBefore(id string) error {
-	l, err := o.load(id)
+// refuseAsBefore marks a stored note as refused, with no word to the operators, as an earlier release did.
+func refuseAsBefore(o *sending.Outbox, id string) error {
+	l, err := o.Load(id)
 	if err != nil {
 		return err
 	}
-	l.outcome, l.reason = Refused, "the mailbox is full"
-	return o.store(id, l)
+	l.Outcome, l.Reason = Refused, "the mailbox is full"
+	return o.Store(id, l)
 }
 
+// RefuseAsBefore marks a stored note as refused, with no word to the operators, as an earlier release did.
+func (o *Outbox) RefuseAsBefore(id string) error {
+	return refuseAsBefore(o.outbox, id)
+}
+
+// skipDeskCheck has the outbox send messages with no word to its key's desk, as an earlier release did.
+func skipDeskCheck(o *sending.Outbox) error { return o.Apply(layout.PutNumber(layout.SenderKey, 1)) }
+
 // SkipDeskCheck has the outbox send messages with no word to its key's desk, as an earlier release did.
-func (o *Outbox) SkipDeskCheck() error { return o.apply(layout.PutNumber(layout.SenderKey, 1)) }
+func (o *Outbox) SkipDeskCheck() error {
+	return skipDeskCheck(o.outbox)
+}
+
+// recordOnly records an id as a sender does just before its note leaves, and returns that note.
+func recordOnly(ctx context.Context, o *sending.Outbox, id string, p Payment) (_ Note, err error) {
+	l := folder.Letter{Fingerprint: api.Fingerprint(&p, o.Client.Net), Outcome: InDoubt}
+	l.Note, err = o.Seal(o.Key, id, &p, time.Now())
+	if err == nil {
+		_, err = o.Client.PutRecord(ctx, o.RecordKey(id), sending.Record(&l))
+	}
+	return l.Note, err
+}
 
 // RecordOnly records an id as a sender does just before its note leaves, and returns that note.
 func (o *Outbox) RecordOnly(ctx context.Context, id string, p Payment) (_ Note, err error) {
-	l := letter{fingerprint: p.fingerprint(o.client.net), outcome: InDoubt}
-	l.note, err = o.seal(o.key, id, &p, time.Now())
-	if err == nil {
-		_, err = o.client.putRecord(ctx, o.recordKey(id), l.record())
-	}
-	return l.note, err
+	return recordOnly(ctx, o.outbox, id, p)
 }

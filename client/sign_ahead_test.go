@@ -5,6 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/booking"
+	"noterelay.example/noterelay/client/internal/folder"
+	"noterelay.example/noterelay/client/internal/partition"
+	"noterelay.example/noterelay/client/internal/remote"
+	"noterelay.example/noterelay/client/internal/wallets"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/slip"
@@ -13,26 +19,26 @@ import (
 
 func TestAdvicesThatAreSealedAheadEndUpInTheirPlaces(t *testing.T) {
 	net, teller, payee := try.Value(format.NewNetwork("n", 1, []format.Operator{{}})), GenerateKey(), GenerateKey()
-	w := &Writer{client: &Client{net: net, now: time.Now}, key: teller, wallet: wallet{seals: lazyOpener(net, teller)}}
-	transfer := Outgoing{Via: payee.Address(), slip: &slip.Transfer{Payment: slip.Payment{Payer: teller.Address(), Payee: payee.Address()}}}
+	w := &partition.Writer{Client: &remote.Conn{Net: net, Now: time.Now}, Key: teller, Wallet: wallets.Wallet{Seals: api.LazyOpener(net, teller)}}
+	transfer := api.WithUnsealed(api.Outgoing{Via: payee.Address()}, api.Unsealed{Slip: &slip.Transfer{Payment: slip.Payment{Payer: teller.Address(), Payee: payee.Address()}}})
 	for _, paidLater := range [][]Outgoing{nil, {transfer}} {
-		p := &pending{Event: new(Event), signed: &format.Transition{Header: Header{Account: Hash{1}, Partition: teller.Address(), Number: 7}}}
-		d := &draft{event: p.Event, terms: terms{accountID: p.signed.Account, number: p.signed.Number}}
-		for i := range uint64(aheadBatch + 5) {
+		p := &folder.Pending{Event: new(Event), Signed: &format.Transition{Header: Header{Account: Hash{1}, Partition: teller.Address(), Number: 7}}}
+		d := &booking.Draft{Event: p.Event, Terms: booking.Terms{AccountID: p.Signed.Account, Number: p.Signed.Number}}
+		for i := range uint64(partition.AheadBatch + 5) {
 			advice := &slip.Advice{Number: i}
-			p.Relayed = append(p.Relayed, Outgoing{Via: payee.Address(), Advice: advice, slip: advice}, transfer)
-			w.sealAhead(d, &p.ahead)
+			p.Relayed = append(p.Relayed, api.WithUnsealed(api.Outgoing{Via: payee.Address(), Advice: advice}, api.Unsealed{Slip: advice}), transfer)
+			w.SealAhead(d, &p.Ahead)
 		}
-		first := p.ahead.notes[0]
+		first := p.Ahead.Notes[0]
 		p.Paid = paidLater
-		try.OK(t, w.sealOutputs(p))
+		try.OK(t, w.SealOutputs(p))
 		if used := p.Relayed[0].NoteID == first.ID; used != (paidLater == nil) {
 			t.Errorf("with %d payments, used is %v", len(paidLater), used)
 		}
-		for i, out := range p.outputs() {
-			note := &p.signed.Outputs[i]
+		for i, out := range partition.Outputs(p.Event) {
+			note := &p.Signed.Outputs[i]
 			got := seal.NewOpener(net, payee).OpenSlips([]*Note{note})[0]
-			if *note.Stamp != *p.signed.Stamp(i) || note.ID != *out.id || !reflect.DeepEqual(got.Slip, out.slip) {
+			if *note.Stamp != *p.Signed.Stamp(i) || note.ID != *out.ID || !reflect.DeepEqual(got.Slip, out.Slip) {
 				t.Fatalf("with %d payments, output %d has %+v and %+v", len(paidLater), i, note.Stamp, got)
 			}
 		}

@@ -1,3 +1,7 @@
 package client
 
-var TermsOf = (*Payment).fingerprint
+import (
+	"noterelay.example/noterelay/client/internal/api"
+)
+
+var TermsOf = api.Fingerprint

@@ -3,9 +3,7 @@ package client
 import (
 	"lukechampine.com/uint128"
 
-	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
 )
@@ -57,39 +55,3 @@ type (
 	// A Problem is an operator's reason for declining a request. Find it with errors.As.
 	Problem = wire.Problem
 )
-
-// GenerateKey returns a new random key.
-func GenerateKey() Key { return format.GenerateKey() }
-
-// KeyFromSeed returns the key with this Ed25519 seed.
-func KeyFromSeed(seed [32]byte) Key { return format.KeyFromSeed(seed) }
-
-// ParseAddress reads an address, and refuses one with a typo.
-func ParseAddress(text string) (Address, error) { return format.ParseAddress(text) }
-
-// LoadNetwork reads a network file.
-func LoadNetwork(path string) (*Network, error) { return files.ReadNetwork(path) }
-
-// LoadToken reads an access token file.
-func LoadToken(path string) (Token, error) { return files.ReadToken(path) }
-
-// LoadAccount reads an account file.
-func LoadAccount(path string) (*Account, error) { return files.ReadAccount(path) }
-
-// LoadKey reads a key file.
-func LoadKey(path string) (Key, error) { return files.ReadKey(path) }
-
-// SaveKey creates a key file that only its owner can read. It never overwrites one.
-func SaveKey(path string, key Key) error { return files.WriteKey(path, key) }
-
-// A Proof is something that can be saved, and verified offline.
-type Proof interface {
-	*Receipt | *Stretch | *Root | *Disclosure | *Report
-	codec.Value
-}
-
-// SaveProof writes or replaces a proof file.
-func SaveProof[P Proof](path string, proof P) error { return files.WriteProof(path, proof) }
-
-// LoadProof fills proof from a file that SaveProof wrote. Call its Verify method next.
-func LoadProof[P Proof](path string, proof P) error { return files.ReadProof(path, proof) }

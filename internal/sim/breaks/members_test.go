@@ -52,7 +52,7 @@ var members = []breakage{
 	broken("a farewell holds for any version", "TestOnlyAFinalTransitionForThatVersionIsAFarewell", "removed with money",
 		edit{"format/farewell.go", "public.Roster.Version != p.Account.Version()", "false"}),
 	broken("a bequest counts though its desk stays", inClient+"TestADeskWhoseRemovalIsSupersededGoesOn", "the balance is",
-		edit{"../client/desks.go", "return amended.HasLeft(desk), err", "return true, err"}),
+		edit{"../client/internal/partition/desks.go", "return amended.HasLeft(desk), err", "return true, err"}),
 	broken("an account closes a desk that has not left", "TestAnAccountClosesOnlyItsOwnChains", "wrong chain closed",
 		edit{"format/wire/members.go", "!m.Account.HasLeft(m.Desk)", "false"}),
 	broken("an account closes a stranger's chain", "TestAnAccountClosesOnlyItsOwnChains", "wrong chain closed",

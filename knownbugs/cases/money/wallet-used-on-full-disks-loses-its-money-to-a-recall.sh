@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Cause: the sign of use begins a side chain, which chain/room.go refuses under an eighth of the reserve, or once the token's ration is spent.
-#   wallet.showUse in client/use.go drops that error, and nothing repeats it. The teller ignores that the wallet's own chain has consumed the advice.
+#   Wallet.ShowUse in client/internal/wallets/use.go drops that error, and nothing repeats it. The teller ignores that the wallet's own chain has consumed the advice.
 # Trigger: a wallet's only use is a `receive`, or an `inbox`, while all five disks are nearly full. In the control they have room.
 [ -n "${OWN_MOUNTS:-}" ] || OWN_MOUNTS=1 exec unshare -rm bash "$0"
 . "$(dirname "$0")/../lib.sh"; . "$CASES/steps/members.sh"

@@ -1,0 +1,33 @@
+package api
+
+import (
+	"noterelay.example/noterelay/internal/format"
+)
+
+// A Fate is what became of a note.
+type Fate string
+
+// The fates of a note.
+const (
+	Unknown  Fate = "unknown" // the operators do not have it, or whether it came back cannot be told from here
+	Waiting  Fate = "waiting"
+	Consumed Fate = "consumed" // taken by its recipient, which may still send it back
+
+	// Client.Fate, which has no key, never tells these.
+	Arrived        Fate = "arrived"   // a teller has put it in its recipient's account or mailbox
+	Unclaimed      Fate = "unclaimed" // it is in the account of a key that was never used, so Writer.Recall can take it back in time
+	Returned       Fate = "returned"
+	PartlyReturned Fate = "partly_returned"
+)
+
+// A Place says which output of its chain a payment is.
+type Place struct {
+	Number   uint64
+	Index    uint16
+	Later    uint16      // it may as well be one of so many outputs after that
+	Unlisted bool        // no transition lists it, as none of the first release's did
+	Batch    bool        // further payments have the same id
+	Amount   uint64      // if the chain tells it
+	Asset    string      // likewise
+	Treasury format.Hash // if it is an order, which has no place
+}

@@ -1,0 +1,75 @@
+package api
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"noterelay.example/noterelay/client/internal/layout"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/movement"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/money"
+)
+
+// A wallet reads an advice when it comes, and again when it clears it. Opening is most of its work, so it keeps what it read.
+
+// A Mark is enough of a note's id to tell it from the others that tellers have sent to one mailbox.
+type Mark uint64
+
+func MarkOf(id format.NoteID) Mark { return Mark(binary.LittleEndian.Uint64(id[len(id)-8:])) }
+
+// A Gist is the encoded slip of an opened note, with the memo in place of its enclosure.
+type Gist []byte
+
+func codeGist(says *slip.Any, memo *[]byte) layout.Fields {
+	return func(c *codec.Coder) {
+		says.Code(c)
+		c.Bytes(memo, movement.MaxMemo)
+	}
+}
+
+// GistOf is empty unless the note is a teller's word, which the chain can keep whole.
+func GistOf(note *Incoming) Gist {
+	says, memo := slip.Any{Slip: note.Advice}, []byte(nil)
+	switch s := note.inner.Opened.Slip.(type) {
+	case *slip.Denial:
+		says.Slip = s
+	case *slip.Advice:
+		if note.Advice == nil || len(note.Memo) > movement.MaxMemo {
+			return nil
+		} else if len(s.Enclosure) > 0 && !note.MemoUnproved {
+			memo = note.Memo
+		}
+	default:
+		return nil
+	}
+	return codec.Encode(codeGist(&says, &memo))
+}
+
+func IsFromTeller(net *format.Network, n *format.Note) bool {
+	return n.Stamp != nil && slices.Contains(net.Tellers[n.Stamp.Account], n.Stamp.Partition)
+}
+
+// openUnknown is openAll that takes what it can from the gists.
+func (o *NoteOpener) openUnknown(notes []*format.Note) []Incoming {
+	incoming := make([]Incoming, len(notes))
+	var unknown []*format.Note
+	var places []int
+	for i, n := range notes {
+		var says slip.Any
+		var memo []byte
+		if g := o.known[MarkOf(n.ID)]; len(g) == 0 || !IsFromTeller(o.net, n) || codec.Decode(g, codeGist(&says, &memo)) != nil {
+			unknown, places = append(unknown, n), append(places, i)
+			continue
+		}
+		incoming[i] = IncomingOf(o.net, o.key, n, &money.Note{ID: n.ID, Stamp: n.Stamp, From: n.Stamp.Partition, Slip: says.Slip})
+		if len(memo) > 0 {
+			incoming[i].prove(memo)
+		}
+	}
+	for i, note := range OpenAll(o.Knowing(nil), unknown) {
+		incoming[places[i]] = note
+	}
+	return incoming
+}

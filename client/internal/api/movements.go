@@ -1,0 +1,63 @@
+package api
+
+import (
+	"cmp"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/movement"
+	"noterelay.example/noterelay/internal/format/slip"
+)
+
+// Movement returns what the chain records of a booked note with an amount. The accounts are those for Payer.
+func (n *Incoming) Movement(trusted ...format.Hash) movement.Movement {
+	if n.Advice != nil {
+		return AdvisedMovement(n)
+	}
+	m := movement.Movement{Kind: movement.Uncredited, Party: n.Payer(trusted...), Asset: n.Asset, Amount: n.Amount, Direct: n.Direct()}
+	if m.Party != n.From {
+		m.Via = n.From
+	}
+	if n.Kind == KindReturn {
+		m.Ref = n.Ref
+	}
+	switch {
+	case n.PassedOn() && n.For != nil: // it came back, and goes to the wallet that paid it
+		m.Kind, m.Payee = movement.PassedOn, n.For.Partition
+	case n.PassedOn() && n.PassTo != nil:
+		m.Kind, m.Payee = movement.PassedOn, *n.PassTo
+	case n.Suspended():
+		m.Kind = movement.Suspended
+	case n.Returned:
+		m.Kind = movement.SentBack
+	case n.Discarded == "" && n.Returns != nil:
+		m.Kind = movement.Refunded
+	case n.Discarded == "":
+		m.Kind = movement.Received
+	}
+	return m
+}
+
+var advisedKinds = map[slip.Event]movement.Kind{
+	slip.Paid: movement.Paid, slip.Refused: movement.Refused, slip.Credited: movement.Received,
+	slip.Returned: movement.Refunded, slip.TakenBack: movement.TakenBack, slip.Swept: movement.Swept,
+}
+
+func AdvisedMovement(n *Incoming) movement.Movement {
+	a := n.Advice
+	m := movement.Movement{
+		Kind: cmp.Or(advisedKinds[a.Event], movement.Uncredited), Party: a.Party, Asset: n.Asset, Amount: n.Amount, Ref: a.Ref,
+		Treasury: n.Stamp.Account, Entry: a.Entry, Time: n.ID.Time(), Reason: a.Reason, Memo: string(n.Memo), MemoUnproved: n.MemoUnproved,
+	}
+	if a.Event == slip.Returned || m.Memo == "" {
+		m.Memo, m.MemoUnproved = a.Words, a.Words != ""
+	}
+	return m
+}
+
+// MovesMoney reports whether a chain records the note. Estates, sweeps and bounces may be worth money with no amount to show.
+func MovesMoney(n *Incoming) bool {
+	if n.Kind == KindAdvice {
+		return n.Advice != nil && n.Advice.Entry > 0 && n.Advice.Event != slip.Stated
+	}
+	return n.Amount > 0 || n.Debts || n.Kind == KindSweep || n.Stamp.IsBounce()
+}

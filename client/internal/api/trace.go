@@ -1,0 +1,64 @@
+package api
+
+import (
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/slip"
+)
+
+// A Leg is one note of a payment, and where it is.
+type Leg struct {
+	Part   // Via is the recipient, or a teller on the way
+	To     format.Address
+	Asset  string   // if it is known
+	Ref    slip.Ref // zero for a direct note, and for a payment of an earlier release
+	Number uint64   // of the transition that paid it; 0 for a direct note, or if that is not known
+	Index  uint16   // among that transition's outputs
+	Saved  bool     // Trace sets it to whether the operators have the note, or had it until it was consumed
+	Fate   Fate
+	Reason string // why it was returned, in the words of whoever returned it, if they are known
+	BackIn uint64 // the transition that consumed its return, if Trace has found one
+
+	inner Trail
+}
+
+// Trail is the part of Leg that only the library sees.
+type Trail struct {
+	Later    uint16 // these are as in a place
+	Treasury format.Hash
+	Unlisted bool
+	PaidAt   time.Time // by the clock of the teller that paid an order, once Trace has its verdict
+	ViaDesk  bool      // an earlier release paid it to a trusted desk, whose word shows that it came back
+}
+
+// TrailOf returns it.
+func TrailOf(v *Leg) *Trail { return &v.inner }
+
+// Leg returns the one leg of a note that goes straight to its recipient.
+func (s Sent) Leg() Leg {
+	return Leg{Part: Part{Via: s.To, NoteID: s.NoteID, Amount: s.inner.Place.Amount}, To: s.To, Asset: s.inner.Place.Asset, Ref: s.Ref, Saved: s.Outcome == Saved, Number: s.inner.Place.Number, Index: s.inner.Place.Index, inner: Trail{Treasury: s.inner.Place.Treasury, Later: s.inner.Place.Later, Unlisted: s.inner.Place.Unlisted}}
+}
+
+// Direct reports whether the leg is a direct note, and no payment.
+func (leg *Leg) Direct() bool {
+	return leg.Number == 0 && !leg.inner.Unlisted && leg.Ref == slip.Ref{} && leg.NoteID != format.NoteID{}
+}
+
+// FateOf sums up a payment's legs: it is that of the leg which has come least far, unless some were returned.
+func FateOf(legs []Leg) Fate {
+	some := func(fate Fate) bool { return slices.ContainsFunc(legs, func(l Leg) bool { return l.Fate == fate }) }
+	for _, fate := range []Fate{PartlyReturned, Unknown, Waiting, Unclaimed, Arrived, Consumed} {
+		switch {
+		case some(fate) && some(Returned):
+			return PartlyReturned
+		case some(fate):
+			return fate
+		}
+	}
+	if len(legs) == 0 {
+		return Unknown
+	}
+	return Returned
+}

@@ -1,0 +1,2 @@
+// Package auditing checks an account's roots, and closes its books.
+package auditing

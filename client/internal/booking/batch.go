@@ -1,0 +1,7 @@
+package booking
+
+import (
+	"errors"
+)
+
+var errBatchNeedsDesk = errors.New("only a desk can pay several payments together")

@@ -1,0 +1,101 @@
+package folder
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"noterelay.example/noterelay/client/internal/layout"
+	"noterelay.example/noterelay/client/internal/remote"
+	"noterelay.example/noterelay/client/internal/statestore"
+	"noterelay.example/noterelay/internal/clientcore/writer"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// Operators that resume from old disks can lose committed transitions, and others then take their numbers. A folder that
+// has a lost one is astray: its ids and its debts are not the chain's, and reading on from its number would not mend them.
+
+// Lacks reports whether key's chain lacks a transition that was committed, given its number and hash. Only operators
+// that resumed from old disks lose one. A state folder that has such a transition is then no guide to what was paid.
+func Lacks(ctx context.Context, c *remote.Conn, key format.Key, committed format.Leaf) (bool, error) {
+	return lacks(ctx, c, key, committed, 0)
+}
+
+// lacks is Lacks for a chain that is known to reach a number.
+func lacks(ctx context.Context, c *remote.Conn, key format.Key, committed format.Leaf, known uint64) (bool, error) {
+	committed.Partition = key.Address()
+	return ChainLacks(ctx, c, key, committed, known)
+}
+
+// ChainLacks is lacks for any chain whose headers key may read.
+func ChainLacks(ctx context.Context, c *remote.Conn, key format.Key, committed format.Leaf, known uint64) (bool, error) {
+	if committed.Number == 0 {
+		return false, nil
+	}
+	page, err := c.ReadChain(ctx, key, wire.ReadChain{Partition: committed.Partition, From: committed.Number}, known)
+	if err != nil {
+		return false, err
+	}
+	return len(page.Stretch.Headers) == 0 || page.Stretch.Headers[0].Hash(c.Net) != committed.Hash, nil
+}
+
+func CheckFurthest(ctx context.Context, c *remote.Conn, key format.Key, b *Book, head uint64) error {
+	furthest := b.Furthest()
+	lacks, err := lacks(ctx, c, key, furthest, head)
+	if lacks {
+		return writer.Astray(furthest.Number)
+	}
+	return err
+}
+
+// LastUnhashed returns the last payment and the last refusal that were inherited past the furthest transition, if any.
+func (b *Book) LastUnhashed() ([]ledger.PastPayout, error) {
+	hashed := b.Furthest().Number
+	if b.Register.Known() <= hashed {
+		return nil, nil
+	}
+	last := map[bool]ledger.PastPayout{} // by whether it refuses
+	err := layout.Scan(b.Store, layout.PayoutPrefix, func(_ string, value []byte) error {
+		var payout ledger.PastPayout
+		err := layout.Decode(value, payout.Code)
+		if payout.Number > max(hashed, last[payout.Refuses()].Number) {
+			last[payout.Refuses()] = payout
+		}
+		return err
+	})
+	return slices.Collect(maps.Values(last)), err
+}
+
+// Furthest returns the last transition of which the store may hold anything. All the others lead up to it.
+func (b *Book) Furthest() format.Leaf {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.reach.Number > b.last.Number {
+		return b.reach
+	}
+	return format.Leaf{Number: b.last.Number, Hash: b.last.Hash}
+}
+
+// ReachFor names the transition that the register is about to read up to.
+func (b *Book) ReachFor(net *format.Network, h *format.Header) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if h.Number > b.reach.Number {
+		b.reach = format.Leaf{Number: h.Number, Hash: h.Hash(net)}
+	}
+}
+
+// PutReach returns the edit that must be stored no later than anything that was read.
+func (b *Book) PutReach() statestore.Edit {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return layout.Put(layout.ReachKey, b.codeReach)
+}
+
+func (b *Book) codeReach(c *codec.Coder) {
+	codec.Uint(c, &b.reach.Number)
+	b.reach.Hash.Code(c)
+}

@@ -1,0 +1,2 @@
+// Package folder is what a writer stores in its state folder, and the readers of that.
+package folder

@@ -1,0 +1,51 @@
+package history
+
+import (
+	"cmp"
+
+	"noterelay.example/noterelay/client/internal/crumb"
+	"noterelay.example/noterelay/client/internal/layout"
+	"noterelay.example/noterelay/client/internal/statestore"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
+)
+
+// A Legacy is the payouts and the edits of a row of transitions, as the store keeps them.
+type Legacy struct {
+	OnlyLasting bool // it leaves out the live records
+	OnlyCrumbs  bool // of the payouts
+	WithSteps   bool
+
+	To      uint64 // the last transition
+	Weight  uint64
+	Steps   []Step
+	Entries []statestore.Edit
+	Records bool         // some are the register's
+	Staged  func() error // stores the entries, if there are so many that they were staged
+}
+
+func (l *Legacy) AddChange(net *format.Network, key format.Key, h *format.Header, sealed []byte) error {
+	change, openErr := ledger.OpenChange(net, key, h, sealed)
+	payouts, payoutsErr := change.AllPayouts(h.Number)
+	if err := cmp.Or(openErr, payoutsErr); err != nil && !Spoiled(key, err) {
+		return err
+	}
+	for i := range payouts {
+		if l.OnlyCrumbs {
+			l.Entries = append(l.Entries, crumb.Leave(payouts[i].Key, payouts[i].Number))
+		} else {
+			l.Entries = append(l.Entries, layout.Put(layout.PayoutPrefix+string(payouts[i].Key[:]), payouts[i].Code))
+		}
+	}
+	for _, e := range change.Edits {
+		if e.Key != ledger.PayoutsKey && (!l.OnlyLasting || lastingRecord(e.Key)) {
+			l.Entries, l.Records = append(l.Entries, statestore.Edit{Key: layout.RecordPrefix + e.Key, Value: e.Value}), true
+		}
+	}
+	if l.WithSteps {
+		l.Steps = append(l.Steps, stepOf(net, h, change))
+	}
+	l.To = h.Number
+	l.Weight += WeightOf(sealed)
+	return nil
+}

@@ -1,0 +1,128 @@
+package members
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/history"
+	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/client/internal/remote"
+	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// NewRecoveryKey returns a random recovery key for a desk. Save it, and then have the chain name it with WriterOptions.Recovery.
+func NewRecoveryKey(desk format.Key) format.RecoveryKey {
+	return format.RecoveryKey{Desk: api.KeyFromSeed(desk.Seed()), Secret: api.GenerateKey()}
+}
+
+// LoadRecoveryKey reads a recovery key's file.
+func LoadRecoveryKey(path string) (format.RecoveryKey, error) { return files.ReadRecoveryKey(path) }
+
+// SaveRecoveryKey creates a file that only its owner can read. It never overwrites one.
+func SaveRecoveryKey(path string, key format.RecoveryKey) error {
+	return files.WriteRecoveryKey(path, key)
+}
+
+// EnsureRecoveryKey returns a desk's recovery key from a file, which it creates if that is missing.
+func EnsureRecoveryKey(path string, desk format.Key) (format.RecoveryKey, error) {
+	recovery, err := LoadRecoveryKey(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		recovery = NewRecoveryKey(desk)
+		err = SaveRecoveryKey(path, recovery)
+	}
+	if err == nil && recovery.Desk.Address() != desk.Address() {
+		err = fmt.Errorf("%s is the recovery key of another desk", path)
+	}
+	return recovery, err
+}
+
+// RecoveryOf returns the address of the recovery key that key's chain names, or the zero Address.
+func RecoveryOf(ctx context.Context, c *remote.Conn, key format.Key) (format.Address, error) {
+	_, public, err := c.LastPublic(ctx, key)
+	return public.Custody.Recovery, err
+}
+
+// Recover stops every earlier key of a desk for good, and returns its new key, which has the same address.
+// What those keys have committed stands. The chain forgets whom it credits, since a thief may have changed that.
+// After an error, call it again.
+func Recover(ctx context.Context, c *remote.Conn, recovery format.RecoveryKey) (format.Key, error) {
+	// The highest generation may read whichever is in force.
+	_, public, err := c.LastPublic(ctx, recovery.Replacement(c.Net, format.MaxGeneration))
+	switch {
+	case err != nil:
+		return format.Key{}, err
+	case public.Custody.Recovery != recovery.Secret.Address():
+		return format.Key{}, api.Invalid(errors.New("the desk's chain does not name this recovery key"))
+	case public.Custody.Generation == format.MaxGeneration:
+		return format.Key{}, api.Invalid(fmt.Errorf("a desk's key can be replaced at most %d times", format.MaxGeneration))
+	}
+	key := recovery.Replacement(c.Net, public.Custody.Generation+1)
+	custody := key.Custody()
+	claim := format.Claim{Counter: custody.FirstCounter()}
+	c.Wrote.Store(true) // the claim alone shuts the earlier keys out
+	if _, _, err := link.Do[*wire.Claimed](ctx, c.Pool, link.Call{Body: &wire.Claim{Claim: claim}, Key: &key}, nil); err != nil {
+		return format.Key{}, err
+	}
+	replaced := recovery.Desk
+	if public.Custody.Generation > 0 {
+		replaced = recovery.Replacement(c.Net, public.Custody.Generation)
+	}
+	if err := c.InheritIDs(ctx, replaced, key); err != nil {
+		return format.Key{}, err
+	}
+	if err := (history.Shelf{Client: c, Key: key}).BorrowFrom(ctx, replaced); err != nil {
+		return format.Key{}, err
+	}
+	t, err := firstTransitionOf(ctx, c, key)
+	if err != nil {
+		return format.Key{}, err
+	}
+	committed, err := c.SubmitControl(ctx, link.Call{Key: &key}, claim, t)
+	if err == nil && committed.Headers[0].Hash(c.Net) != t.Hash(c.Net) {
+		err = errors.New("another recovery of this desk was under way")
+	}
+	return key, err
+}
+
+// firstTransitionOf returns the transition by which a new key takes a chain that it has claimed.
+// It holds the whole state, so that later writers need nothing that a thief wrote.
+func firstTransitionOf(ctx context.Context, c *remote.Conn, key format.Key) (*format.Transition, error) {
+	head, public, err := c.LastPublic(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	balances, err := lastReadable(ctx, c, key, head.Number)
+	if err != nil {
+		return nil, err
+	}
+	public.Custody = key.Custody()
+	if public.Keep != nil { // a thief's bookmark may lie past the chain's end
+		public.Keep = &format.Keep{After: min(public.Keep.After, head.Number), Bookmark: min(public.Keep.Bookmark, head.Number)}
+	}
+	t := &format.Transition{Change: public.Bytes()}
+	t.Header = format.Header{Partition: head.Partition, Number: head.Number + 1, Previous: head.Hash(c.Net), Account: head.Account, Marks: head.Marks}
+	change := ledger.Change{Balances: balances, Registered: true, Edits: []ledger.Edit{{Key: ledger.PolicyKey}}}
+	ledger.Record(c.Net, key, t, nil, change, format.MaxChange)
+	t.Sign(c.Net, key)
+	return t, nil
+}
+
+// lastReadable returns the balances after the last transition up to number that a thief has not made unreadable.
+func lastReadable(ctx context.Context, c *remote.Conn, key format.Key, number uint64) (ledger.Balances, error) {
+	for ; number > 0; number-- {
+		e, err := history.Rebuild(ctx, c, key, number, nil)
+		if err == nil {
+			return e.Balances, nil
+		}
+		if !history.Spoiled(key, err) {
+			return nil, err
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,149 @@
+package partition
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/booking"
+	"noterelay.example/noterelay/client/internal/remote"
+	"noterelay.example/noterelay/internal/clientcore/writer"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/pause"
+)
+
+// Money enters and leaves a treasury at the banks that its roster names. A desk reads the roster after it has fetched money from
+// outside, before it judges that, and before it pays a bank.
+// A teller cannot afford to for each order. So whoever changes the banks then sends it a note,
+// which it fetches no later than the orders that follow, and it reads the roster for that. Until it has, no note from or to a bank is judged.
+
+// isDeposit reports a note by which one of an account's banks brings money in. A bank's own balance
+// is what was paid out to it, so a payment from that is none, unless the bank is another treasury's desk.
+func isDeposit(n *api.Incoming, account *format.Account) bool {
+	return account.IsBank(n.From) && (n.Direct() || api.ByDesk(n))
+}
+
+func namesBank(n *api.Incoming, account *format.Account) bool {
+	return account.IsBank(n.From) || account.IsBank(n.Payee)
+}
+
+// meetBanks reads the roster, if a change of banks could alter the verdict on one of these notes.
+// Without an answer, those notes wait. It runs outside the loop.
+func (w *Writer) meetBanks(ctx context.Context, notes []api.Incoming, silent *remote.Silences) {
+	account := w.account.Load()
+	if account == nil || w.options.Opaque {
+		return
+	}
+	unsure := func(n api.Incoming) bool {
+		return Announces(&n, account) || silent.BanksUnknown != nil && namesBank(&n, account)
+	}
+	id := account.ID(w.Client.Net)
+	if !w.isTeller() {
+		policy := new(ledger.Policy) // a writer that has stopped runs nothing in its loop
+		w.InLoop(func() { policy = cmp.Or(w.duties.policy, policy) })
+		unsure = func(n api.Incoming) bool { return w.dependsOnBanks(&n, id, policy) }
+	}
+	if !slices.ContainsFunc(notes, unsure) {
+		return
+	}
+	silent.BanksUnknown = silent.Ask(w.Client.Net.ShardOf(id), func() error {
+		_, err := w.refreshAccount(ctx, account)
+		return err
+	})
+	for i := range notes {
+		if silent.BanksUnknown != nil && unsure(notes[i]) {
+			api.PostponeOn(&notes[i], silent.BanksUnknown)
+		}
+	}
+}
+
+// informQueued begins a read of the roster for the payments to banks that have none. An earlier read may be
+// too old for them, and they must not wait for its end, so reads overlap. It runs in the loop.
+func (w *Writer) informQueued(account *format.Account) {
+	if w.Core.Now.Before(w.asking.rosterDue) {
+		return
+	}
+	var asked []*writer.Payment
+	for _, p := range w.Core.Queued() {
+		if r := &p.Roster; !r.Read && !r.Reading && booking.PaysBank(account, p.Content.([]api.Outgoing)) {
+			r.Since, r.Reading, asked = cmp.Or(r.Since, w.Core.Now), true, append(asked, p)
+		}
+	}
+	if len(asked) == 0 {
+		return
+	}
+	due := w.Core.Now.Add(askAgainAfter)
+	w.asking.rosterDue = due
+	go func() {
+		_, err := w.refreshAccount(w.Life, account)
+		if err != nil { // an outage is for whoever waits to report
+			pause.For(w.Life, askAgainAfter)
+		}
+		w.Post(func() {
+			for _, p := range asked {
+				p.Roster.Reading, p.Roster.Read = false, err == nil
+			}
+			if w.asking.rosterDue.Equal(due) {
+				w.asking.rosterDue = time.Time{}
+			}
+			if err == nil {
+				w.resumePassed(booking.RosterRead)
+				w.Core.Unblocked()
+			}
+		})
+	}()
+}
+
+const banksChanged = "the treasury's banks have changed"
+
+// Announces reports that note, or the recall of a desk that may just have left. The note counts whoever sent it,
+// since its sender may be too new for the teller's roster. It proves nothing, and costs one read for a whole page.
+func Announces(n *api.Incoming, account *format.Account) bool {
+	return n.Direct() && (n.Kind == api.KindPlain || n.Kind == api.KindRecall) &&
+		(string(n.Memo) == banksChanged || account.Index(n.From) >= 0 || account.Admits(n.From))
+}
+
+// announceBanks sends that note to each teller, if a change of members that is in force has altered the banks.
+func announceBanks(ctx context.Context, c *remote.Conn, key format.Key, before, after *format.Account) error {
+	if !slices.ContainsFunc(after.AllBanks(), func(bank format.Address) bool { return before.IsBank(bank) != after.IsBank(bank) }) {
+		return nil
+	}
+	var notes []format.Note
+	for _, teller := range before.Tellers.Addresses {
+		note, err := api.Seal(c.Net, remote.FirstKey(key), api.Payment{To: teller, Memo: []byte(banksChanged)})
+		if err != nil {
+			return err
+		}
+		notes = append(notes, note)
+	}
+	for _, sent := range c.SendNotes(ctx, notes...) {
+		if sent.Err != nil {
+			return fmt.Errorf("%w: the change is in force, but a teller may not have heard of it: %s", api.ErrInDoubt, sent.Err.Error())
+		}
+	}
+	return nil
+}
+
+func (w *Writer) dependsOnBanks(note *api.Incoming, account format.Hash, policy *ledger.Policy) bool {
+	switch {
+	case note.Amount > 0 && namesBank(note, w.account.Load()): // also a return, which goes to suspense if that bank was removed
+		return true
+	case note.Kind != api.KindPlain && note.Kind != api.KindTransfer:
+		return false
+	case note.Amount == 0 || note.Returns != nil || !note.Direct() && note.Stamp.Account == account:
+		return false
+	case note.PassTo != nil, len(w.account.Load().AllBanks()) > 0:
+		return true
+	}
+	return w.options.Accept == nil && !policy.Anyone && !isListed(policy, note.From)
+}
+
+// listedSenders returns the keys whose deposits this writer credits by name, in order. It runs outside the loop.
+func (w *Writer) listedSenders() (listed []format.Address) {
+	w.InLoop(func() { listed = cmp.Or(w.duties.policy, &ledger.Policy{}).Senders })
+	return slices.SortedFunc(slices.Values(slices.Concat(listed, w.account.Load().AllBanks())), format.Address.Compare)
+}

@@ -1,0 +1,153 @@
+package partition
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/crumb"
+	"noterelay.example/noterelay/client/internal/folder"
+	"noterelay.example/noterelay/client/internal/layout"
+	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/client/internal/remote"
+	"noterelay.example/noterelay/internal/clientcore/writer"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/seal"
+)
+
+// A Settlement is what became of an idempotency key.
+type Settlement struct {
+	api.Result
+	NoteIDs []format.NoteID // one for each payment, in order, if it is saved
+}
+
+// PayAll makes a desk's payments in one transition, or none of them. The id, which is required, pays once
+// for all of them, as Pay's does: a repeat must list the same payments in the same order. With one payment, this is Pay.
+//
+// Each payment is then a note of its own, which its recipient consumes, or sends back, by itself.
+func (w *Writer) PayAll(ctx context.Context, id string, payments ...api.Payment) (Settlement, error) {
+	if err := w.checkBatch(id, payments); err != nil {
+		r := api.RefusalError(format.NoteID{}, err)
+		return Settlement{Result: r}, r.Err
+	}
+	batch := make([]api.Outgoing, len(payments))
+	for i, p := range payments {
+		p.Memo = bytes.Clone(p.Memo)
+		batch[i] = api.Outgoing{ID: id, Payment: p}
+	}
+	settled := make(chan Settlement, 1)
+	if ctx.Err() == nil {
+		w.submit(batch, func(r api.Result) { settled <- w.withNotes(id, r) })
+	}
+	select {
+	case s := <-settled:
+		s = w.withForgottenNotes(ctx, id, s)
+		return s, s.Err
+	case <-ctx.Done():
+		r := api.DoubtError(format.NoteID{}, context.Cause(ctx))
+		return Settlement{Result: r}, r.Err
+	}
+}
+
+func (w *Writer) checkBatch(id string, payments []api.Payment) error {
+	if id == "" || len(payments) < 1 || len(payments) > api.MaxBatch {
+		return api.Invalid(fmt.Errorf("give an idempotency key, and 1 to %d payments", api.MaxBatch))
+	}
+	memoBytes := 0
+	for i, p := range payments {
+		if err := w.checkPayment(p); err != nil {
+			return fmt.Errorf("payment %d of %d: %w", i+1, len(payments), err)
+		}
+		memoBytes += len(p.Memo)
+	}
+	if memoBytes > seal.MaxMemo {
+		return api.Invalid(fmt.Errorf("the memos have %d bytes in all, over the limit of %d", memoBytes, seal.MaxMemo))
+	}
+	return api.CheckID(id)
+}
+
+// termsOf tells whether an idempotency key is repeated with the same payments.
+func termsOf(net *format.Network, batch []api.Outgoing) format.Hash {
+	if len(batch) == 1 {
+		return api.Fingerprint(&batch[0].Payment, net)
+	}
+	return net.Digest("payments", func(c *codec.Coder) {
+		codec.Each(c, &batch, api.MaxBatch, func(c *codec.Coder, out *api.Outgoing) { api.CodePayment(&out.Payment, c) })
+	})
+}
+
+// Lookup returns what became of the payments under an id, and pays nothing. While the writer works on them,
+// they are InDoubt. The error is ErrUnknownKey if it has no record of the id, which does not close the id:
+// a request may still be on its way. It knows what other state folders paid as of its last Claim or Prepare.
+// It checks a stored outcome against the chain, as a repeat of Pay does.
+func (w *Writer) Lookup(id string) (Settlement, error) {
+	var r writer.Result
+	var found bool
+	if !w.InLoop(func() {
+		r, found = writer.Result{Outcome: writer.InDoubt, Cause: errStillOpen}, w.Core.IsOpen(id)
+		if !found {
+			r, found = w.recall(id, nil)
+		}
+	}) {
+		return Settlement{}, link.ErrClosed
+	}
+	if _, barred := errors.AsType[barredError](r.Cause); barred || !found {
+		switch paid, err := w.findPayout(w.Life, id); {
+		case err != nil:
+			return Settlement{Result: api.DoubtError(format.NoteID{}, err)}, nil
+		case paid != nil:
+			r = payoutResult(id, paid, nil, folder.RefusedLongAgo)
+		case !found:
+			return Settlement{}, fmt.Errorf("%w: %.80q", api.ErrUnknownKey, id)
+		}
+	}
+	settled := make(chan Settlement, 1)
+	if !w.Post(func() { w.tellAgain(id, r, func(r writer.Result) { settled <- w.withNotes(id, w.resultOf(r)) }) }) {
+		return Settlement{}, link.ErrClosed
+	}
+	return w.settleUnlessLost(id, w.withForgottenNotes(w.Life, id, <-settled), nil), nil
+}
+
+var errStillOpen = errors.New("the writer is still working on it")
+
+// withNotes adds the notes of a saved id, unless the store has forgotten any. Only the loop tells of such a one, so the store is open.
+func (w *Writer) withNotes(id string, r api.Result) Settlement {
+	if r.Outcome != api.Saved {
+		return Settlement{Result: r}
+	}
+	notes, err := w.inheritedNotes(id)
+	if err == nil && notes == nil {
+		var e folder.Entry
+		_, err = layout.Get(w.Book.Store, layout.IDPrefix+id, e.Code)
+		if e.Number > 0 && e.Note == r.NoteID {
+			notes = append([]format.NoteID{e.Note}, e.Further...)
+		}
+	}
+	if err != nil {
+		return Settlement{Result: api.DoubtError(r.NoteID, err)}
+	}
+	r.Ref = remote.DeriveRef(w.Client.Net, w.refs(), id, 0)
+	return Settlement{r, notes}
+}
+
+// inheritedNotes returns the notes that the chain records for an id, as far as the writer has read it.
+func (w *Writer) inheritedNotes(id string) (notes []format.NoteID, err error) {
+	for {
+		var paid ledger.PastPayout
+		key := api.BatchKey(w.Client.Net, id, len(notes))
+		found, err := layout.Get(w.Book.Store, layout.PayoutPrefix+string(key[:]), paid.Code)
+		if err != nil {
+			return nil, err
+		} else if !found {
+			if forgotten, err := crumb.Find(w.Book.Store, key); forgotten > 0 || err != nil {
+				return nil, err
+			}
+			return notes, nil
+		}
+		notes = append(notes, paid.Note)
+	}
+}

@@ -1,0 +1,2 @@
+// Package partition is the one writer of a partition's chain.
+package partition

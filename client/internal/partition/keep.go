@@ -1,0 +1,122 @@
+package partition
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/folder"
+	"noterelay.example/noterelay/client/internal/kept"
+	"noterelay.example/noterelay/client/internal/layout"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// DefaultMaxUnhandled is the default of WriterOptions.MaxUnhandled. It holds about 200,000 short notes.
+const DefaultMaxUnhandled = 128 << 20
+
+// Unhandled describes the consumed notes past the bookmark, which operators keep for a standby.
+type Unhandled struct {
+	Notes  uint64
+	Bytes  uint64 // as they count toward Limit
+	Limit  uint64
+	Junk   uint64 // bytes that operators hold besides, since they arrived together with those notes
+	Unkept uint64 // notes that operators were told to delete unhandled, since the writer was opened; only with NoBookmark
+	Full   bool   // the writer consumes no more until the bookmark moves
+}
+
+// Unhandled returns what operators keep for this writer's chain.
+func (w *Writer) Unhandled() Unhandled {
+	load, limit, unkept, full := w.keeper.Status()
+	return Unhandled{load.Notes, load.Weight, limit, load.Shared, unkept, full}
+}
+
+var errKeepNeedsDesk = api.Invalid(errors.New("running as a desk, or WriterOptions.KeepUnhandled, needs a chain that is bound to an account, and is not a teller's"))
+
+func (o *WriterOptions) checkKeep() error {
+	if o.MaxUnhandled > kept.MaxHeld {
+		return fmt.Errorf("WriterOptions.MaxUnhandled is at most %d", kept.MaxHeld)
+	}
+	return nil
+}
+
+// openKeeper works out from the stored events what is kept.
+func (w *Writer) openKeeper() error {
+	k, head := &w.keeper, w.State().Number
+	after := head
+	keeping, err := layout.Get(w.Book.Store, layout.KeptKey, func(c *codec.Coder) { codec.Uint(c, &after) })
+	if err != nil {
+		return err
+	}
+	stated, err := w.Book.Store.Get(layout.KeepStatedKey)
+	if err != nil {
+		return err
+	}
+	w.duties.keepStated = stated != nil
+	after = min(max(after, w.Trimmed()), head)
+	k.Start(keeping || w.options.KeepUnhandled, cmp.Or(w.options.MaxUnhandled, DefaultMaxUnhandled), w.options.NoBookmark, after)
+	for e, err := range w.Events(after) {
+		if err != nil {
+			return err
+		}
+		k.Committed(e.Number, e.Rebuilt, func() kept.Load { return keptLoad(e) })
+	}
+	bookmark, err := w.Bookmark()
+	k.Handled(bookmark)
+	k.ForgetUnkept()
+	return err
+}
+
+// rememberKeeping has the folder's later writers keep notes too, even if this one, which has claimed the chain, writes nothing.
+func (w *Writer) rememberKeeping() {
+	if !w.options.KeepUnhandled || w.Core.Err() != nil {
+		return
+	}
+	stored, err := w.Book.Store.Get(layout.KeptKey)
+	if err == nil && stored == nil {
+		err = w.Book.Write(layout.PutNumber(layout.KeptKey, w.State().Number))
+	}
+	if err != nil {
+		w.Core.Stop(err)
+	}
+}
+
+// mustStateKeep reports whether no transition says yet that the chain keeps notes. Other folders learn that only from one.
+// A desk that is leaving takes no payments.
+func (w *Writer) mustStateKeep() bool {
+	stated := w.duties.keepStated || w.anyPending(func(p *folder.Pending) bool { return p.StatesKeep })
+	return w.options.KeepUnhandled && !stated && w.Leaving.stated == nil
+}
+
+// noteKeepStated takes each committed transition that this folder wrote.
+func (w *Writer) noteKeepStated(p *folder.Pending) {
+	if p.StatesKeep && !w.duties.keepStated {
+		w.duties.keepStated = true
+		_ = w.Book.Write(layout.PutNumber(layout.KeepStatedKey, 1)) // without it, the next start only asks again
+	}
+}
+
+// bookmarkAfter is how long a moved bookmark waits for a transition that is made anyway.
+const bookmarkAfter = 500 * time.Millisecond
+
+// untilBookmark returns how long until a transition is due for the bookmark alone.
+func (w *Writer) untilBookmark(now time.Time) time.Duration {
+	switch {
+	case !w.keeper.HasNews():
+		return never
+	case w.Core.Closing():
+		return 0
+	}
+	return bookmarkAfter - now.Sub(w.lastMade)
+}
+
+// askToKeep returns what the next transition asks of operators, or nil, and has that stored with it.
+func (w *Writer) askToKeep() *format.Keep {
+	keep := w.keeper.Ask()
+	if keep != nil {
+		w.Unstored = append(w.Unstored, layout.PutNumber(layout.KeptKey, keep.After))
+	}
+	return keep
+}

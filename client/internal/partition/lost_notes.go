@@ -1,0 +1,87 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/history"
+	"noterelay.example/noterelay/client/internal/layout"
+	"noterelay.example/noterelay/client/internal/tracing"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// tellUnlessLost passes on the result of a batch that was saved before this call asked for it.
+func (w *Writer) tellUnlessLost(batch []api.Outgoing, saved api.Result, tell func(api.Result)) {
+	w.repeats.searching.Add(1)
+	go func() {
+		id, s := batch[0].ID, Settlement{saved, []format.NoteID{saved.NoteID}}
+		if len(batch) > 1 {
+			s = w.withForgottenNotes(w.Client.Pool.Life(), id, w.withNotes(id, saved))
+		}
+		tell(w.settleUnlessLost(id, s, batch).Result)
+		w.repeats.searching.Add(-1)
+		w.Post(nil)
+	}()
+}
+
+// settleUnlessLost is unlessLost for what the writer knows of an id. The batch is nil unless the caller has named the payees again.
+func (w *Writer) settleUnlessLost(id string, s Settlement, batch []api.Outgoing) Settlement {
+	if s.Outcome != api.Saved || s.Number == 0 {
+		return s
+	}
+	if err := w.confirmPaid(w.Client.Pool.Life(), id, s, batch); err != nil { // a writer that has stopped answers repeats too
+		return Settlement{Result: tracing.Doubted(s.Result, err)}
+	}
+	return s
+}
+
+func (w *Writer) confirmPaid(ctx context.Context, id string, s Settlement, batch []api.Outgoing) error {
+	c, account, asked := w.Client, w.account.Load(), time.Now()
+	paid, err := w.paymentsOf(ctx, id, s, batch)
+	if err != nil {
+		return err
+	}
+	if head, _ := w.Book.Head(); account == nil && (head.Number == 0 || head.Account != format.Hash{}) { // it has not claimed the chain
+		account, err = c.AccountIfAny(ctx, w.Key)
+		if err != nil {
+			return err
+		}
+	}
+	var lost error
+	for _, d := range tracing.DeliveriesOf(account, paid) {
+		lost = w.repeats.searches.Confirm(ctx, c, api.SourceOf(&s.Result).Payer, d, asked)
+		if lost != nil {
+			break
+		}
+	}
+	if errors.Is(lost, tracing.ErrLostNote) && account == nil {
+		// Under an earlier release a wallet paid through desks, and did not record which.
+		if past, err := history.ChangeAt(ctx, c, w.Key, s.Number); err != nil || len(past.Movements) == 0 {
+			return err
+		}
+	}
+	return lost
+}
+
+// paymentsOf returns the notes and the payees of a saved id, from the cheapest source that has them.
+func (w *Writer) paymentsOf(ctx context.Context, id string, s Settlement, batch []api.Outgoing) (paid []api.Outgoing, _ error) {
+	if len(batch) == len(s.NoteIDs) {
+		for i, note := range s.NoteIDs {
+			paid = append(paid, api.Outgoing{NoteID: note, Payment: api.Payment{To: batch[i].To}})
+		}
+		return paid, nil
+	}
+	event := new(api.Event)
+	if _, err := layout.Get(w.Book.Store, layout.Numbered(layout.EventPrefix, s.Number), func(c *codec.Coder) { api.CodeEvent(event, c) }); err != nil {
+		return nil, err
+	}
+	paid = slices.DeleteFunc(event.Paid, func(p api.Outgoing) bool { return p.ID != id })
+	if len(paid) > 0 {
+		return paid, nil
+	}
+	return tracing.RecordedPayments(ctx, w.Client, w.Key, id, s.Number)
+}

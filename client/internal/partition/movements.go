@@ -1,0 +1,47 @@
+package partition
+
+import (
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/folder"
+	"noterelay.example/noterelay/client/internal/history"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/movement"
+)
+
+// RecordMovements returns the record of a transition whose header names its account.
+func RecordMovements(p *folder.Pending, net *format.Network, account *format.Account) []byte {
+	var desks []format.Address
+	if p.Signed.Account != (format.Hash{}) && account != nil {
+		desks = account.Partitions
+	}
+	record := movement.Record{Time: p.Time, Movements: make([]movement.Movement, 0, len(p.Received)+len(p.Paid))}
+	// A teller's record has only what came from members and what left. Its wallets keep their own histories.
+	teller := account.IsTeller(p.Signed.Partition)
+	for i := range p.Received {
+		note := api.Claimed(&p.Received[i])
+		if !api.MovesMoney(note) || teller && note.Direct() {
+			continue
+		}
+		m := history.MovementAt(note, p.Signed.Account, net.Trusted)
+		if teller {
+			m.Party, m.Via = note.From, format.Address{}
+		} else if api.BookingOf(&p.Received[i]).Unvetted != nil {
+			m.Via = note.From
+		}
+		record.Movements = append(record.Movements, m)
+	}
+	for i := range p.Paid {
+		paid := &p.Paid[i]
+		m := movement.Movement{Kind: movement.Paid, Party: paid.To, Asset: paid.Asset, Amount: paid.Amount, ID: paid.ID}
+		if paid.ID == "" && api.UnsealedOf(paid).Slip != nil {
+			m.Ref = paid.Ref
+		}
+		record.Movements = append(record.Movements, m)
+	}
+	for i := range p.Relayed {
+		if out := &p.Relayed[i]; api.UnsealedOf(out).Debits {
+			record.Movements = append(record.Movements, movement.Movement{Kind: movement.Paid, Party: out.Via, Asset: out.Asset, Amount: out.Amount})
+		}
+	}
+	return record.Encode(desks)
+}

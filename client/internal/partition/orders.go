@@ -1,0 +1,215 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/layout"
+	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/client/internal/remote"
+	"noterelay.example/noterelay/client/internal/tracing"
+	"noterelay.example/noterelay/client/internal/wallets"
+	"noterelay.example/noterelay/internal/clientcore/writer"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/format/till"
+)
+
+// What a wallet's open payments may hold. Each counts for its memo and its goroutine.
+const maxOrderingBytes, orderBytes = 256 << 20, 8 << 10
+
+// ordering is the calls of a wallet that run outside the loop.
+type ordering struct {
+	life  context.Context // ends at a crash, and not when the writer is fenced
+	crash context.CancelCauseFunc
+	calls sync.WaitGroup
+
+	mu     sync.Mutex
+	bytes  int
+	closed bool
+}
+
+// start runs a call that holds so many bytes, or returns why not.
+func (o *ordering) start(bytes int, call func(context.Context)) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	switch {
+	case o.closed:
+		return link.ErrClosed
+	case o.bytes+bytes > maxOrderingBytes:
+		return fmt.Errorf("%w: the wallet has too many payments open", link.ErrBusy)
+	}
+	o.bytes += bytes
+	o.calls.Go(func() {
+		call(o.life)
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.bytes -= bytes
+	})
+	return nil
+}
+
+func (o *ordering) close() {
+	o.mu.Lock()
+	o.closed = true
+	o.mu.Unlock()
+	o.calls.Wait()
+	o.crash(link.ErrClosed)
+}
+
+// mayOrder reports whether the key may have an account at a teller, as far as the writer knows.
+func (w *Writer) mayOrder() bool {
+	if w.options.Opaque || w.options.Account != nil || w.account.Load() != nil || len(w.Client.Treasuries()) == 0 {
+		return false
+	}
+	head, _ := w.Book.Head()
+	return head.Account == format.Hash{}
+}
+
+// payAsWallet finds a payment's source, and pays from there.
+func (w *Writer) payAsWallet(id string, p api.Payment, done func(api.Result)) {
+	asked := time.Now()
+	err := w.ordering.start(orderBytes+len(p.Memo), func(ctx context.Context) {
+		terms := api.Fingerprint(&p, w.Client.Net)
+		if earlier, ended := w.beginPrivate(id, terms); ended {
+			done(earlier)
+			return
+		}
+		source, err := w.sourceOf(ctx, id, &p, terms, asked)
+		switch {
+		case errors.Is(err, writer.ErrKeyReused), errors.Is(err, api.ErrInvalid):
+			done(api.RefusalError(format.NoteID{}, err))
+		case err != nil:
+			done(w.neverLeft(id, terms, err))
+		case source.Treasury == format.Hash{}:
+			done(w.payFromOwn(ctx, id, &p))
+		default:
+			result, left := w.order(ctx, source, &p)
+			if !left {
+				result = w.neverLeft(id, terms, result.Err)
+			}
+			if result.Advice != nil {
+				w.storePurse()
+			}
+			done(result)
+			w.clearIfDue(ctx)
+		}
+	})
+	if err != nil && id == "" {
+		done(api.RefusalError(format.NoteID{}, err))
+	} else if err != nil {
+		done(api.DoubtError(format.NoteID{}, remote.IDUnchecked(err)))
+	}
+}
+
+// payFromOwn pays from the key's own balance, unless another device has bound the id to an account first.
+func (w *Writer) payFromOwn(ctx context.Context, id string, p *api.Payment) api.Result {
+	results := make(chan api.Result, 1)
+	w.Enqueue([]api.Outgoing{{ID: id, Payment: *p}}, func(r api.Result) { results <- r })
+	result := <-results
+	if bound, elsewhere := errors.AsType[boundError](result.Err); elsewhere && len(w.Client.Net.Tellers[bound.Treasury]) > 0 {
+		if ordered, left := w.order(ctx, keyed.Source(bound), p); left {
+			return ordered
+		}
+	}
+	return result
+}
+
+// order has a teller pay. If no try can have left, the Result has only the cause.
+func (w *Writer) order(ctx context.Context, source keyed.Source, p *api.Payment) (result api.Result, left bool) {
+	c, self := w.Client, w.Key.Address()
+	order := slip.Order{Ref: source.Ref, Payee: p.To, Asset: p.Asset, Amount: p.Amount}
+	order.Enclosure, result.Err = w.Wallet.Seals.Sealer.Enclose(order.Payment(self), p.Memo)
+	if result.Err != nil {
+		return result, false
+	}
+	reply := w.Wallet.Ask(ctx, &wallets.Request{
+		Key: w.Key, Teller: c.HomeOf(source.Treasury, self), Kind: api.KindOrder, Ref: order.Ref,
+		Slip: func() slip.Slip {
+			try := order
+			try.Deadline = till.Deadline(order.Ref, slip.At(c.Now().Add(tracing.OrderLife)))
+			return &try
+		},
+		IsDone: func(n *api.Incoming) bool { return n.Advice != nil && n.Advice.Answers(&order) },
+	})
+	switch id := api.NoteIDOf(order.Ref); {
+	case !reply.Left:
+		return api.Result{Err: reply.Err}, false
+	case reply.Answer == nil:
+		result = api.DoubtError(id, reply.Err)
+	default:
+		result = tracing.VerdictOf(order.Ref, reply.Answer.Reason)
+		result.Advice = reply.Answer.Advice
+	}
+	result.Ref, result.Acked = order.Ref, reply.Acked
+	return result, true
+}
+
+// With PrivateIDs only this state can repeat an id. So it may refuse one of which nothing has left, if it remembers that.
+
+type privateID struct {
+	terms   format.Hash
+	tries   uint64
+	refusal string
+}
+
+func (p *privateID) code(c *codec.Coder) {
+	p.terms.Code(c)
+	codec.Uint(c, &p.tries)
+	c.Text(&p.refusal, layout.AnyLength)
+}
+
+// changePrivate stores what change makes of an id's record. Without PrivateIDs it only reads that.
+func (w *Writer) changePrivate(id string, change func(*privateID)) (record privateID, err error) {
+	w.ordering.mu.Lock()
+	defer w.ordering.mu.Unlock()
+	if err := context.Cause(w.ordering.life); err != nil {
+		return record, err
+	}
+	if _, err := layout.Get(w.Book.Store, layout.PrivatePrefix+id, record.code); err != nil || !w.options.PrivateIDs {
+		return record, err
+	}
+	change(&record)
+	return record, w.Book.Write(layout.Put(layout.PrivatePrefix+id, record.code))
+}
+
+// beginPrivate counts a try of a private id, and returns its result if it must not be made.
+func (w *Writer) beginPrivate(id string, terms format.Hash) (_ api.Result, ended bool) {
+	if id == "" {
+		return api.Result{}, false
+	}
+	record, err := w.changePrivate(id, func(r *privateID) { r.tries++ })
+	switch {
+	case err != nil:
+		return api.DoubtError(format.NoteID{}, err), true
+	case record.refusal == "":
+		return api.Result{}, false
+	case record.terms != terms:
+		return api.KeyReused(id), true
+	}
+	return api.RefusedBefore(format.NoteID{}, record.refusal), true
+}
+
+// neverLeft returns the result of a try that has sent no order.
+func (w *Writer) neverLeft(id string, terms format.Hash, cause error) api.Result {
+	if id == "" {
+		return api.RefusalError(format.NoteID{}, cause)
+	}
+	if known, err := w.knows(id); w.options.PrivateIDs && !known && err == nil {
+		record, err := w.changePrivate(id, func(r *privateID) {
+			if r.tries == 1 {
+				r.terms, r.refusal = terms, cause.Error()
+			}
+		})
+		if err == nil && record.refusal != "" {
+			return api.RefusalError(format.NoteID{}, cause)
+		}
+	}
+	return api.DoubtError(format.NoteID{}, remote.IDUnchecked(cause))
+}

@@ -1,0 +1,201 @@
+package partition
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/booking"
+	"noterelay.example/noterelay/client/internal/folder"
+	"noterelay.example/noterelay/client/internal/layout"
+	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/client/internal/remote"
+	"noterelay.example/noterelay/internal/clientcore/writer"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/ledger"
+)
+
+// Pay debits the partition and pays a note, in a transition shared with other
+// payments. The same id, the idempotency key, pays once; "" keeps no key. The chain carries the keys that it
+// has paid and refused, so both answers hold in every state folder. A keyed payment that the chain has
+// neither paid nor refused is InDoubt. The error is the Result's. Bad input is ErrInvalid or ErrKeyReused.
+// A new id is invalid if it has anything that cannot be seen, such as a carriage return or a space at its end.
+// A repeat reads the chain, and is InDoubt with ErrAstray if that has lost what the folder has. In an outage it is InDoubt too,
+// and so it is if the operators have lost its note.
+// No Outbox of the key sends money under the same id. For a wallet that costs a second write, unless the id is from NewID.
+// A writer with 131,072 payments or 64 MiB of memos open takes no more, and answers ErrBusy at once.
+//
+// A wallet pays from its account by an order, and waits for its teller's verdict. That makes no transition, and works
+// although the writer is fenced. The Result then has the Advice, no Number, and a NoteID that only stands for its Ref.
+func (w *Writer) Pay(ctx context.Context, id string, p api.Payment) (api.Result, error) {
+	results := make(chan api.Result, 1)
+	if ctx.Err() == nil {
+		w.PayAsync(id, p, func(r api.Result) { results <- r })
+	}
+	select {
+	case r := <-results:
+		return api.Pair(w.settleAfterLeaving(ctx, id, p, r))
+	case <-ctx.Done():
+		return api.Pair(api.DoubtError(format.NoteID{}, context.Cause(ctx)))
+	}
+}
+
+// PayAsync is Pay that returns at once. It calls done once, from any goroutine; done must not block.
+func (w *Writer) PayAsync(id string, p api.Payment, done func(api.Result)) {
+	if err := errors.Join(w.checkPayment(p), api.CheckID(id)); err != nil {
+		done(api.RefusalError(format.NoteID{}, err))
+		return
+	}
+	p.Memo = bytes.Clone(p.Memo)
+	w.submit([]api.Outgoing{{ID: id, Payment: p}}, done)
+}
+
+func (w *Writer) checkPayment(p api.Payment) error {
+	if w.options.Opaque {
+		return api.CheckContent(p)
+	}
+	return p.Check()
+}
+
+// submit gives the state machine a batch, which is most often of one payment.
+func (w *Writer) submit(batch []api.Outgoing, done func(api.Result)) {
+	if earlier, found := w.spellings[batch[0].ID]; found {
+		go w.submitAsSpelt(earlier, batch, done)
+	} else {
+		w.route(batch, done)
+	}
+}
+
+func (w *Writer) route(batch []api.Outgoing, done func(api.Result)) {
+	switch id := batch[0].ID; {
+	case len(batch) > 1 && keyed.NamesSource(id):
+		done(api.KeyReused(id))
+	case len(batch) == 1 && (keyed.NamesSource(id) || w.mayOrder() && !keyed.IsVoid(id) && !remote.IsSendID(id)):
+		w.payAsWallet(id, batch[0].Payment, w.showingUse(done))
+	case api.IsMisspelt(id):
+		go w.submitIfUsed(batch, done)
+	default:
+		w.Enqueue(batch, done)
+	}
+}
+
+func (w *Writer) Enqueue(batch []api.Outgoing, done func(api.Result)) {
+	next := NewPayment(batch)
+	if keyed.IsVoid(next.ID) {
+		done(remote.RefusedVoid())
+		return
+	}
+	if remote.IsSendID(next.ID) {
+		done(api.RefusalError(format.NoteID{}, fmt.Errorf("%w: draw a payment's id with NewPayID", remote.UsedOtherwise(next.ID, false))))
+		return
+	}
+	if next.ID != "" {
+		next.Terms = termsOf(w.Client.Net, batch)
+	}
+	if !w.options.Opaque && w.account.Load() == nil && keyed.IsPayID(next.ID) { // another device may bind it to an account
+		next.Reserved = false
+	}
+	for i := range batch {
+		batch[i].Ref = remote.DeriveRef(w.Client.Net, w.refs(), next.ID, i)
+	}
+	tell := func(r writer.Result) {
+		result := w.resultOf(r)
+		result.Ref = batch[0].Ref
+		if r.Earlier {
+			w.tellUnlessLost(batch, result, done)
+		} else {
+			done(result)
+		}
+	}
+	ended := func(r writer.Result) {
+		switch {
+		case next.Recalled:
+			w.tellAgain(next.ID, r, tell)
+		case r.Outcome == writer.InDoubt && errors.Is(r.Cause, writer.ErrAstray) && w.openLegs()[next.ID] != nil:
+			w.tellAstray(repeat{id: next.ID, asked: w.Core.Now, tell: tell}, r.Cause)
+		default:
+			tell(r)
+		}
+	}
+	if w.crashed.Load() || !w.Post(func() { w.Core.Pay(next, ended) }) {
+		tell(writer.NotTaken(next.ID, link.ErrClosed))
+	}
+}
+
+func NewPayment(batch []api.Outgoing) *writer.Payment {
+	first := &batch[0]
+	p := &writer.Payment{Content: batch, ID: first.ID, To: first.To, Bytes: len(first.Memo), NoteID: first.NoteID}
+	p.Reserved = p.ID == "" || keyed.IsForPayment(p.ID)
+	p.Fixed = strings.HasPrefix(p.ID, api.CarryIDPrefix)
+	for _, out := range batch[1:] {
+		p.AlsoTo = append(p.AlsoTo, out.To)
+		p.Bytes += len(out.Memo) + booking.OutputBytes // so that batches cannot hold more memory than lone payments
+	}
+	return p
+}
+
+// Recall implements writer.Host.
+func (w host) Recall(p *writer.Payment) (writer.Result, bool) {
+	whole := w.Book.Gap.Closed()
+	result, known := w.recall(p.ID, &p.Terms)
+	p.Familiar = w.mayHaveForgotten(p.ID)
+	p.Searched = whole && !p.Familiar
+	if bar, barred := errors.AsType[barredError](result.Cause); barred {
+		p.Declined = api.ClosedKey(string(bar))
+		return writer.Result{}, false
+	}
+	p.Recalled = known
+	return result, known
+}
+
+// recall returns the result of an id that is not open. With nil terms, it is for whatever the id was used for.
+func (w *Writer) recall(id string, terms *format.Hash) (writer.Result, bool) {
+	if result, known := w.inheritedResult(id, terms); known {
+		return result, true
+	}
+	var e folder.Entry
+	switch found, err := layout.Get(w.Book.Store, layout.IDPrefix+id, e.Code); {
+	case err != nil:
+		return writer.Result{Outcome: writer.InDoubt, Cause: err}, true
+	case !found, e.Number == 0 && strings.HasPrefix(id, api.CarryIDPrefix): // nothing bars a carry-over
+		return writer.Result{}, false
+	case e.Number > 0:
+		payout := ledger.Payout{Terms: [16]byte(e.Fingerprint[:]), Note: e.Note}
+		return payoutResult(id, &ledger.PastPayout{Payout: payout, Number: e.Number}, terms, e.Reason), true
+	case w.mayHaveForgotten(id): // another folder has used it since, which counts for more than the bar
+	case terms != nil && e.Fingerprint != *terms:
+		return writer.KeyReused(id), true
+	case w.options.PrivateIDs:
+		return writer.Result{Outcome: writer.Refused, NoteID: e.Note, Cause: privateRefusal{api.ClosedKey(e.Reason)}}, true
+	}
+	return writer.Result{Outcome: writer.InDoubt, Cause: barredError(e.Reason)}, true
+}
+
+// recoverPayments reopens the payments of a transition that the last process left.
+func (w *Writer) recoverPayments(p *folder.Pending) error {
+	outputs := p.Signed.Outputs
+	for _, batch := range folder.Batches(p.Event) {
+		batch = slices.Clone(batch)
+		if w.options.Opaque { // its events keep no memos
+			for i := range batch {
+				batch[i].Memo, outputs = outputs[0].Sealed, outputs[1:]
+			}
+		}
+		for i := 0; i < len(batch) && batch[i].Kind == api.KindPlain; i++ { // an earlier release made it, and it may have to be made again
+			batch[i].Ref, batch[i].Parts = remote.DeriveRef(w.Client.Net, w.refs(), batch[i].ID, i), nil
+		}
+		var e folder.Entry
+		if _, err := layout.Get(w.Book.Store, layout.IDPrefix+batch[0].ID, e.Code); err != nil {
+			return err
+		}
+		payment := NewPayment(batch)
+		payment.Terms = e.Fingerprint
+		p.Payments = append(p.Payments, payment)
+	}
+	return w.recoverRefusals(p)
+}

@@ -1,0 +1,122 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/remote"
+	"noterelay.example/noterelay/internal/clientcore/writer"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/keyed"
+)
+
+// A run's name begins the id of each of its rows. So a repeat that forgets the name, or gains one, would pay them all again.
+
+const (
+	runsKept    = 256
+	twinsSought = 1 << 16 // past that many lookups, rows that are evenly spread stand for the file
+)
+
+// runNames are those of a desk's latest runs whose rows had ids of their own, oldest first.
+type runNames []string
+
+func (n *runNames) Code(c *codec.Coder) {
+	codec.Each(c, (*[]string)(n), runsKept, func(c *codec.Coder, name *string) { c.Text(name, api.MaxID) })
+}
+
+// CheckRunName is for PayRows' begin, where rows have ids of their own, after the run's name and a slash if it has one.
+// It returns ErrInvalid if a named run would pay again what one without a name has paid, or the other way round.
+// Two names are two runs.
+func (w *Writer) CheckRunName(ctx context.Context, name string, rows []Row) error {
+	err := w.compareRuns(ctx, name, rows)
+	if err != nil && !errors.Is(err, api.ErrInvalid) {
+		return fmt.Errorf("%w: %w", api.ErrInDoubt, remote.IDUnchecked(err))
+	}
+	return err
+}
+
+func (w *Writer) compareRuns(ctx context.Context, name string, rows []Row) error {
+	if name != "" {
+		if err := w.checkTwins(ctx, rows, name, ""); err != nil {
+			return err
+		}
+		return w.recordRunName(ctx, name)
+	}
+	var named runNames
+	if _, err := w.Client.ReadSide(ctx, w.runNamesKey(), &named); err != nil {
+		return err
+	}
+	return w.checkTwins(ctx, rows, name, named...)
+}
+
+func (w *Writer) runNamesKey() format.Key {
+	return keyed.SideKey(w.Client.Net, remote.FirstKey(w.Key), "payouts")
+}
+
+func (w *Writer) recordRunName(ctx context.Context, name string) error {
+	for {
+		var names runNames
+		last, err := w.Client.ReadSide(ctx, w.runNamesKey(), &names)
+		if err != nil || slices.Contains(names, name) {
+			return err
+		}
+		names = append(names[max(len(names)+1-runsKept, 0):], name)
+		if won, err := w.Client.AppendSide(ctx, w.runNamesKey(), last, &names); err != nil || won != nil {
+			return err
+		}
+	}
+}
+
+// checkTwins looks for a row that is new in this run, and that one of some others has paid.
+func (w *Writer) checkTwins(ctx context.Context, rows []Row, name string, others ...string) error {
+	var sample []Row
+	for i := 0; i < len(rows) && len(others) > 0; i += len(rows)*len(others)/twinsSought + 1 {
+		sample = append(sample, rows[i])
+	}
+	for part := range slices.Chunk(sample, rowsAtOnce) {
+		own, err := w.outcomesOf(ctx, part)
+		if err != nil {
+			return err
+		}
+		for _, other := range slices.Backward(others) {
+			twins, err := w.outcomesOf(ctx, renamed(part, name, other))
+			if err != nil {
+				return err
+			}
+			for i, twin := range twins {
+				if own[i] == nil && twin != nil && twin.Outcome != writer.Refused && !errors.Is(twin.Cause, writer.ErrKeyReused) {
+					return paidInOtherRun(&part[i], other)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// renamed returns a run's rows with the ids that they would have in another.
+func renamed(rows []Row, from, to string) []Row {
+	rows = slices.Clone(rows)
+	for i := range rows {
+		if from != "" {
+			rows[i].ID = strings.TrimPrefix(rows[i].ID, from+"/")
+		}
+		if to != "" {
+			rows[i].ID = to + "/" + rows[i].ID
+		}
+	}
+	return rows
+}
+
+func paidInOtherRun(row *Row, name string) error {
+	run, mend := fmt.Sprintf("the run %q", name), "give that as the run's id"
+	if name == "" {
+		run, mend = "a run with no id", "leave the run's id out"
+	}
+	return api.Invalid(fmt.Errorf("this run paid nothing, since %s has paid line %d already. To repeat that run, %s. "+
+		"If these are new payments, give the rows new ids", run, row.Line, mend))
+}

@@ -1,0 +1,28 @@
+package partition
+
+import (
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/booking"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/money"
+)
+
+// prefetch reads in one pass the accounts that a teller's draft would read one by one.
+func (w *Writer) prefetch(d *booking.Draft) {
+	if !d.Teller {
+		return
+	}
+	var keys []string
+	w.intake.Peek(min(w.maxConsumed(), format.MaxOutputs), func(note *api.Incoming) {
+		switch note.Kind {
+		case api.KindOrder, api.KindInquiry:
+			keys = append(keys, money.AccountKey(slip.WalletOf(note.From)))
+		case api.KindTransfer:
+			keys = append(keys, money.AccountKey(slip.WalletOf(note.Payee)))
+		}
+	})
+	if records, err := w.Book.Register.GetAll(keys); err == nil { // the draft meets an error itself
+		d.Prefetched = records
+	}
+}

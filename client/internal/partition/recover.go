@@ -1,0 +1,207 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/booking"
+	"noterelay.example/noterelay/client/internal/history"
+	"noterelay.example/noterelay/client/internal/layout"
+	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/client/internal/statestore"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/movement"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// A writer that takes over makes the earlier writers' unhandled events again. Operators kept
+// the notes, and each transition's change says which of them were not credited.
+// It holds the claim meanwhile, so no transition can let go of the notes under it.
+
+// recovered is what a takeover learns of the transitions that it missed.
+type recovered struct {
+	keep   *format.Keep // that the last of them asked for, or nil
+	events []*api.Event // in order, up to the chain's head
+}
+
+// recoverEvents returns the events after base, given the chain's head as rebuilt. It runs outside the loop.
+func (w *Writer) recoverEvents(base uint64, head *api.Event) (*recovered, error) {
+	keep := api.ExtrasOf(head).Keep
+	if keep == nil || max(base, keep.After) >= head.Number {
+		return &recovered{keep, []*api.Event{head}}, nil
+	}
+	r, from := &recovered{keep: keep}, max(base, keep.After)
+	start := new(api.Event)
+	if from > 0 {
+		var err error
+		start, err = history.Rebuild(w.Life, w.Client, w.Key, from, nil)
+		if err != nil {
+			return nil, err
+		}
+	}
+	if from > base {
+		r.events = append(r.events, start)
+	}
+	events, err := w.replayKept(start, head.Number)
+	if err != nil {
+		return nil, err
+	}
+	r.events = append(r.events, events...)
+	last := r.events[len(r.events)-1]
+	api.ExtrasOf(last).Registered, api.ExtrasOf(last).Custody, api.ExtrasOf(last).Roster = api.ExtrasOf(head).Registered, api.ExtrasOf(head).Custody, api.ExtrasOf(head).Roster
+	return r, nil
+}
+
+// recoverNotes fills in what a transition received, but for the junk that it names. If operators lack any of it, the event is marked as rebuilt.
+func (w *Writer) recoverNotes(e *api.Event, change []byte, kept *keptReader, opener *api.NoteOpener) error {
+	notes, err := kept.notesOf(w.Life, e.Number)
+	if err != nil {
+		return err
+	}
+	a := &booking.Arrivals{Sealed: notes}
+	w.unseal(a, opener) // with no policy, which could cost a read each time: the change has the verdicts
+	if err := w.interpret(w.Life, a); err != nil {
+		return err
+	}
+	e.Received = a.Opened
+	public, _, _ := format.SplitChange(change) // applying the change has read it
+	junk := &public.Junk
+	switch found := format.SpentHash(w.Client.Net, api.ConsumedIDs(e)); {
+	case found == e.SpentHash: // nothing was left out
+		junk = new(format.Junk)
+	case found != junk.Rest:
+		e.Received, e.Rebuilt = nil, true
+		return nil
+	}
+	sizes := make([]int, len(notes))
+	for i, note := range notes {
+		sizes[i] = note.Size()
+	}
+	api.ExtrasOf(e).Load = new(weighWhole(e, sizes))
+	opened, err := ledger.OpenChange(w.Client.Net, w.Key, &e.Header, change)
+	if err == nil {
+		err = recoverShared(api.ExtrasOf(e).Load, opened)
+	}
+	if err != nil {
+		return err
+	}
+	e.Time = movement.TimeOf(opened.Movements)
+	return restoreVerdicts(e, opened.Uncredited, junk)
+}
+
+// restoreVerdicts replaces what this writer would make of each note with what the earlier one did.
+func restoreVerdicts(e *api.Event, uncredited []ledger.Uncredited, junk *format.Junk) error {
+	notes := map[uint64]*api.Incoming{} // by their places in the transition
+	for place := 0; len(notes) < len(e.Received); place++ {
+		if !junk.Has(place) {
+			note := &e.Received[len(notes)]
+			note.Discarded, notes[uint64(place)] = "", note
+		}
+	}
+	for _, group := range uncredited {
+		for _, i := range group.Indexes {
+			if note := notes[i]; note != nil {
+				note.Discarded, note.Returned = group.Reason, group.Returned
+			} else if i >= format.MaxJunkMarks || !junk.Has(int(i)) {
+				return fmt.Errorf("the change of transition %d names a note that it did not consume", e.Number)
+			}
+		}
+	}
+	for i := range e.Received {
+		note := &e.Received[i]
+		if note.PassedOn() && note.Returns == nil {
+			note.Memo = nil // as in the first writer's event
+		}
+		note.Advice = nil // a desk has no account at a teller
+		api.Booked(note)
+	}
+	return nil
+}
+
+// A keptReader pages through a chain's kept notes.
+type keptReader struct {
+	pool  *link.Pool
+	key   format.Key
+	next  wire.KeptPlace // zero after the last page
+	parts []wire.KeptPart
+
+	advanced func() // called after each page
+	began    bool   // it has given a note
+}
+
+// notesOf returns the kept notes of a transition. The numbers must ascend from call to call.
+func (r *keptReader) notesOf(ctx context.Context, number uint64) (notes []*format.Note, err error) {
+	for {
+		for ; len(r.parts) > 0 && r.parts[0].Number <= number; r.parts = r.parts[1:] {
+			for i := range r.parts[0].Notes {
+				notes, r.began = append(notes, &r.parts[0].Notes[i]), true
+			}
+		}
+		if len(r.parts) > 0 || r.next.Number == 0 || r.next.Number > number {
+			return notes, nil
+		}
+		if err := r.readPage(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// upcoming returns the next transition that has kept notes, or end if that comes first.
+func (r *keptReader) upcoming(ctx context.Context, end uint64) (uint64, error) {
+	for len(r.parts) == 0 {
+		if r.next.Number == 0 {
+			return end, nil
+		}
+		if err := r.readPage(ctx); err != nil {
+			return 0, err
+		}
+	}
+	return min(r.parts[0].Number, end), nil
+}
+
+func (r *keptReader) readPage(ctx context.Context) error {
+	page, _, err := link.Do(ctx, r.pool, link.Call{Body: &wire.ReadKept{From: r.next}, Key: &r.key}, r.check)
+	if err != nil {
+		return err
+	}
+	r.parts, r.next = page.Parts, page.Next
+	r.advanced()
+	return nil
+}
+
+func (r *keptReader) check(page *wire.KeptPage) error {
+	if next := page.Next; next.Number > 0 && (next.Number < r.next.Number || next.Number == r.next.Number && next.Source <= r.next.Source) {
+		return errors.New("its page of kept notes leads nowhere")
+	}
+	for _, part := range page.Parts {
+		if err := format.CheckNotes(r.pool.Network, part.Notes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// adoptRecovered stores and announces the events that the writer does not have yet. The edits are stored with them.
+func (w *Writer) adoptRecovered(r *recovered, edits []statestore.Edit) error {
+	head, _ := w.Book.Head()
+	events := slices.DeleteFunc(r.events, func(e *api.Event) bool { return e.Number <= head.Number })
+	for _, e := range events {
+		edits = append(edits, layout.Put(layout.Numbered(layout.EventPrefix, e.Number), func(c *codec.Coder) { api.CodeEvent(e, c) }))
+	}
+	if r.keep != nil {
+		w.duties.keepStated = true
+		edits = append(edits, layout.PutNumber(layout.KeepStatedKey, 1), layout.PutNumber(layout.KeptKey, r.keep.After), layout.PutNumber(layout.BookmarkKey, w.keeper.Inherit(r.keep)))
+	}
+	if err := w.Book.Write(edits...); err != nil {
+		return err
+	}
+	for _, e := range events {
+		w.announce(e)
+	}
+	return nil
+}

@@ -1,0 +1,365 @@
+package partition
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/booking"
+	"noterelay.example/noterelay/client/internal/layout"
+	"noterelay.example/noterelay/client/internal/members"
+	"noterelay.example/noterelay/client/internal/remote"
+	"noterelay.example/noterelay/client/internal/statestore"
+	"noterelay.example/noterelay/client/internal/tracing"
+	"noterelay.example/noterelay/client/internal/upgrade"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
+)
+
+// The files upgrade_*.go and suspense.go do the I/O of the package upgrade, which has the rules.
+// The first claim of a chain with no ledger version reads all of it, and the next transitions record what that showed.
+
+// conversion is how far that has come. It is the loop's own.
+type conversion struct {
+	plan *upgrade.Plan // nil if the chain needed no survey
+	due  bool
+	step int // the next
+
+	moves
+
+	paidAsWallet atomic.Bool // this desk may have money in an account at a teller
+	opened       atomic.Bool // its key opened that before it joined
+
+	// shown has the outputs of the folder's events of earlier releases, once a note has needed them. Any goroutine may use it.
+	shown atomic.Pointer[map[slip.Ref]shownOutput]
+}
+
+type shownOutput struct {
+	upgrade.Output
+	origin seal.Origin
+}
+
+// mustSurvey reports a desk's chain that may need converting, or a review of its conversion.
+func (w *Writer) mustSurvey() bool {
+	return !w.options.Opaque && (w.chainRecord(upgrade.VersionKey) == nil || w.mustReview())
+}
+
+// planConversion runs outside the loop, once a claim has read the register up to the chain's head.
+func (w *Writer) planConversion(account *format.Account, head uint64) error {
+	if account == nil || account.IsTeller(w.Key.Address()) || !w.mustSurvey() {
+		return nil
+	}
+	plan, err := w.survey(w.Life, account, head)
+	if err == nil {
+		w.InLoop(func() { w.duties.conversion.plan = &plan })
+	}
+	return err
+}
+
+func (w *Writer) survey(ctx context.Context, account *format.Account, head uint64) (plan upgrade.Plan, err error) {
+	net := w.Client.Net
+	s := upgrade.Survey{Net: net, Key: w.Key}
+	folders, err := w.openEarlierStates(ctx)
+	for _, folder := range folders {
+		defer func() { _ = folder.Close() }() // they only read
+	}
+	folders = append(folders, w.Book.Store)
+	if err == nil {
+		s.Account, err = w.Client.Latest(ctx, w.Key, account)
+		if err == nil {
+			s.Departed, err = w.departedToHere(s.Account)
+		}
+	}
+	asked, reviews := false, w.mustReview()
+	if reviews && len(s.Departed) == 0 && !w.hadToSweep() {
+		return s.Review(w.chainRecord), err
+	}
+	ask := func(needed bool) (err error) {
+		if needed && !asked {
+			s.Newcomers, s.Joined, err = members.Newcomers(ctx, w.Client, s.Account)
+			asked = true
+		}
+		return err
+	}
+	add := func(h *format.Header, sealed []byte, committed bool) (err error) {
+		change, _ := ledger.OpenChange(net, w.Key, h, sealed) // a thief's may make no sense
+		t := upgrade.Transition{Number: h.Number, Pays: h.PaidHash != format.PaidHash(net, nil) && len(change.Movements) == 0, Listed: len(h.Marks), Edits: api.EditsOf(change)}
+		if reviews && s.Conversion.Number == 0 && t.Edits[upgrade.VersionKey] != nil {
+			s.Conversion = t
+			plan = s.Review(w.chainRecord)
+		}
+		if s.Conversion.Number > 0 {
+			s.DropEntered(&plan, t.Edits)
+			if w.mayHaveInherited(&plan) {
+				return nil
+			}
+			return errReviewed
+		}
+		t.Used = func(id string) bool {
+			key := api.PayoutKey(net, id)
+			payouts, _ := change.AllPayouts(h.Number) // likewise
+			return slices.ContainsFunc(payouts, func(p ledger.PastPayout) bool { return p.Key == key && !p.Refuses() })
+		}
+		if !committed { // it may yet be, or be dropped, so it counts only as a payment to someone unknown
+			t.Edits = map[string][]byte{ledger.TagsKey(h.Number): t.Edits[ledger.TagsKey(h.Number)]}
+		} else if t.IsEarlier() || s.PaidUntagged() {
+			err = addNotes(net, &t, h, folders)
+		}
+		if err == nil {
+			err = ask(t.IsEarlier())
+		}
+		s.Add(t)
+		return err
+	}
+	if err == nil {
+		err = ask(len(s.Departed) > 0)
+	}
+	if err == nil {
+		err = w.eachTransition(ctx, head, add)
+	}
+	if reviews && (err == nil || errors.Is(err, errReviewed)) {
+		return plan, nil
+	}
+	return s.Plan(), err
+}
+
+// eachTransition visits the chain's transitions up to its head, and then those that a crash left in the folder.
+func (w *Writer) eachTransition(ctx context.Context, head uint64, visit func(h *format.Header, change []byte, committed bool) error) error {
+	for page, err := range w.Client.Walk(ctx, w.Key, wire.ReadChain{Partition: w.Key.Address(), From: 1, Changes: true}, head) {
+		for i := 0; err == nil && i < len(page.Changes) && page.Stretch.Headers[i].Number <= head; i++ {
+			err = visit(&page.Stretch.Headers[i], page.Changes[i], true)
+		}
+		if err != nil {
+			return err
+		}
+		w.Post(w.Core.Advanced)
+	}
+	for number := head + 1; ; number++ {
+		var t format.Transition
+		if found, err := layout.Get(w.Book.Store, layout.Numbered(layout.DraftPrefix, number), t.Code); err != nil || !found {
+			return err
+		}
+		if err := visit(&t.Header, t.Change, false); err != nil {
+			return err
+		}
+	}
+}
+
+// openEarlierStates fails for a folder that has nothing of this key, since a conversion is made only once.
+func (w *Writer) openEarlierStates(ctx context.Context) (folders []statestore.Store, _ error) {
+	for _, state := range w.options.EarlierStates {
+		path := w.Client.StorePath(state, w.Key, "writer")
+		if _, err := os.Stat(path); err != nil {
+			return folders, api.Invalid(fmt.Errorf("%s is no state folder that this key has written to on this network: %w", state, err))
+		}
+		folder, err := statestore.OpenSnapshot(ctx, path)
+		if err != nil {
+			return folders, err
+		}
+		folders = append(folders, folder)
+	}
+	return folders, nil
+}
+
+// addNotes gives a transition its outputs and the returns that it dropped, if any of the folders shows them.
+func addNotes(net *format.Network, t *upgrade.Transition, h *format.Header, folders []statestore.Store) error {
+	for i := 0; i < len(folders) && len(t.Outputs) == 0; i++ {
+		var e api.Event
+		if _, err := layout.Get(folders[i], layout.Numbered(layout.EventPrefix, h.Number), func(c *codec.Coder) { api.CodeEvent(&e, c) }); err != nil {
+			return err
+		} else if e.Hash != h.Hash(net) {
+			continue
+		}
+		for _, out := range Outputs(&e) {
+			t.Outputs = append(t.Outputs, out.earlier())
+		}
+		for _, note := range e.Received {
+			if note.Returns != nil && !note.Direct() && lacksProof(note.Discarded) {
+				t.Dropped = append(t.Dropped, tracing.ReturnIn(&note, note.Discarded == ReasonAlreadySpent))
+			}
+		}
+	}
+	return nil
+}
+
+// lacksProof reports the refusals of a return that an earlier release's missing records can cause.
+func lacksProof(refusal string) bool {
+	return refusal == ReasonNeverPaid || refusal == ReasonAlreadySpent
+}
+
+// departedToHere returns the desks that have left, and whose last heir this one is.
+func (w *Writer) departedToHere(account *format.Account) (desks []upgrade.Leaver, _ error) {
+	for _, desk := range account.Roster().Left {
+		line, err := w.standings().HeirsOf(w.Life, w.Client, desk)
+		if err != nil {
+			return nil, err
+		}
+		if i := slices.Index(line.Heirs, w.Key.Address()); line.Yes && i >= 0 {
+			desks = append(desks, upgrade.Leaver{Desk: desk, Via: append([]format.Address{desk}, line.Heirs...)[i]})
+		}
+	}
+	return desks, nil
+}
+
+// reviewConversion is a part of reviewDuties. A step that was dropped is made again with those before it.
+func (w *Writer) reviewConversion() error {
+	c := &w.duties.conversion
+	version, err := w.recorded(upgrade.VersionKey)
+	goal, goalErr := w.recorded(c.plan.Goal())
+	c.due, c.step = goal == nil && !c.plan.FoundNothing() && !w.options.Opaque && w.account.Load() != nil, 0
+	err = cmp.Or(err, goalErr, w.reviewMoves())
+	if err != nil || remote.WasRecovered(w.Key) { // a thief could have stopped it for good
+		return err
+	}
+	return upgrade.CheckVersion(version)
+}
+
+// untilStep returns how soon the next step is due.
+func (w *Writer) untilStep(now time.Time) time.Duration {
+	if !w.duties.conversion.due {
+		return never
+	}
+	return max(w.duties.lowDisksUntil.Sub(now), 0)
+}
+
+// draftStep puts the next step into a draft. The last may go with notes, since on full disks only those make room.
+func (c *conversion) draftStep(d *booking.Draft) {
+	if d.Number == 1 && c.opened.Load() {
+		d.Set(upgrade.AccountKey, []byte{1})
+	}
+	if c.due {
+		c.due, d.Needed = !c.plan.Make(d, c.step), true
+		c.step++
+	}
+}
+
+// holdsBackNotes reports whether the next draft's step is not the last, or a recount waits.
+func (c *conversion) holdsBackNotes() bool {
+	return c.recounting || c.due && c.step < c.plan.Steps()-1
+}
+
+// removals returns the senders whose removal earlier releases did not record, until the conversion has.
+func (c *conversion) removals() *ledger.Removed {
+	if !c.due || c.plan == nil {
+		return nil
+	}
+	return c.plan.Removed
+}
+
+// withRemovals adds those to a recorded policy.
+func (c *conversion) withRemovals(recorded *ledger.Policy) *ledger.Policy {
+	if recorded == nil || c.removals().IsEmpty() {
+		return recorded
+	}
+	completed := *recorded
+	completed.Removed = recorded.Removed.With(c.removals(), recorded)
+	return &completed
+}
+
+// checkConverted returns ErrStranded if only a conversion would show what a desk must leave to an heir. It is best made with the desk's own folder.
+func (w *Writer) checkConverted(ctx context.Context) error {
+	if !w.mustSurvey() {
+		return nil
+	}
+	account, err := w.Client.AccountOf(ctx, w.Key)
+	if err != nil {
+		return err
+	}
+	plan, err := w.survey(ctx, account, w.Book.Register.Known())
+	if err != nil || plan.Idle() {
+		return err
+	}
+	return members.Stranded("what an earlier release paid may yet come back to this desk. Hand over to a desk that stays, with this desk's own state folder")
+}
+
+// Why earlier releases did not credit a return.
+const (
+	ReasonNeverPaid    = "it returns a payment that this key did not make"
+	ReasonAlreadySpent = "it returns a payment whose money its sender has already spent"
+)
+
+// earlierChain returns this one, of an account, as the package upgrade sees it.
+func (w *Writer) earlierChain(account format.Hash) upgrade.Chain {
+	return upgrade.Chain{Net: w.Client.Net, Key: w.Key, Treasury: account, Shown: func(ref slip.Ref) (upgrade.Output, seal.Origin, bool) {
+		out, found := (*cmp.Or(w.duties.conversion.shown.Load(), new(map[slip.Ref]shownOutput)))[ref]
+		return out.Output, out.origin, found
+	}}
+}
+
+// openEarlier opens the bounce of an earlier release's output, and reads the folder if only that may prove a note. It runs outside the loop.
+func (w *Writer) openEarlier(note *money.Note) (err error) {
+	account := w.account.Load()
+	if note.Bounce == nil || note.Bounce.Earlier == nil {
+		if account == nil && upgrade.Concerns(note) {
+			err = w.readShownOutputs()
+		}
+		return err
+	}
+	chain := w.earlierChain(note.Bounce.Paid.Account) // the rules see whether that is this key's
+	chain.OpenBounce(w.ReadRecord, note)
+	if note.Plain == nil && note.Bounce.Paid.Partition == w.Key.Address() {
+		err = w.readShownOutputs()
+		chain.OpenBounce(w.ReadRecord, note)
+	}
+	return err
+}
+
+// readShownOutputs fills in conversion.shown, once. A desk needs only the outputs that have no salt.
+func (w *Writer) readShownOutputs() error {
+	if w.duties.conversion.shown.Load() != nil {
+		return nil
+	}
+	shown := map[slip.Ref]shownOutput{}
+	if w.account.Load() == nil {
+		if err := w.placeInherited(shown); err != nil {
+			return err
+		}
+	}
+	for e, err := range w.Events(w.Trimmed()) {
+		if err != nil {
+			return err
+		}
+		if api.HasSlips(e) { // so the earlier releases' are over
+			break
+		}
+		if tags, err := w.Book.Register.Get(ledger.TagsKey(e.Number)); err != nil {
+			return err
+		} else if ledger.AddsUp(tags) {
+			continue
+		}
+		for i, out := range Outputs(e) {
+			origin := seal.Origin{Partition: w.Key.Address(), Number: e.Number, Index: uint16(i), Note: *out.ID}
+			shown[slip.Ref(out.ID[:])] = shownOutput{out.earlier(), origin}
+		}
+	}
+	w.duties.conversion.shown.Store(&shown)
+	return nil
+}
+
+// placeInherited adds the places of the payments that a lone key made from other folders. The chain lists those that had an id.
+// One that shared its transition may not be the first output there, and then matches no tag.
+func (w *Writer) placeInherited(shown map[slip.Ref]shownOutput) error {
+	return layout.Scan(w.Book.Store, layout.PayoutPrefix, func(_ string, value []byte) error {
+		var paid ledger.PastPayout
+		err := layout.Decode(value, paid.Code)
+		if err == nil && !paid.Refuses() {
+			shown[slip.Ref(paid.Note[:])] = shownOutput{origin: seal.Origin{Partition: w.Key.Address(), Number: paid.Number, Note: paid.Note}}
+		}
+		return err
+	})
+}
+
+func (out *output) earlier() upgrade.Output {
+	return upgrade.Output{Note: *out.ID, To: out.To, Asset: out.Asset, Amount: out.Amount, Route: out.route}
+}

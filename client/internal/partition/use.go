@@ -1,0 +1,25 @@
+package partition
+
+import (
+	"context"
+
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/wallets"
+	"noterelay.example/noterelay/internal/pause"
+)
+
+// showUseInTime is for a writer that follows its mailbox, and so may have no next use.
+func (w *Writer) showUseInTime(ctx context.Context) {
+	for w.mayOrder() && w.Client.ClaimPayments(ctx, w.Key) != nil && pause.For(ctx, wallets.InquiryPatience) {
+	}
+}
+
+// showingUse has a payment that the operators have answered show the wallet's use, before it reports.
+func (w *Writer) showingUse(done func(api.Result)) func(api.Result) {
+	return func(result api.Result) {
+		if w.mayOrder() && (result.Outcome == api.Saved || result.Outcome == api.Refused && !api.Passing(result.Err) || !result.Acked.IsZero()) {
+			w.Wallet.ShowUse(w.ordering.life)
+		}
+		done(result)
+	}
+}

@@ -1,0 +1,430 @@
+package partition
+
+import (
+	"cmp"
+	"context"
+	"crypto/cipher"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/booking"
+	"noterelay.example/noterelay/client/internal/folder"
+	"noterelay.example/noterelay/client/internal/history"
+	"noterelay.example/noterelay/client/internal/kept"
+	"noterelay.example/noterelay/client/internal/layout"
+	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/client/internal/remote"
+	"noterelay.example/noterelay/client/internal/statestore"
+	"noterelay.example/noterelay/client/internal/wallets"
+	"noterelay.example/noterelay/internal/clientcore/pool"
+	"noterelay.example/noterelay/internal/clientcore/writer"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
+)
+
+// A Writer's decisions are made by internal/clientcore/writer, which knows nothing of money, disks or sockets:
+// claiming, when a transition is made, sending it, and whether a payment is refused or in doubt. These files are its host:
+//
+//	writer.go    the loop, which owns the state machine
+//	claim.go     catching up with what other writers wrote
+//	takeover.go  the idempotency keys that they paid, and their edits of the register
+//	snapshot.go  repeating those, so that a wallet's next writer reads little
+//	archive.go   summing them up for a desk's; skip.go starts from there, and lookup.go finds what that left out
+//	receive.go   fetching (mailbox.go) and opening notes, which wait in intake.go; turns.go says which call may
+//	policy.go    whom to credit; duties.go records that
+//	returns.go   how fast returns leave, and sending those that were held
+//	pay.go       taking payments, and the outcomes of earlier ones
+//	orders.go    a wallet's payments from its accounts, which pass the loop by; source.go binds their ids, and ask.go waits for the teller
+//	collect.go   reading a wallet's advices; purse.go is what it knows of them, and clearing.go consumes them
+//	repeat.go    asking the chain before such an outcome is given again; astray.go compares the two, and lost_notes.go looks for the notes
+//	refuse.go    refusing their idempotency keys, for every state folder
+//	reserve.go   keeping their idempotency keys apart from those of direct notes
+//	build.go     the next transition; draft.go and outputs.go have internal/money book it, and sign.go seals it
+//	needs.go     asking the operators for the facts that those rules need; errands.go takes a step for a caller
+//	pipeline.go  transitions that have committed or were dropped
+//	keep.go      which consumed notes operators keep, less junk.go's; recover.go reads them at a takeover; room.go waits when they are too many
+//	custody.go   the recovery key that the chain names
+//	colleagues.go  keeping up with the account's amendments
+//	handover.go  leaving the account; bounces.go and departures.go are the payers' side of that
+//	upgrade_*.go what earlier releases left; suspense.go has the money that waits for a person
+//	book.go      what is stored; event.go reads it back, and upgrade_recheck.go compares an earlier release's with the chain
+
+// WriterOptions adjust a Writer. Callbacks must not wait for the Writer's methods.
+type WriterOptions struct {
+	// State is a folder that keys, networks and outboxes may share. With "" the
+	// state is in memory: balances survive at the operators with the idempotency keys, but events do not.
+	State string
+	// Memory takes the place of State, and keeps the state for the next writer of this process.
+	Memory *folder.Memory
+	// EarlierStates are other state folders with which an earlier release paid from this key. They are only read, and only
+	// by a desk's first writer of this release, which converts the chain. The return of a payment that no folder shows goes to suspense.
+	EarlierStates []string
+	// Account binds a new chain to an account. A chain that is already bound needs none.
+	Account *format.Account
+	// Recovery is the address of a RecoveryKey's Secret. Claim has a desk's chain name it, for good. Later writers need none.
+	Recovery format.Address
+	// Began is when the program decided to write. The writer gives way to one that began later.
+	// Zero means when it first claims the chain.
+	Began time.Time
+	// PrivateIDs declares that an idempotency key given to this state folder is given to no other.
+	// Without a majority, a keyed payment is then refused, and not in doubt, unless the writer is fenced.
+	PrivateIDs bool
+	// Credit says whose notes are credited. The chain records it, so nil means what the last writer stated.
+	// If none did, a wallet credits the desks of the network's Trusted accounts. For a desk,
+	// or with no such account, Receive and Follow stop the writer with ErrNoPolicy.
+	Credit *ledger.Policy
+	// ChoosePolicy is Credit for a program whose choice depends on the recorded policy, which may be nil. It is called once.
+	ChoosePolicy func(recorded *ledger.Policy) *ledger.Policy
+	// Accept decides, in place of the policy, whether an opened note is credited. A payment that it turns down
+	// goes back to its payer, with Discarded as the reason. It cannot credit a fellow desk's direct note, and a standby does not inherit it.
+	// It is not asked about returns, nor about a wallet's advices, whose money a teller has credited already.
+	// Only the account's banks and the list in the chain make a payment a payout.
+	// It may change Memo, say to drop it from the event log, and the Asset and Amount of a direct note.
+	// It may see a note again that was not committed, so act on events instead.
+	Accept func(*api.Incoming) bool
+	// Opaque neither seals nor opens: a Memo is a note's raw bytes. Accept sees
+	// them and may set Asset and Amount. The event log does not keep them.
+	Opaque bool
+	// KeepUnhandled has operators keep a desk's consumed notes until SetBookmark passes them,
+	// so that a writer which takes over has their events. All later writers of the chain go on doing so.
+	// It is off by default, since it costs operators a second write of each note and needs a bookmark.
+	// Turn it on unless a note is safe once OnCommit has seen it. See journal/unhandled-notes.md.
+	KeepUnhandled bool
+	// MaxUnhandled bounds what is kept, in bytes. Past it further notes wait in the mailbox until the
+	// bookmark moves, and Receive returns ErrUnhandled. 0 means DefaultMaxUnhandled.
+	MaxUnhandled uint64
+	// NoBookmark declares that the application never calls SetBookmark. Past MaxUnhandled the writer then
+	// goes on consuming, and lets go of the oldest notes, which only its state folder has after that.
+	NoBookmark bool
+	// MaxNotes caps the notes that one transition consumes, and those that it pays.
+	MaxNotes int
+	// Progress is told how far a rebuild from the key has come, in transitions.
+	Progress func(done, total uint64)
+	// Draining is told how far into a backlog the writer has read. Only the ratio has a meaning.
+	Draining func(done, total uint64)
+	// OnSign sees each transition before it is stored or sent. It may never commit.
+	OnSign func(*api.Event)
+	// OnCommit sees each commit that the writer learns of, in order; after a crash, some again.
+	OnCommit func(*api.Event)
+}
+
+// A Writer is the one writer of a partition, a desk's, a teller's or a wallet's. It is safe for concurrent use.
+//
+// One goroutine, the loop, owns the chain and never waits for the network or,
+// while all is well, the disk. Everything else reaches it through post.
+type Writer struct {
+	Client    *remote.Conn
+	Key       format.Key
+	options   WriterOptions
+	spellings folder.Spellings
+	Book      *folder.Book
+	intake    booking.Intake
+	turns     *mailboxTurns
+	heads     *headReads
+	keeper    kept.Keeper
+	recheck   folder.Recheck
+
+	Wallet   wallets.Wallet
+	ordering ordering
+	sourcing sourcing
+	retraced retraced
+	refs     func() cipher.Block
+
+	bookmarking sync.Mutex
+
+	Life     context.Context // ends when the writer stops writing
+	halt     context.CancelCauseFunc
+	crashed  atomic.Bool
+	exited   chan struct{} // closed when the loop has released the state
+	closeErr error
+
+	mu     sync.Mutex
+	jobs   []func()
+	gone   bool // the loop takes no more jobs
+	posted chan struct{}
+
+	// account is the latest known version of a desk's. Only the loop stores it.
+	account   atomic.Pointer[format.Account]
+	following sync.Once
+
+	// The loop's own.
+	Core       *writer.Machine
+	confirming sync.Once
+	Filling    sync.Once
+	Checking   bool // the ids of some payments are being looked up
+	repeats    repeats
+	wasAhead   bool // the register was, of a claim
+
+	Archiving  history.Archiving
+	asking     asking
+	duties     duties
+	reserving  reserving
+	Leaving    leaving
+	departures departures
+	readRoster atomic.Bool       // the operators have told this writer of its account's amendments
+	Unstored   []statestore.Edit // to go out with the next write
+	lastMade   time.Time
+	lastWrite  chan error // gets its result; nil before the first
+	watchers   []*watcher
+	outOfRoom  context.CancelCauseFunc // ends the last Receive
+}
+
+// A host is a Writer as its state machine sees it.
+type host struct{ *Writer }
+
+// Operators implements writer.Host.
+func (w host) Operators(call func(*pool.Pool)) { w.Client.Pool.With(call) }
+
+// Later implements writer.Host.
+func (w host) Later(job func()) {
+	if !w.crashed.Load() {
+		w.Post(job)
+	}
+}
+
+// Stopped implements writer.Host.
+func (w host) Stopped(cause error) { w.halt(cause) }
+
+// OpenWriter opens the state of key's partition, and sends nothing: the first
+// Claim, Pay, Receive or Follow claims the chain. A wallet's Pay and Receive
+// do so with their first transition, which saves a write. While another process has
+// the state open, it waits up to the timeout, and then returns ErrLocked.
+func OpenWriter(ctx context.Context, c *remote.Conn, key format.Key, options WriterOptions) (*Writer, error) {
+	if err := errors.Join(options.check(key), options.checkPolicy(), options.checkKeep()); err != nil {
+		return nil, api.Invalid(err)
+	}
+	options.MaxNotes = min(cmp.Or(options.MaxNotes, format.MaxConsumed), format.MaxConsumed)
+	s, err := openWriterStore(ctx, c, key, &options)
+	if err != nil {
+		return nil, err
+	}
+	w := &Writer{Client: c, Key: key, options: options, exited: make(chan struct{}), posted: make(chan struct{}, 1)}
+	w.reserving.asked = map[*writer.Payment]bool{}
+	w.turns = newMailboxTurns()
+	w.repeats = newRepeats(c.Pool.Rate())
+	w.heads = &headReads{pace: newReadPace(c.Pool.Rate()), read: func(ctx context.Context) (format.Header, error) { return c.Head(ctx, key, key.Address()) }}
+	w.duties.returns = newReturnPace(c.Pool.Rate())
+	w.duties.blocked = map[format.Address]time.Time{}
+	w.duties.fullHomes = map[format.Address]time.Time{}
+	w.asking = newAsking()
+	w.refs = sync.OnceValue(func() cipher.Block { return remote.RefCipher(c.Net, key) })
+	if err := w.load(s); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	w.Life, w.halt = context.WithCancelCause(context.Background())
+	w.ordering.life, w.ordering.crash = context.WithCancelCause(context.Background())
+	s.OnFailure(func(err error) { w.halt(fmt.Errorf("write the state folder: %w", err)) })
+	go w.loop()
+	return w, nil
+}
+
+// load reads the stored state, and makes the state machine.
+func (w *Writer) load(s statestore.Store) error {
+	book, left, err := folder.OpenBook(s, w.Key.Address())
+	if err != nil {
+		return err
+	}
+	w.Book, w.Wallet = book, wallets.Wallet{Client: w.Client, Key: w.Key, Book: book, Seals: api.LazyOpener(w.Client.Net, w.Key), Purse: wallets.NewPurse()}
+	if err := w.Wallet.Seals.RestoreLines(s); err != nil {
+		return err
+	}
+	if _, err := layout.Get(s, layout.PurseKey, w.Wallet.Purse.Code); err != nil {
+		return err
+	}
+	if w.options.State != "" {
+		w.spellings, err = folder.LoadSpellings(s, layout.IDPrefix, folder.IsPaidEntry)
+		if err != nil {
+			return err
+		}
+	}
+	if err := w.planRecheck(); err != nil {
+		return err
+	}
+	pipeline, err := w.recoverPipeline(left)
+	mayJoin := w.options.Account != nil && w.State().Number == 0 // then its orders may have used ids that no chain shows
+	config := writer.Config{
+		Network: w.Client.Net, Key: w.Key, Timeout: w.Client.Pool.Timeout, Began: w.options.Began,
+		MaxPayments: w.options.MaxNotes, PrivateIDs: w.options.PrivateIDs, Unchecked: w.recheck.Due || mayJoin, Joins: mayJoin,
+	}
+	w.Core = writer.New(config, host{w}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), pipeline)
+	return errors.Join(err, w.openKeeper())
+}
+
+func (o *WriterOptions) check(key format.Key) error {
+	switch {
+	case o.MaxNotes < 0:
+		return errors.New("the most notes in a transition cannot be negative")
+	case o.Account == nil:
+		return nil
+	case o.Account.Index(key.Address()) < 0:
+		return fmt.Errorf("account %q does not list the partition %s", o.Account.Name, key.Address())
+	}
+	return o.Account.Check()
+}
+
+// Post gives the loop a job, which may be nil to wake it. It reports false after Close.
+func (w *Writer) Post(job func()) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.gone {
+		return false
+	}
+	if job != nil {
+		w.jobs = append(w.jobs, job)
+	}
+	select {
+	case w.posted <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+// InLoop has the loop run a job, and waits for it. It reports false after Close.
+func (w *Writer) InLoop(job func()) bool {
+	done := make(chan struct{})
+	posted := w.Post(func() { job(); close(done) })
+	if posted {
+		<-done
+	}
+	return posted
+}
+
+func (w *Writer) runJobs(last bool) {
+	w.mu.Lock()
+	jobs := w.jobs
+	w.jobs, w.gone = nil, last
+	w.mu.Unlock()
+	w.Core.Now = time.Now()
+	if err := w.Err(); err != nil {
+		w.Core.Stop(err)
+	}
+	for _, job := range jobs {
+		job()
+	}
+}
+
+// never is how soon a part of the loop with nothing to do wants to run again.
+const never = writer.Never
+
+func (w *Writer) loop() {
+	defer close(w.exited)
+	defer context.AfterFunc(w.Client.Pool.Life(), func() { w.halt(link.ErrClosed) })()
+	timer := time.NewTimer(never)
+	defer timer.Stop()
+	for halted := w.Life.Done(); !w.finished(); {
+		select {
+		case <-w.posted:
+		case <-timer.C:
+		case <-halted:
+			halted = nil
+		}
+		w.runJobs(false)
+		if w.crashed.Load() {
+			continue
+		}
+		if wait := min(w.Core.Step(), w.watch()); wait < never {
+			timer.Reset(wait)
+		} else {
+			timer.Stop() // or the timers of a process's idle wallets would slow all its others
+		}
+	}
+	w.halt(link.ErrClosed)
+	w.runJobs(true)
+	w.Core.Abandon()
+	w.repeats.end(len(w.repeats.waiting), link.ErrClosed)
+	if !w.crashed.Load() {
+		w.closeErr = w.Book.Write(w.Unstored...)
+	}
+	w.closeErr = errors.Join(w.closeErr, w.Book.Store.Close())
+}
+
+// finished reports whether the loop may end.
+func (w *Writer) finished() bool {
+	_, storing := w.Core.Storing()
+	return w.Core.Finished() && len(w.repeats.waiting) == 0 && w.repeats.searching.Load() == 0 || w.crashed.Load() && !storing
+}
+
+// A watcher waits for a condition of the loop's state, for as long as the chain makes progress.
+type watcher struct {
+	holds func() bool
+	began time.Time
+	ended chan error
+}
+
+func (w *Writer) await(ctx context.Context, holds func() bool) error {
+	watcher := &watcher{holds, time.Now(), make(chan error, 1)}
+	w.Post(func() {
+		w.watchers = append(w.watchers, watcher)
+		w.Core.Want()
+	})
+	select {
+	case err := <-watcher.ended:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-w.Done():
+		return w.Err()
+	}
+}
+
+// watch ends the watchers that it can, and returns how soon to look again.
+func (w *Writer) watch() time.Duration {
+	w.endReceiveIfFull()
+	now, wait := w.Core.Now, never
+	w.watchers = slices.DeleteFunc(w.watchers, func(watcher *watcher) bool {
+		switch left := w.Client.Pool.Timeout - min(now.Sub(watcher.began), now.Sub(w.Core.Progress())); {
+		case w.Err() != nil:
+			watcher.ended <- w.Err()
+		case watcher.holds():
+			watcher.ended <- nil
+		case left <= 0:
+			watcher.ended <- w.Client.Pool.Explain()
+		default:
+			wait = min(wait, left)
+			return false
+		}
+		return true
+	})
+	return wait
+}
+
+// Done is closed when the writer has stopped.
+func (w *Writer) Done() <-chan struct{} { return w.Life.Done() }
+
+// Err says why the writer stopped, such as ErrFenced or ErrClosed. It is nil while it runs.
+func (w *Writer) Err() error { return context.Cause(w.Life) }
+
+// Close waits for the outcomes of open payments, stops the writer and releases its state.
+func (w *Writer) Close() error {
+	w.ordering.close()
+	w.Post(func() {
+		w.Wallet.Mu.Lock()
+		defer w.Wallet.Mu.Unlock()
+		if w.Wallet.Changed && !w.Wallet.Purse.Desk {
+			w.Unstored = append(w.Unstored, layout.Put(layout.PurseKey, w.Wallet.Purse.Code))
+			w.Unstored = append(w.Unstored, w.Wallet.Seals.SaveLines()...)
+		}
+	})
+	w.Post(w.Core.Close)
+	<-w.exited
+	return w.closeErr
+}
+
+// Crash is Close as a kill would do it, for tests: nothing more is stored or
+// sent, and open payments end in doubt.
+func (w *Writer) Crash() {
+	w.crashed.Store(true)
+	w.ordering.mu.Lock() // so that no order writes to the store after this
+	w.ordering.crash(link.ErrClosed)
+	w.ordering.mu.Unlock()
+	w.halt(link.ErrClosed)
+	w.Post(nil)
+	<-w.exited
+	w.ordering.close()
+}

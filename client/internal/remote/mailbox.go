@@ -1,0 +1,57 @@
+package remote
+
+import (
+	"context"
+	"iter"
+	"sync"
+
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/client/internal/mailbox"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// Inbox yields each note that waits for key, once, and consumes nothing. Notes
+// that cannot be opened, or that a replaced key has signed, have Discarded set. An error ends the sequence.
+func (c *Conn) Inbox(ctx context.Context, key format.Key) iter.Seq2[api.Incoming, error] {
+	return func(yield func(api.Incoming, error) bool) {
+		c.AwaitOwnAnswers(ctx, key.Address())
+		box := mailbox.NewReader(c.Pool, key)
+		defer box.Close()
+		opener := api.LazyOpener(c.Net, key)
+		seen, silent := map[format.NoteID]struct{}{}, new(Silences)
+		account := sync.OnceValues(func() (*format.Account, error) { return c.AccountIfAny(ctx, key) })
+		claim := sync.OnceFunc(func() { _ = c.ClaimPayments(ctx, key) }) // after a failure the next use tries again
+		for more := true; more; {
+			page, err := box.Next(ctx, false, 0)
+			if err != nil {
+				yield(api.Incoming{}, err)
+				return
+			}
+			claim()
+			var notes []*format.Note
+			mailbox.Unseen(page, seen, func(_ int, note *format.Note) { notes = append(notes, note) })
+			opened := api.OpenAll(opener, notes)
+			if err := c.shunInInbox(ctx, key.Address(), opened, silent, account); err != nil {
+				yield(api.Incoming{}, err)
+				return
+			}
+			for _, incoming := range opened {
+				if !yield(incoming, nil) {
+					return
+				}
+			}
+			if len(notes) > 0 {
+				box.Found()
+			}
+			more = page.More
+		}
+	}
+}
+
+// Consumed reports whether a note for the address to was consumed.
+func (c *Conn) Consumed(ctx context.Context, to format.Address, id format.NoteID) (bool, error) {
+	fate, _, err := link.Do[*wire.Fate](ctx, c.Pool, link.Call{Body: &wire.Lookup{Mailbox: to, Note: id}}, nil)
+	return err == nil && fate.Consumed, err
+}

@@ -1,0 +1,30 @@
+package remote
+
+import (
+	"context"
+
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// Search asks the operators where a note is. It is Unknown if they do not have it.
+func (c *Conn) Search(ctx context.Context, to format.Address, id format.NoteID, from api.Payer) (api.Fate, error) {
+	inMailbox := wire.Search{Address: to, Note: id}
+	places := []wire.Search{inMailbox}
+	if from.Number > 0 { // the note may be on its way, and may arrive between two questions
+		places = append(places, wire.Search{Address: from.Chain, Note: id, Number: from.Number}, inMailbox)
+	}
+	for _, place := range places {
+		switch found, _, err := link.Do[*wire.Found](ctx, c.Pool, link.Call{Body: &place}, nil); {
+		case err != nil:
+			return api.Unknown, err
+		case found.Consumed:
+			return api.Consumed, nil
+		case found.Held:
+			return api.Waiting, nil
+		}
+	}
+	return api.Unknown, nil
+}

@@ -1,0 +1,109 @@
+package remote
+
+import (
+	"context"
+	"sync"
+
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/internal/books"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// Any use of a wallet claims its money, also before it is first paid. Keys are free, so that must cost its teller nothing.
+// The wallet leaves a sign of use at the operators, where its teller looks when a payer wants a credit back.
+
+// signOfUse returns the side chain whose first value is that sign. Only a wallet and its home can find it, each from the other's address.
+func signOfUse(net *format.Network, key format.Key, other format.Address) (format.Key, error) {
+	secret, err := books.PairSecret(net, key, other)
+	return keyed.SideKey(net, format.KeyFromSeed(secret), "used"), err
+}
+
+// ClaimPayments shows the tellers that a wallet's key is in use, so that no payment to it can be recalled, whether it was made before or after.
+// Balance, Inbox, and a Writer's Collect, Receive, Follow and Pay do that by themselves.
+func (c *Conn) ClaimPayments(ctx context.Context, key format.Key) error {
+	return c.LeaveSigns(ctx, key, c.Treasuries())
+}
+
+// MissedClaim returns why this client's last use of a wallet could not claim its money, as on full disks, or else nil. It asks nobody.
+// The use itself goes on regardless, since only consuming makes room.
+func (c *Conn) MissedClaim(wallet format.Address) error {
+	for _, treasury := range c.Treasuries() {
+		if _, err := c.Signs.last([2]format.Address{wallet, c.HomeOf(treasury, wallet)}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Conn) LeaveSigns(ctx context.Context, key format.Key, treasuries []format.Hash) error {
+	if len(treasuries) == 0 || WasRecovered(key) {
+		return nil
+	}
+	return api.ForEach(ctx, treasuries, func(ctx context.Context, _ int, treasury format.Hash) error {
+		pair := [2]format.Address{key.Address(), c.HomeOf(treasury, key.Address())}
+		if tried, err := c.Signs.last(pair); tried && err == nil {
+			return nil
+		}
+		side, err := signOfUse(c.Net, key, pair[1])
+		if err != nil {
+			return err
+		}
+		t, err := keyed.Next(c.Net, side, &format.Header{}, &treasury)
+		if err == nil {
+			_, err = c.submit(ctx, link.Call{Key: &side}, &wire.Submit{Claim: sideClaim, Transition: t, Control: true})
+		}
+		c.Signs.add(pair, err)
+		return err
+	})
+}
+
+// WasUsedAsWallet answers money.UsedAsWallet for a teller.
+func (c *Conn) WasUsedAsWallet(ctx context.Context, teller format.Key, wallet format.Address) (bool, error) {
+	side, err := signOfUse(c.Net, teller, wallet)
+	if err != nil {
+		return false, nil //nolint:nilerr // nobody has such a key
+	}
+	if sign, err := c.Head(ctx, side, side.Address()); err != nil || sign.Number == 0 {
+		return false, err
+	}
+	standing, err := c.Standing(ctx, wallet, true)
+	return err == nil && standing.Account == format.Hash{}, err
+}
+
+// signsLeft remembers some of the signs that a client has left or failed to leave, by wallet and home.
+type signsLeft struct {
+	mu   sync.Mutex
+	left map[[2]format.Address]error
+}
+
+const maxSignsRemembered = 4096
+
+func (s *signsLeft) last(pair [2]format.Address) (tried bool, _ error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	err, tried := s.left[pair]
+	return tried, err
+}
+
+// Forgive drops the failure of a sign that is needed no more.
+func (s *signsLeft) Forgive(pair [2]format.Address) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.left[pair] != nil {
+		delete(s.left, pair)
+	}
+}
+
+func (s *signsLeft) add(pair [2]format.Address, failure error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.left == nil || len(s.left) >= maxSignsRemembered {
+		s.left = map[[2]format.Address]error{}
+	}
+	if earlier, tried := s.left[pair]; !tried || earlier != nil {
+		s.left[pair] = failure
+	}
+}

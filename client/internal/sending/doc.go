@@ -1,0 +1,2 @@
+// Package sending sends direct notes, once for each id.
+package sending

@@ -1,0 +1,2 @@
+// Package tracing finds out what became of a note or a payment.
+package tracing

@@ -1,0 +1,220 @@
+package wallets
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/client/internal/mailbox"
+	"noterelay.example/noterelay/client/internal/remote"
+	"noterelay.example/noterelay/internal/clientcore/pool"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
+	"noterelay.example/noterelay/internal/pause"
+)
+
+// A Request is what a key sends to a teller.
+type Request struct {
+	Key    format.Key
+	Teller format.Address
+	Kind   api.Kind
+	Ref    slip.Ref
+	Slip   func() slip.Slip         // for each try
+	IsDone func(*api.Incoming) bool // reports the answer, among the teller's notes with this ref
+	seals  *api.NoteOpener          // the key's writer's, if it has one
+	spare  *format.Key              // that gets the answer in its place
+}
+
+func sealsOf(c *remote.Conn, r *Request) *api.NoteOpener {
+	if r.seals == nil {
+		return api.LazyOpener(c.Net, r.Key)
+	}
+	return r.seals
+}
+
+// PostRequest sends one try, and calls done once.
+func PostRequest(c *remote.Conn, r *Request, done func(format.NoteID, pool.Verdict)) (abort func(error)) {
+	began, notes := time.Now(), []format.Note{format.NewNote(r.Teller, c.Now(), nil)}
+	if err := sealsOf(c, r).Sealer.Direct(&notes[0], r.Slip()); err != nil {
+		done(format.NoteID{}, pool.Verdict{Err: err})
+		return func(error) {}
+	}
+	return c.Pool.Post(notes, false, func(_ int, v pool.Verdict) {
+		if c.OnPosted != nil {
+			result := remote.ResultOfPost(notes[0].ID, v)
+			result.Ref = r.Ref
+			c.OnPosted(api.Posted{From: r.Key.Address(), To: r.Teller, Kind: r.Kind, Began: began, Result: result})
+		}
+		done(notes[0].ID, v)
+	})
+}
+
+// A reply is how a request ended.
+type reply struct {
+	Answer *api.Incoming // or else err says why there is none
+	Err    error
+	Acked  time.Time // when a try was first known to be saved
+	Left   bool      // some try may have been
+}
+
+// A petition is a request under way.
+type petition struct {
+	*Request
+	client  *remote.Conn
+	mailbox format.Key // that gets the answer
+	opener  *api.NoteOpener
+	end     context.CancelFunc
+	trying  sync.WaitGroup
+
+	mu sync.Mutex
+	reply
+	saved  format.NoteID // the last try that was
+	aborts []func(error)
+}
+
+// Ask sends a request, and waits for its answer until the timeout.
+func Ask(ctx context.Context, c *remote.Conn, r *Request) reply {
+	waiting, end := context.WithTimeout(ctx, c.Pool.Timeout)
+	defer end()
+	p := &petition{Request: r, client: c, opener: sealsOf(c, r), end: end}
+	p.mailbox = *cmp.Or(r.spare, &r.Key)
+	if r.spare != nil {
+		p.opener = api.LazyOpener(c.Net, *r.spare)
+	}
+	p.try()
+	err := p.await(waiting)
+	if p.result().Answer == nil { // so it matters whether any try has left
+		defer context.AfterFunc(ctx, func() {
+			for _, abort := range p.aborts {
+				abort(context.Cause(ctx))
+			}
+		})()
+		p.trying.Wait()
+	}
+	result := p.result()
+	if result.Answer != nil {
+		if r.Kind != api.KindOrder || result.Answer.Advice != nil { // or it is in no mailbox of the key's
+			c.Answers.Add(r.Key.Address(), result.Answer.ID)
+		}
+		result.Err = nil
+	} else {
+		result.Err = cmp.Or(result.Err, context.Cause(ctx), err, ErrTellerSilent(r.Teller))
+	}
+	return result
+}
+
+func ErrTellerSilent(teller format.Address) error {
+	return fmt.Errorf("%w: %w (%v)", link.ErrTimeout, api.ErrTellerSilent, teller)
+}
+
+func (p *petition) result() reply {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.reply
+}
+
+func (p *petition) try() {
+	p.trying.Add(1)
+	p.aborts = append(p.aborts, PostRequest(p.client, p.Request, func(id format.NoteID, v pool.Verdict) {
+		defer p.trying.Done()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.Err, p.Left = v.Err, p.Left || v.Err == nil || v.Doubt
+		if v.Err == nil {
+			p.saved, p.Acked = id, cmp.Or(p.Acked, time.Now())
+		} else if !p.Left {
+			p.end()
+		}
+	}))
+}
+
+// await returns once there is an answer, the time is up, or no operator will wait for it. No try begins after that.
+func (p *petition) await(ctx context.Context) error {
+	call := link.Call{Body: &wire.Await{Mailbox: p.mailbox.Address(), Ticket: seal.Ticket(p.client.Net, p.mailbox.Address(), p.Ref)}}
+	var chasing sync.WaitGroup
+	defer chasing.Wait()
+	defer p.end()
+	for first := true; ; first = false {
+		page, _, err := link.Do[*wire.Page](ctx, p.client.Pool, call, nil)
+		switch {
+		case ctx.Err() != nil:
+			return nil //nolint:nilerr // the caller knows why it ended
+		case err != nil:
+			return err
+		case p.take(page, 0):
+			return nil
+		case first:
+			chasing.Go(func() { p.chase(ctx) })
+		}
+		if len(page.Runs) > 0 { // another's note has the ticket
+			pause.For(ctx, wire.AwaitFor/4)
+		}
+	}
+}
+
+// chase looks for an answer that is late although the teller has consumed the request. The operator that was asked may have
+// missed it. If it is not in the mailbox either, another device may have consumed it, so the teller is asked again.
+func (p *petition) chase(ctx context.Context) {
+	for more := true; more; more = pause.For(ctx, wire.AwaitFor) {
+		p.mu.Lock()
+		saved := p.saved
+		p.mu.Unlock()
+		if saved == (format.NoteID{}) {
+			continue
+		}
+		if consumed, _ := p.client.Consumed(ctx, p.Teller, saved); !consumed { // an outage is for the wait to report
+			continue
+		}
+		read, known := 0, MishapsOf(ctx, p.client, p.Teller, p.Key.Address())
+		_, err := Skim(ctx, p.client, p.mailbox, SkimBytes, func(page *wire.Page) {
+			read += mailbox.SizeOf(page)
+			p.take(page, known.Recovered)
+		})
+		if len(p.aborts) > 1 && p.spare == nil && (read >= crowdedBytes || known.HeldBack) && ctx.Err() == nil {
+			p.askAtSpare(ctx)
+		}
+		if err == nil && ctx.Err() == nil {
+			p.try()
+		}
+	}
+}
+
+// take ends the request if its answer is on a page, and reports whether it is. A verdict from before a recovery is none.
+func (p *petition) take(page *wire.Page, recovered slip.Time) bool {
+	ticket := seal.Ticket(p.client.Net, p.mailbox.Address(), p.Ref)
+	notes := NotesOf(page, func(n *format.Note) bool { return n.Bears(ticket) && n.Stamp.Partition == p.Teller })
+	for _, note := range api.OpenAll(p.opener, notes) {
+		mayBeLost := p.Kind == api.KindOrder && p.spare == nil && money.MayBeLost(slip.At(note.ID.Time()), recovered)
+		if note.Ref == p.Ref && !mayBeLost && p.IsDone(&note) {
+			p.conclude(&note)
+			return true
+		}
+	}
+	return false
+}
+
+func (p *petition) conclude(answer *api.Incoming) {
+	p.mu.Lock()
+	p.Answer, p.Acked, p.Left = answer, cmp.Or(p.Acked, time.Now()), true
+	p.mu.Unlock()
+	p.end()
+}
+
+// NotesOf returns the wanted notes of a page.
+func NotesOf(page *wire.Page, wanted func(*format.Note) bool) (notes []*format.Note) {
+	for i := range page.Runs {
+		for j := range page.Runs[i].Notes {
+			if note := &page.Runs[i].Notes[j]; wanted(note) {
+				notes = append(notes, note)
+			}
+		}
+	}
+	return notes
+}

@@ -1,0 +1,307 @@
+package wallets
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/folder"
+	"noterelay.example/noterelay/client/internal/mailbox"
+	"noterelay.example/noterelay/client/internal/remote"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
+)
+
+// ClearAt is how many advices may wait for a wallet, before its Writer consumes them by itself.
+const ClearAt = 16
+
+// InquiryPatience is how long a read waits for a teller that it can do without. That outlasts a standby's takeover.
+const InquiryPatience = 2500 * time.Millisecond
+
+// A Wallet keeps a key's purse up to date. It is safe for concurrent use.
+type Wallet struct {
+	Client *remote.Conn
+	Key    format.Key
+	Book   *folder.Book // of its writer, or nil
+	Seals  *api.NoteOpener
+
+	Reading sync.Mutex // held while it reads or clears its mailbox
+
+	HearsStrangers atomic.Bool // the last look found a slip from a treasury whose tellers are not listed
+
+	Storing sync.Mutex // held while it writes the purse, so that no older one follows a newer
+
+	Mu      sync.Mutex
+	Waited  int // how many of purse.seen the last look left
+	Purse   Purse
+	Changed bool
+	Stored  bool // as it is now
+}
+
+// With gives use the purse, which it may change.
+func (w *Wallet) With(use func(*Purse)) {
+	w.Mu.Lock()
+	defer w.Mu.Unlock()
+	w.Changed, w.Stored = true, false
+	use(&w.Purse)
+}
+
+func (w *Wallet) Copy() Purse {
+	w.Mu.Lock()
+	defer w.Mu.Unlock()
+	p := w.Purse
+	p.Records, p.Seen = maps.Clone(p.Records), maps.Clone(p.Seen)
+	return p
+}
+
+// Written returns the purse that the writer's own state makes, if that has reached a transition.
+func (w *Wallet) Written(ctx context.Context, atLeast uint64) (_ Purse, reached bool) {
+	if w.Book == nil {
+		return Purse{}, false
+	}
+	head, _ := w.Book.Head()
+	if head.Number < atLeast || w.Book.Register.Known() != head.Number {
+		return Purse{}, false
+	}
+	p, err := purseAt(ctx, w.Client, w.Key, head, w.Book.Register)
+	return p, err == nil // the operators can tell it too
+}
+
+// A Glance is what a look at the mailbox found.
+type Glance struct {
+	Fresh    []api.Incoming // from tellers, and not yet seen
+	Earlier  []format.Hash  // treasuries whose payments from before there were tellers wait
+	Partial  bool           // it did not read all
+	bytes    int            // that it read
+	Whole    *wire.Page     // the mailbox, if one page held it
+	heldBack bool           // a survey has found that advices wait for room
+	merged   bool           // or that a recent recovery may have lost them all
+	Silent   []format.Hash  // treasuries whose tellers a survey has asked in vain
+}
+
+// mayLackAdvices reports whether some were left unread or cannot arrive, or so much waits that a teller may have omitted some.
+func (g *Glance) mayLackAdvices() bool { return g.Partial || g.heldBack || g.bytes >= crowdedBytes }
+
+// Look reads about so many bytes of the mailbox, or for 0 all, and the chain if that has moved. The caller holds w.reading.
+func (w *Wallet) Look(ctx context.Context, limit int, atLeast uint64) (g Glance, err error) {
+	c, before, waiting := w.Client, w.Copy(), map[api.Mark]bool{}
+	var notes, fromDesks []*format.Note
+	strangers := false
+	last, err := Skim(ctx, c, w.Key, limit, func(page *wire.Page) {
+		g.Whole, g.bytes = cmp.Or(g.Whole, page), g.bytes+mailbox.SizeOf(page)
+		for _, n := range NotesOf(page, func(n *format.Note) bool { return n.Stamp != nil }) {
+			strangers = strangers || seal.IsSlip(n) && IsUnlisted(c, n.Stamp.Account)
+			if api.IsFromTeller(c.Net, n) && !waiting[api.MarkOf(n.ID)] {
+				notes, waiting[api.MarkOf(n.ID)] = append(notes, n), true
+			} else if slices.Contains(c.Net.Trusted, n.Stamp.Account) && !waiting[api.MarkOf(n.ID)] {
+				fromDesks, waiting[api.MarkOf(n.ID)] = append(fromDesks, n), true
+				if !seal.IsSlip(n) && !slices.Contains(g.Earlier, n.Stamp.Account) {
+					g.Earlier = append(g.Earlier, n.Stamp.Account)
+				}
+			}
+		}
+	})
+	if err != nil {
+		return g, err
+	}
+	w.HearsStrangers.Store(strangers)
+	if g.Whole != last || last.More {
+		g.Whole = nil
+	}
+	isSeen := func(id format.NoteID) bool { _, seen := before.Seen[api.MarkOf(id)]; return seen }
+	consumed, err := ConsumedBy(ctx, c, w.Key, last) // an advice moves from the mailbox into the chain, so they are read in that order
+	if err != nil {
+		return g, err
+	}
+	g.Partial, atLeast = last.More, max(atLeast, consumed)
+	chain, moved := w.Written(ctx, max(atLeast, before.Number+1))
+	// An advice that is gone, although the chain has not moved, may have been lost with the operators' disks.
+	gone := !g.Partial && slices.ContainsFunc(slices.Collect(maps.Keys(before.Seen)), func(m api.Mark) bool { return !waiting[m] })
+	if !moved && (atLeast > before.Number || gone) {
+		moved = true
+		chain, err = readPurse(ctx, c, w.Key, atLeast)
+		if err != nil {
+			return g, err
+		}
+	}
+	opened := api.OpenAll(w.Seals.Knowing(before.Seen), slices.DeleteFunc(notes, func(n *format.Note) bool { return !moved && isSeen(n.ID) }))
+	var carried []api.Incoming
+	if len(before.Own)+len(chain.Own) > 0 && !before.Desk && !chain.Desk {
+		carried = carryOversIn(c, w.Key, fromDesks)
+	}
+	w.With(func(p *Purse) {
+		p.carried = carried
+		if moved {
+			p.Number, p.Desk, p.Own, p.Records = chain.Number, chain.Desk, chain.Own, chain.Records
+		}
+		p.hear(c, w.Key, opened...)
+		for m := range before.Seen {
+			if !waiting[m] && !g.Partial {
+				delete(p.Seen, m)
+			}
+		}
+		w.Waited = len(p.Seen)
+	})
+	g.Fresh = slices.DeleteFunc(opened, func(n api.Incoming) bool { return isSeen(n.ID) })
+	return g, nil
+}
+
+// Survey is look, and then an inquiry at each teller that can tell more. It calls no wallet empty whose money the network file cannot see.
+func (w *Wallet) Survey(ctx context.Context, limit int, atLeast uint64) (api.State, Glance, error) {
+	state, g, err := w.lookAndInquire(ctx, limit, atLeast)
+	switch c := w.Client; {
+	case err != nil, len(g.Silent) > 0, w.Copy().Desk:
+	case !IsNothing(state.Balances):
+		if w.HearsStrangers.Load() && !g.Partial {
+			state.Unlisted, err = hasSignOfAccount(ctx, c, w.Key, func(treasury format.Hash) bool { return IsUnlisted(c, treasury) })
+		}
+	case MayMissAccounts(c, true):
+		state.Unlisted, err = checkAccountsListed(ctx, c, w.Key)
+	case len(state.Dues) == 0:
+		state.Unlisted, err = w.hasUnlistedAccount(ctx)
+	}
+	if p := w.Copy(); p.ViewsUnlisted(w.Client, w.Key) {
+		state.Unlisted = true
+	}
+	return state, g, err
+}
+
+func (w *Wallet) lookAndInquire(ctx context.Context, limit int, atLeast uint64) (api.State, Glance, error) {
+	found := make(chan mishaps, 1)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() { found <- w.mishaps(ctx) }()
+	g, err := w.Look(ctx, limit, atLeast)
+	if err != nil {
+		return api.State{}, g, err
+	}
+	known := <-found
+	g.heldBack, g.merged = known.HeldBack, known.Recovered >= slip.At(w.Client.Now().Add(-RepeatedWithin))
+	w.doubt(w.Client.Treasuries(), known.Recovered)
+	p := w.Copy()
+	state, err := p.State(ctx, w.Client, w.Key)
+	unsure := w.Unsure(&p, &state, &g)
+	if err != nil || len(unsure) == 0 {
+		return state, g, err
+	}
+	silent := w.InquireAll(ctx, unsure, state.Dues, InquiryPatience)
+	if g.Partial && len(silent) > 0 { // so only the mailbox can tell the rest
+		g, err = w.Look(ctx, 0, atLeast)
+		if err != nil {
+			return api.State{}, g, err
+		}
+	}
+	g.Silent, g.heldBack = silent, known.HeldBack
+	w.doubt(silent, known.Recovered)
+	p = w.Copy()
+	state, err = p.State(ctx, w.Client, w.Key)
+	state.MayBeOld = slices.ContainsFunc(g.Silent, func(treasury format.Hash) bool {
+		return g.mayLackAdvices() || !slices.ContainsFunc(state.Accounts, func(h api.Holding) bool { return h.Treasury == treasury && !api.AgeOf(&h).Stale })
+	})
+	return state, g, err
+}
+
+// mishaps sums up those of all the wallet's homes. Their nodes may not know of a recovery that has lost only the wallet's advices.
+func (w *Wallet) mishaps(ctx context.Context) (all mishaps) {
+	c, self := w.Client, w.Key.Address()
+	if len(c.Treasuries()) == 0 {
+		return all
+	}
+	own := make(chan mishaps, 1)
+	go func() { own <- MishapsOf(ctx, c, self, self) }()
+	for _, treasury := range c.Treasuries() {
+		m := MishapsOf(ctx, c, c.HomeOf(treasury, self), self)
+		all = mishaps{all.HeldBack || m.HeldBack, max(all.Recovered, m.Recovered)}
+	}
+	all.Recovered = max(all.Recovered, (<-own).Recovered)
+	return all
+}
+
+func (w *Wallet) doubt(treasuries []format.Hash, recovered slip.Time) {
+	w.With(func(p *Purse) {
+		d, _ := Trial(w.Client, w.Key, p.Records, nil)
+		for _, treasury := range treasuries {
+			d.Doubt(treasury, recovered)
+		}
+		maps.Copy(p.Records, d.Edits)
+	})
+}
+
+// Unsure returns the treasuries in which an account must be opened or stated. A key with no sign of money opens none, since it may be no wallet's.
+func (w *Wallet) Unsure(p *Purse, state *api.State, g *Glance) []format.Hash {
+	return slices.DeleteFunc(w.Client.Treasuries(), func(treasury format.Hash) bool {
+		i := slices.IndexFunc(state.Accounts, func(h api.Holding) bool { return h.Treasury == treasury })
+		switch {
+		case p.Desk, w.AwaitsJoining(p) && (i < 0 || !state.Accounts[i].Open):
+			return true
+		case g.Partial, g.heldBack, len(state.Dues) > 0:
+			return false
+		case i < 0: // a sweep advises only an account that is open
+			return p.Number == 0 && !g.merged && !slices.Contains(g.Earlier, treasury)
+		}
+		return state.Accounts[i].Open && !api.AgeOf(&state.Accounts[i]).Stale && !g.mayLackAdvices()
+	})
+}
+
+// AwaitsJoining reports whether the key is meant for a desk. An account that it opened could keep it from joining.
+func (w *Wallet) AwaitsJoining(p *Purse) bool { return w.Key.ForDesk() && p.Number == 0 }
+
+// InquireAll returns the treasuries whose tellers have not answered.
+func (w *Wallet) InquireAll(ctx context.Context, treasuries []format.Hash, dues []money.Due, patience time.Duration) (silent []format.Hash) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var inquiries sync.WaitGroup
+	answered := make([]bool, len(treasuries))
+	for i, treasury := range treasuries {
+		inquiries.Go(func() { answered[i] = w.inquire(ctx, treasury, dues) != nil })
+	}
+	inquiries.Wait()
+	for i, treasury := range treasuries {
+		if !answered[i] {
+			silent = append(silent, treasury)
+		}
+	}
+	return silent
+}
+
+// inquire opens an account, and learns its balances. It returns nil if its teller has not answered.
+func (w *Wallet) inquire(ctx context.Context, treasury format.Hash, dues []money.Due) *api.Incoming {
+	q := &slip.Inquiry{Ref: keyed.NewSource(treasury, w.Client.Now()).Ref}
+	for _, due := range dues {
+		if !slices.Contains(q.Desks, due.Desk) {
+			q.Desks = append(q.Desks, due.Desk)
+		}
+	}
+	return w.Ask(ctx, &Request{
+		Key: w.Key, Teller: w.Client.HomeOf(treasury, w.Key.Address()), Kind: api.KindInquiry, Ref: q.Ref,
+		Slip: func() slip.Slip { return q }, IsDone: func(n *api.Incoming) bool { return n.Advice != nil },
+	}).Answer
+}
+
+// Ask is Client.ask that puts the answer in the purse.
+func (w *Wallet) Ask(ctx context.Context, r *Request) reply {
+	r.seals = w.Seals
+	result := Ask(ctx, w.Client, r)
+	if result.Answer != nil && result.Answer.Advice != nil {
+		w.With(func(p *Purse) {
+			p.hear(w.Client, w.Key, *result.Answer)
+			p.See(result.Answer)
+		})
+	}
+	return result
+}
+
+// Collected is what a wallet has, and what is new.
+type Collected struct {
+	api.State
+	Advices []api.Incoming // that wait, and that neither Collect nor Pay has returned with this state before
+}

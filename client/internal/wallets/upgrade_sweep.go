@@ -1,0 +1,3 @@
+package wallets
+
+func TableEnd(table string) string { return string([]byte{table[0] + 1}) }
