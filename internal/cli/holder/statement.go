@@ -206,7 +206,7 @@ func (e entry) verdict() string {
 	return e.Reason
 }
 
-var csvColumns = []string{"number", "kind", "time", "amount", "asset", "counterparty", "direct", "id", "note_id", "memo", "reason", "sent", "payee"}
+var csvColumns = []string{"number", "kind", "time", "amount", "asset", "counterparty", "direct", "id", "note_id", "memo", "reason", "sent", "payee", "ref"}
 
 // formula matches where a spreadsheet would start to calculate, also one that splits cells at semicolons.
 var formula = regexp.MustCompile(`(^|[;,])([\s"]*[=+\-@＝＋－＠])`)
@@ -217,9 +217,12 @@ func cell(text string) string { return formula.ReplaceAllString(command.Printabl
 func (e entry) record() []string {
 	number := strconv.FormatUint(e.Number, 10)
 	if e.Note == nil {
-		return []string{number, e.Kind, "", "", "", "", "", "", "", "", cell(e.Reason), "", ""}
+		return []string{number, e.Kind, "", "", "", "", "", "", "", "", cell(e.Reason), "", "", ""}
 	}
-	var noteID, sent string
+	var noteID, sent, ref string
+	if e.Ref != (client.Ref{}) {
+		ref = e.Ref.String()
+	}
 	if e.NoteID != (client.NoteID{}) {
 		noteID = e.NoteID.String()
 	}
@@ -227,7 +230,7 @@ func (e entry) record() []string {
 		sent = e.Sent.Format(command.TimeLayout)
 	}
 	return []string{number, e.Kind, e.Time.Format(command.TimeLayout), strconv.FormatUint(e.Amount, 10), cell(e.Asset),
-		e.Party, strconv.FormatBool(e.Direct), cell(e.ID), noteID, cell(string(e.Raw())), cell(e.remark()), sent, textOf(e.Payee)}
+		e.Party, strconv.FormatBool(e.Direct), cell(e.ID), noteID, cell(string(e.Raw())), cell(e.remark()), sent, textOf(e.Payee), ref}
 }
 
 func (e entry) String() string {

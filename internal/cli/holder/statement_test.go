@@ -45,3 +45,16 @@ func TestAStatementShowsWhatNoNoteExplains(t *testing.T) {
 		t.Errorf("got\n%swant\n%s", got, want)
 	}
 }
+
+func TestARowInCSVHasItsRefInTheLastColumn(t *testing.T) {
+	ref := client.Ref{1, 2, 3}
+	for want, e := range map[string]entry{
+		ref.String(): {Kind: kindPaid, Note: &deskd.Note{Asset: "USD", Amount: 5, Ref: ref}},
+		"":           {Kind: kindGap},
+	} {
+		record, last := e.record(), len(csvColumns)-1
+		if len(record) != len(csvColumns) || csvColumns[last] != "ref" || record[last] != want {
+			t.Errorf("the columns %q have %q, want the ref %q", csvColumns, record, want)
+		}
+	}
+}
