@@ -26,7 +26,7 @@ func TestRecordARelease(t *testing.T) {
 	u := newUser(t)
 	u.program = released
 	c := &cooperative{network: &network{user: u, dir: filepath.Join(u.home, "net")}, release: release, page: newBrowser(t)}
-	if release == withTellers {
+	if c.since(fifthRelease) {
 		c.recordWithTellers()
 		return
 	}

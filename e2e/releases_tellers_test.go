@@ -15,9 +15,12 @@ import (
 
 const treasurysBank = "net/bank.key"
 
-// recordWithTellers is the story of the release that brought tellers and archives.
+// recordWithTellers is the story of the releases that have tellers and archives.
 func (c *cooperative) recordWithTellers() {
 	c.up("--desks", "3", "--tellers", "2", "--shards", "16", "--hot-window-s", "2")
+	if c.since(sixthRelease) {
+		c.shrinkMailboxes()
+	}
 	for _, key := range wallets {
 		c.run("keygen", "--out", key).exits(0)
 	}
@@ -38,7 +41,7 @@ func (c *cooperative) recordWithTellers() {
 		c.deal(d.Command, d.ID, d.From, d.To, d.Amount)
 		c.takes(d.To)
 	}
-	c.client("pay", "--key", "dave.key", "--request", c.request("lamp", "80")).exits(0)
+	c.client("pay", "--key", "dave.key", "--request", c.keepRequest("lamp", "80")).exits(0)
 	c.takes(shop)
 	c.atTill("refund", "lamp", "--id", "refund-1", "--amount", "30").exits(0)
 	c.sub("teller", "control", "--key", c.tellers(), "--wallet", c.address("carol.key"), "--freeze").exits(0)
@@ -60,6 +63,11 @@ func (c *cooperative) recordWithTellers() {
 	c.deal("send", "deposit-4", treasurysBank, shop, 700)
 	c.deal("pay", "move-1", payroll, shop, 250)
 	c.deal("pay", "payout-2", shop, treasurysBank, 90)
+	if c.since(sixthRelease) {
+		c.payFromBothSources()
+		c.keepRequest("chair", "25", "--expires", "2160h")
+		c.overfillAMailbox()
+	}
 	c.killTellers()
 	c.deal("pay", "wages-5", payroll, "bob.key", 60)
 	c.store()
@@ -69,8 +77,14 @@ func (c *cooperative) archivedAt(operator int) []string {
 	return try.Value(filepath.Glob(c.path(fmt.Sprintf("net/operators/%d/*/data/archive/*", operator))))
 }
 
-func TestTheDataOfTheReleaseWithTellersOpensWhole(t *testing.T) {
-	c := unpack(t, withTellers)
+func TestTheDataOfEachReleaseWithTellersOpensWhole(t *testing.T) {
+	for _, release := range withTellers {
+		t.Run(release, func(t *testing.T) { unpack(t, release).opensWhole() })
+	}
+}
+
+func (c *cooperative) opensWhole() {
+	t := c.T
 	equal(t, "it has an archive", len(c.archivedAt(0)) > 0, true)
 	c.up()
 	c.visit("/network.json")
@@ -81,7 +95,7 @@ func TestTheDataOfTheReleaseWithTellersOpensWhole(t *testing.T) {
 	c.page.shows("#activity", "order-2")
 	c.visit("/network.json")
 
-	equal(t, "the stored deals", len(c.deals), 17)
+	equal(t, "the stored deals", len(c.deals), map[string]int{fifthRelease: 17, sixthRelease: 21}[c.release])
 	for _, d := range c.deals {
 		equal(t, "the note of "+d.ID, c.write(d), d.NoteID)
 	}
@@ -95,11 +109,15 @@ func TestTheDataOfTheReleaseWithTellersOpensWhole(t *testing.T) {
 	c.startTransfer("pay", "carol.key", shop, 1).wait().exits(3, "frozen")
 	c.sub("teller", "control", "--key", c.tellers(), "--wallet", c.address("carol.key"), "--thaw").exits(0)
 
+	var toMoreWallets uint64
+	if c.since(sixthRelease) {
+		toMoreWallets = c.spendTheSixthReleasesMoney()
+	}
 	c.walletsSpend("all", map[string]uint64{
 		"alice.key": 1000 - 150 - 200 - 40 + 70 - 50, onPage: 800 - 100, "bob.key": 60, "carol.key": 70, "dave.key": 500 - 80 + 30, "erin.key": 40,
 	})
 	const deposited = 10_000 + 5000 + 3000 + 700 - 400 - 150 - 90
-	const atPayroll = 10_000 - 1000 - 800 - 70 - 70 + 3000 - 500 - 250 - 60
+	atPayroll := 10_000 - 1000 - 800 - 70 - 70 + 3000 - 500 - 250 - 60 - toMoreWallets
 	c.collects(payroll, atPayroll)
 	c.collects(shop, deposited-atPayroll)
 	c.collects(treasurysBank, 400+150+90)

@@ -17,8 +17,13 @@ import (
 // The releases that had no tellers, oldest first. testdata/releases has what each one wrote.
 var releases = []string{"e5b2282", "b39d9fb", "04f6aac", "871c664"}
 
-// withTellers is the release after those.
-const withTellers = "31ef0d4c"
+// The releases after those, which had tellers.
+const (
+	fifthRelease = "31ef0d4c"
+	sixthRelease = "c3bb6bc6"
+)
+
+var withTellers = []string{fifthRelease, sixthRelease}
 
 const (
 	payroll = "net/desks/0.key"
@@ -46,7 +51,8 @@ type cooperative struct {
 func (c *cooperative) path(name string) string { return filepath.Join(c.home, name) }
 
 func (c *cooperative) since(release string) bool {
-	return c.release == withTellers || slices.Index(releases, c.release) >= slices.Index(releases, release)
+	all := slices.Concat(releases, withTellers)
+	return slices.Index(all, c.release) >= slices.Index(all, release)
 }
 
 func (c *cooperative) hasDebts() bool { return c.since("b39d9fb") }
