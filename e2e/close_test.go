@@ -30,7 +30,7 @@ type closed struct {
 
 func (n *network) close(flags ...string) result {
 	n.Helper()
-	return n.client("close", append([]string{"--account", "net/treasury.toml", "--key", "net/auditor.key", "--wait", "0"}, flags...)...)
+	return n.client("close", orDefaults(flags, "--account", "net/treasury.toml", "--key", "net/auditor.key", "--wait", "0")...)
 }
 
 // closeWith has desks that do not run receive, until the books are closed.

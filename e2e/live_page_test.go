@@ -22,7 +22,7 @@ import (
 func (n *network) liveLink(flags ...string) string {
 	n.Helper()
 	access := []string{"--account", filepath.Join(n.dir, "treasury.toml"), "--key", filepath.Join(n.dir, "auditor.key")}
-	return objects[struct{ URL string }](n.T, n.client("live", append(access, flags...)...).exits(0).stdout)[0].URL
+	return objects[struct{ URL string }](n.T, n.client("live", orDefaults(flags, access...)...).exits(0).stdout)[0].URL
 }
 
 // phoneAt opens a link on a phone, once its node listens.

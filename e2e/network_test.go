@@ -232,7 +232,7 @@ func (n *network) address(key string) string {
 // startTransfer starts a send or a pay of US dollars between two keys.
 func (n *network) startTransfer(command, from, to string, amount uint64, flags ...string) *process {
 	n.Helper()
-	return n.startClient(command, append([]string{"--key", from, "--to", n.address(to), "--amount", fmt.Sprint(amount), "--asset", "USD"}, flags...)...)
+	return n.startClient(command, orDefaults(flags, "--key", from, "--to", n.address(to), "--amount", fmt.Sprint(amount), "--asset", "USD")...)
 }
 
 // transfer runs a send or a pay that must be saved, and returns the note's id.
@@ -299,7 +299,7 @@ func (n *network) holds(key string, want uint64, flags ...string) {
 
 func (n *network) account(command string, flags ...string) result {
 	n.Helper()
-	return n.client(command, append([]string{"--account", filepath.Join(n.dir, "treasury.toml"), "--key", n.desk(0)}, flags...)...)
+	return n.client(command, orDefaults(flags, "--account", filepath.Join(n.dir, "treasury.toml"), "--key", n.desk(0))...)
 }
 
 // settle waits for a root that covers all that the desks and tellers have committed, and audits it.

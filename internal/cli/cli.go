@@ -23,8 +23,7 @@ import (
 func Main(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	stdout, stderr = command.InterruptibleBy(ctx, stdout), command.InterruptibleBy(ctx, stderr)
 	root := newRoot(stdout, stderr)
-	root.SetArgs(args)
-	cmd, err := root.ExecuteContextC(ctx)
+	cmd, err := run(ctx, root, args)
 	if log, ok := cmd.ErrOrStderr().(*command.ServiceLog); ok {
 		stderr = log
 		defer log.Flush()
@@ -39,6 +38,17 @@ func Main(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	// No command ran, so the arguments were at fault.
 	_, _ = fmt.Fprintf(stderr, "Run '%s --help' for its usage and an example.\n", cmd.CommandPath())
 	return command.StatusBadInput
+}
+
+// run returns the command that args name, and its error.
+func run(ctx context.Context, root *cobra.Command, args []string) (*cobra.Command, error) {
+	if cmd, flags, err := root.Find(args); err == nil {
+		if err := command.CheckRepeats(cmd, flags); err != nil {
+			return cmd, err
+		}
+	}
+	root.SetArgs(args)
+	return root.ExecuteContextC(ctx)
 }
 
 func newRoot(stdout, stderr io.Writer) *cobra.Command {
@@ -57,6 +67,7 @@ Exit status: 0 done or saved, 1 failed, 2 bad usage or input,
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	root.PersistentFlags().Bool("json", false, "print JSON, one object a line")
+	command.MarkSettings(root.PersistentFlags(), "json")
 	addGroup(root, "Try it on this machine:", dev.DemoCommand(), dev.Command())
 	addGroup(root, "Send and receive:", holder.KeygenCommand(), holder.AddressCommand(),
 		holder.SendCommand(), holder.PayCommand(), holder.InboxCommand(), holder.ReceiveCommand(), holder.BalanceCommand(),

@@ -5,10 +5,12 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"noterelay.example/noterelay/internal/cli/session"
 )
@@ -105,5 +107,37 @@ func TestCompletionOffersCommands(t *testing.T) {
 	}
 	if _, offers, _ := execute(t, "__complete", "dev", "d"); !strings.HasPrefix(offers, "down") {
 		t.Errorf("completing 'dev d' offers %q", offers)
+	}
+}
+
+func TestNoCommandDropsTheFirstOfTwoValues(t *testing.T) {
+	settings := []string{"json", "network", "token", "state", "via", "timeout"}
+	var visit func(*cobra.Command)
+	visit = func(cmd *cobra.Command) {
+		cmd.Flags().VisitAll(func(flag *pflag.Flag) {
+			if _, list := flag.Value.(pflag.SliceValue); list || slices.Contains(settings, flag.Name) {
+				return
+			}
+			// With --help no command runs, even if this check is missing.
+			args := append(strings.Fields(cmd.CommandPath())[1:], "--"+flag.Name+"=1", "--"+flag.Name+"=0", "--help")
+			if status, _, stderr := execute(t, args...); status != 2 || !strings.Contains(stderr, "--"+flag.Name+" takes one value") {
+				t.Errorf("%q exits with %d, and prints %q", args, status, stderr)
+			}
+		})
+		for _, child := range cmd.Commands() {
+			visit(child)
+		}
+	}
+	visit(newRoot(io.Discard, io.Discard))
+}
+
+func TestListsAndSettingsMayBeRepeated(t *testing.T) {
+	for _, args := range []string{
+		"version --json --json=false", "pay --timeout 1s --timeout 2s --state a --state b --help", "pay --key a --key a --help",
+		"desk run --max-daily USD=1 --max-daily EUR=2 --help", "pay --memo --memo --to --memo --help",
+	} {
+		if status, _, stderr := execute(t, strings.Fields(args)...); status != 0 {
+			t.Errorf("%q exits with %d, and prints %q", args, status, stderr)
+		}
 	}
 }

@@ -44,6 +44,7 @@ func AddFlags(cmd *cobra.Command) *Flags {
 	cmd.Flags().StringVar(&f.state, "state", "", "this client's own `folder` (default $"+stateVariable+", or ~/.local/state/noterelay)")
 	cmd.Flags().IntVar(&f.Via, "via", 0, "talk to this `operator` only, from 0")
 	cmd.Flags().DurationVar(&f.Timeout, "timeout", 5*time.Second, "how long to keep trying")
+	command.MarkSettings(cmd.Flags(), "network", "token", "state", "via", "timeout")
 	return f
 }
 
