@@ -49,8 +49,16 @@ func (a *api) suspense(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a *api) settle(w http.ResponseWriter, r *http.Request) (err error) {
-	var decided Decided
-	if err := readBody(w, r, &decided); err != nil {
+	var body struct {
+		Decided
+		Amount *string `json:"amount"` // a Decision would take 0 for the whole entry
+	}
+	if err := readBody(w, r, &body); err != nil {
+		return err
+	}
+	decided := body.Decided
+	decided.Amount, err = parsePart(body.Amount)
+	if err != nil {
 		return err
 	}
 	decided.Decision, err = a.writer.Settle(r.Context(), decided.ID, decided.Decision)

@@ -77,6 +77,14 @@ func parsePrice(text string) (uint64, error) {
 	return amount, nil
 }
 
+// parsePart reads an amount that is left out to mean the whole, and then returns 0.
+func parsePart(text *string) (uint64, error) {
+	if text == nil {
+		return 0, nil
+	}
+	return parsePrice(*text)
+}
+
 // page returns the wallet page that a link opens. Unless one is named, it is the first that an operator serves.
 func (t LocalTill) page(named string) (string, error) {
 	if named == "" {
@@ -131,11 +139,8 @@ func (t LocalTill) Sale(ctx context.Context, reference string) (Sale, error) {
 }
 
 // Refund implements Till.
-func (t LocalTill) Refund(ctx context.Context, r Refund) (_ client.Result, err error) {
-	var amount uint64
-	if r.Amount != nil {
-		amount, err = parsePrice(*r.Amount)
-	}
+func (t LocalTill) Refund(ctx context.Context, r Refund) (client.Result, error) {
+	amount, err := parsePart(r.Amount)
 	if err != nil {
 		return client.Result{Outcome: client.Refused, Err: err}, err
 	}

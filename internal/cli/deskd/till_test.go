@@ -27,3 +27,21 @@ func TestTheTillAnswersAsItsDescriptionSays(t *testing.T) {
 	d.ask(http.StatusNotFound, "POST /v1/refunds", `{"id":"back","reference":"order 17"}`)
 	d.expectBalance(1000)
 }
+
+func TestOnlyAFieldThatIsLeftOutMeansItsDefault(t *testing.T) {
+	w := newWorld(t)
+	d, to := w.start(), w.other.Address().String()
+	for _, c := range []struct{ route, body, says string }{
+		{"POST /v1/refunds", `{"id":"back","reference":"order 17","amount":null}`, `"amount" is null`},
+		{"POST /v1/requests", `{"reference":"order 17","amount":"5","asset":"USD","expires_in":null}`, `"expires_in" is null`},
+		{"POST /v1/batches", `{"id":"a","payments":[{"to":"` + to + `","amount":"5","asset":"USD","memo":null}]}`, `"payments/0/memo" is null`},
+		{"POST /v1/suspense", `{"id":"0123","to":"wallet","wallet":null}`, `"wallet" is null`},
+		{"POST /v1/suspense", `{"id":"0123","to":"balance","amount":"0"}`, "above 0"},
+	} {
+		if said := d.ask(http.StatusBadRequest, c.route, c.body)["error"].(string); !strings.Contains(said, c.says) {
+			t.Errorf("%s %s: %s", c.route, c.body, said)
+		}
+	}
+	d.ask(http.StatusOK, "POST /v1/payments", w.order("null", "5"))
+	d.expectBalance(995)
+}

@@ -3,6 +3,7 @@
 package localapi
 
 import (
+	"bytes"
 	"crypto/subtle"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	strictjson "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"noterelay.example/noterelay/internal/files/loopback"
 	"noterelay.example/noterelay/internal/node/admin"
@@ -74,6 +76,8 @@ func Shows(r *http.Request, secret string) bool {
 	return shows
 }
 
+var errNoObject = errors.New("the body is not a JSON object")
+
 // ReadBody reads a JSON object of at most limit bytes into value.
 func ReadBody(w http.ResponseWriter, r *http.Request, limit int64, value any) error {
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
@@ -86,13 +90,33 @@ func ReadBody(w http.ResponseWriter, r *http.Request, limit int64, value any) er
 	wrong, understood := errors.AsType[*strictjson.SemanticError](err)
 	switch {
 	case err == nil:
-		return nil
+		return checkNoNull(body)
 	case !understood:
 		return fmt.Errorf("the body is not one JSON object in UTF-8: %w", err)
 	case errors.Is(err, strictjson.ErrUnknownName):
 		return fmt.Errorf("%.40q is not a field of this request: names are in lower case", wrong.JSONPointer.LastToken())
 	case wrong.JSONPointer == "":
-		return errors.New("the body is not a JSON object")
+		return errNoObject
 	}
 	return fmt.Errorf("%q has the wrong type or range: amounts and addresses are strings, such as \"125\", and a transition's number is a whole number", wrong.JSONPointer.LastToken())
+}
+
+// checkNoNull is for valid JSON. A null would pass for a field that is left out, which may mean "all of it".
+func checkNoNull(body []byte) error {
+	if !bytes.Contains(body, []byte("null")) {
+		return nil
+	}
+	for tokens := jsontext.NewDecoder(bytes.NewReader(body)); ; {
+		switch token, err := tokens.ReadToken(); {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case token.Kind() != 'n':
+		case tokens.StackDepth() == 0:
+			return errNoObject
+		default:
+			return fmt.Errorf("%.80q is null: give it a value, or leave it out", strings.TrimPrefix(string(tokens.StackPointer()), "/"))
+		}
+	}
 }
