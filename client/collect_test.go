@@ -2,7 +2,9 @@ package client_test
 
 import (
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
@@ -75,5 +77,24 @@ func TestNeitherACrashNorARepeatMakesAPaymentNewAgain(t *testing.T) {
 			pay(tr.device(wallet))
 		}
 		phone.Crash()
+	}
+}
+
+func TestALookKeepsAPaymentThatIsMadeMeanwhile(t *testing.T) {
+	tr := newTreasury(newWorld(t), 1)
+	wallet, tea := tr.paidWallet(100), usd(tr.desks[0], 1)
+	phone := tr.device(wallet)
+	for paid := range uint64(30) {
+		tr.receiveAll(wallet) // so that the next look finds the chain moved
+		var looking sync.WaitGroup
+		looking.Go(func() {
+			time.Sleep(time.Duration(paid) * time.Millisecond / 2) // to meet each stage of the payment
+			_, _ = phone.Collect(t.Context())
+		})
+		expect(t, result(phone.Pay(t.Context(), phone.NewID(tea), tea)), client.Saved)
+		looking.Wait()
+		if got := try.Value(phone.Collect(t.Context())); !got.Balances.Of("USD").Equals64(99 - paid) {
+			t.Fatalf("after %d payments it has %+v", paid+1, got.State)
+		}
 	}
 }

@@ -45,6 +45,8 @@ type Wallet struct {
 	Purse   Purse
 	Changed bool
 	Stored  bool // as it is now
+
+	early earlyAnswers
 }
 
 // With gives use the purse, which it may change.
@@ -91,8 +93,10 @@ type Glance struct {
 // mayLackAdvices reports whether some were left unread or cannot arrive, or so much waits that a teller may have omitted some.
 func (g *Glance) mayLackAdvices() bool { return g.Partial || g.heldBack || g.bytes >= crowdedBytes }
 
-// Look reads about so many bytes of the mailbox, or for 0 all, and the chain if that has moved. The caller holds w.reading.
+// Look reads about so many bytes of the mailbox, or for 0 all, and the chain if that has moved. The caller holds w.Reading.
+// It takes in each advice that waits or is on its way, whether or not the application has had that.
 func (w *Wallet) Look(ctx context.Context, limit int, atLeast uint64) (g Glance, err error) {
+	defer w.early.hold()()
 	c, before, waiting := w.Client, w.Copy(), map[api.Mark]bool{}
 	var notes, fromDesks []*format.Note
 	strangers := false
@@ -117,7 +121,6 @@ func (w *Wallet) Look(ctx context.Context, limit int, atLeast uint64) (g Glance,
 	if g.Whole != last || last.More {
 		g.Whole = nil
 	}
-	isSeen := func(id format.NoteID) bool { _, seen := before.Seen[api.MarkOf(id)]; return seen }
 	consumed, err := ConsumedBy(ctx, c, w.Key, last) // an advice moves from the mailbox into the chain, so they are read in that order
 	if err != nil {
 		return g, err
@@ -133,7 +136,7 @@ func (w *Wallet) Look(ctx context.Context, limit int, atLeast uint64) (g Glance,
 			return g, err
 		}
 	}
-	opened := api.OpenAll(w.Seals.Knowing(before.Seen), slices.DeleteFunc(notes, func(n *format.Note) bool { return !moved && isSeen(n.ID) }))
+	opened := api.OpenAll(w.Seals.Knowing(before.Seen), notes)
 	var carried []api.Incoming
 	if len(before.Own)+len(chain.Own) > 0 && !before.Desk && !chain.Desk {
 		carried = carryOversIn(c, w.Key, fromDesks)
@@ -144,6 +147,8 @@ func (w *Wallet) Look(ctx context.Context, limit int, atLeast uint64) (g Glance,
 			p.Number, p.Desk, p.Own, p.Records = chain.Number, chain.Desk, chain.Own, chain.Records
 		}
 		p.hear(c, w.Key, opened...)
+		p.hear(c, w.Key, w.early.besides(waiting)...)
+		g.Fresh = slices.DeleteFunc(opened, func(n api.Incoming) bool { _, seen := p.Seen[api.MarkOf(n.ID)]; return seen })
 		for m := range before.Seen {
 			if !waiting[m] && !g.Partial {
 				delete(p.Seen, m)
@@ -151,7 +156,6 @@ func (w *Wallet) Look(ctx context.Context, limit int, atLeast uint64) (g Glance,
 		}
 		w.Waited = len(p.Seen)
 	})
-	g.Fresh = slices.DeleteFunc(opened, func(n api.Incoming) bool { return isSeen(n.ID) })
 	return g, nil
 }
 
@@ -295,6 +299,7 @@ func (w *Wallet) Ask(ctx context.Context, r *Request) reply {
 		w.With(func(p *Purse) {
 			p.hear(w.Client, w.Key, *result.Answer)
 			p.See(result.Answer)
+			w.early.add(result.Answer)
 		})
 	}
 	return result
