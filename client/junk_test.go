@@ -30,7 +30,7 @@ func TestJunkEvictsNoOrder(t *testing.T) {
 		try.OK(t, first.Receive(t.Context()))
 	}
 	d.order(first, "after")
-	if got := first.Unhandled(); got.Notes != 3 || got.Unkept != 0 {
+	if got := first.Unhandled(); got.Notes != 3 {
 		t.Errorf("got %+v, want the three orders", got)
 	}
 	first.Crash()

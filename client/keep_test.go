@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -164,21 +163,6 @@ func TestRestartsAndOtherWritersLetGoOfNothing(t *testing.T) {
 
 	d.expectStory(d.claim(home), "a", "b", "paid elsewhere", "c")
 	d.expectStory(d.claim(d.options), "a", "b", "paid elsewhere", "c")
-}
-
-func TestSoftwareThatNeverSaysHandledKeepsWorking(t *testing.T) {
-	d := newKeepingDesk(t)
-	d.options.NoBookmark = true
-	d.options.MaxUnhandled = 9 << 10 // three transitions of one note
-	first := d.claim(d.options)
-	for i := range 8 {
-		d.order(first, fmt.Sprint(i))
-	}
-	if got := first.Unhandled(); got.Notes != 3 || got.Unkept != 5 || got.Bytes > got.Limit {
-		t.Errorf("got %+v", got)
-	}
-	d.expectStory(d.claim(d.options), "gap", "4", "5", "6", "7") // the last transition was made before it counted
-	d.expectBalance(d.key, 80)
 }
 
 func TestNotesWaitInTheMailboxWhileUnhandledOnesFillTheRoom(t *testing.T) {

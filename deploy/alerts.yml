@@ -199,15 +199,8 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Desk {{ $labels.desk }} consumes nothing until its software moves the bookmark."}
 
-      - alert: NoterelayDeskUnkeptNotes
-        # A desk consumes its backlog before the first scrape, which increase() cannot see.
-        expr: >-
-          increase(noterelay_desk_unkept_notes_total[10m]) > 0
-          or (noterelay_desk_unkept_notes_total > 0 and time() - process_start_time_seconds < 600)
-        labels: {severity: page}
-        annotations: {summary: "Only the disk of desk {{ $labels.desk }} has some of its unhandled notes."}
-
       - alert: NoterelayDeskUncreditedNotes
+        # A desk consumes its backlog before the first scrape, which increase() cannot see.
         expr: >-
           increase(noterelay_desk_uncredited_notes_total[1h]) > 0
           or (noterelay_desk_uncredited_notes_total > 0 and time() - process_start_time_seconds < 3600)

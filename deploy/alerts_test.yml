@@ -232,18 +232,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="NoterelayDiskHung"}', value: 1}
 
-  - name: a desk starts with notes that it neither credits nor keeps
+  - name: a desk starts with notes that it does not credit
     interval: 1m
     input_series:
       - {series: 'process_start_time_seconds{desk="one"}', values: 0x70}
       - {series: 'noterelay_desk_uncredited_notes_total{desk="one"}', values: 1x70}
-      - {series: 'noterelay_desk_unkept_notes_total{desk="one"}', values: 1x70}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 1m
         exp_samples:
           - {labels: '{alertname="NoterelayDeskUncreditedNotes"}', value: 1}
-          - {labels: '{alertname="NoterelayDeskUnkeptNotes"}', value: 1}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples:

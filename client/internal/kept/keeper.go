@@ -7,14 +7,12 @@ import (
 	"noterelay.example/noterelay/internal/format"
 )
 
-// A Keeper decides which consumed notes operators must keep: those past the bookmark,
-// or with no bookmark the newest. It counts only committed transitions.
+// A Keeper decides which consumed notes operators must keep: those past the bookmark. It counts only committed transitions.
 // Later ones are kept in any case, so a transition that is dropped needs nothing undone.
 type Keeper struct {
 	mu    sync.Mutex
 	on    bool
 	limit uint64
-	drops bool // there is no bookmark, so the oldest notes make room
 
 	head     uint64
 	bookmark uint64
@@ -24,8 +22,7 @@ type Keeper struct {
 	notes  uint64      // in kept
 	weight uint64      // of kept
 	shared uint64      // likewise
-	unkept uint64
-	news   bool // notes were handled, and no transition says so yet
+	news   bool        // notes were handled, and no transition says so yet
 }
 
 type keptEvent struct {
@@ -34,19 +31,16 @@ type keptEvent struct {
 }
 
 // Start comes before any other call. What was consumed up to the transition after is let go already.
-func (k *Keeper) Start(on bool, limit uint64, drops bool, after uint64) {
-	k.on, k.limit, k.drops = on, limit, drops
+func (k *Keeper) Start(on bool, limit, after uint64) {
+	k.on, k.limit = on, limit
 	k.letGo(after)
 }
 
-// ForgetUnkept ends the start, once the stored events have been replayed. An earlier process counted what those dropped.
-func (k *Keeper) ForgetUnkept() { k.unkept = 0 }
-
-// Status returns what is kept, its limit, how many notes were let go unhandled, and whether further ones must wait.
-func (k *Keeper) Status() (load Load, limit, unkept uint64, full bool) {
+// Status returns what is kept, its limit, and whether further notes must wait.
+func (k *Keeper) Status() (load Load, limit uint64, full bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return Load{Notes: k.notes, Weight: k.weight, Shared: k.shared}, k.limit, k.unkept, k.full(Load{})
+	return Load{Notes: k.notes, Weight: k.weight, Shared: k.shared}, k.limit, k.full(Load{})
 }
 
 // HasRoom reports whether notes may be consumed, given the load of the transitions that are not committed yet.
@@ -73,14 +67,11 @@ func (k *Keeper) TurnOff() {
 // MaxHeld bounds all that operators hold for a chain, junk included. It leaves them room for the transition that passes it.
 const MaxHeld = format.MaxKeptBytes / 2
 
-// exceeds reports whether too much is kept, with a further load.
-func (k *Keeper) exceeds(more Load) bool {
-	weight := k.weight + more.Weight
-	return weight > k.limit || weight+k.shared+more.Shared > MaxHeld
-}
-
 // full reports whether notes must wait in the mailbox, given the load of the transitions that are not committed yet.
-func (k *Keeper) full(more Load) bool { return k.on && !k.drops && k.exceeds(more) }
+func (k *Keeper) full(more Load) bool {
+	weight := k.weight + more.Weight
+	return k.on && (weight > k.limit || weight+k.shared+more.Shared > MaxHeld)
+}
 
 // letGo moves after on, and returns how many notes that frees.
 func (k *Keeper) letGo(number uint64) (notes uint64) {
@@ -105,9 +96,6 @@ func (k *Keeper) Committed(number uint64, rebuilt bool, weigh func() Load) {
 	if load := weigh(); load.Notes > 0 && number > k.after {
 		k.kept, k.notes, k.weight = append(k.kept, keptEvent{number, load}), k.notes+load.Notes, k.weight+load.Weight
 		k.shared += load.Shared
-	}
-	for k.drops && k.exceeds(Load{}) {
-		k.unkept += k.letGo(k.kept[0].number)
 	}
 	// A takeover reads all transitions past after. So those with nothing kept are let go too, but never take a note with them.
 	old := k.head - min(k.head, k.limit/TransitionWeight)

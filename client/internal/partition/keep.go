@@ -19,18 +19,17 @@ const DefaultMaxUnhandled = 128 << 20
 
 // Unhandled describes the consumed notes past the bookmark, which operators keep for a standby.
 type Unhandled struct {
-	Notes  uint64
-	Bytes  uint64 // as they count toward Limit
-	Limit  uint64
-	Junk   uint64 // bytes that operators hold besides, since they arrived together with those notes
-	Unkept uint64 // notes that operators were told to delete unhandled, since the writer was opened; only with NoBookmark
-	Full   bool   // the writer consumes no more until the bookmark moves
+	Notes uint64
+	Bytes uint64 // as they count toward Limit
+	Limit uint64
+	Junk  uint64 // bytes that operators hold besides, since they arrived together with those notes
+	Full  bool   // the writer consumes no more until the bookmark moves
 }
 
 // Unhandled returns what operators keep for this writer's chain.
 func (w *Writer) Unhandled() Unhandled {
-	load, limit, unkept, full := w.keeper.Status()
-	return Unhandled{load.Notes, load.Weight, limit, load.Shared, unkept, full}
+	load, limit, full := w.keeper.Status()
+	return Unhandled{load.Notes, load.Weight, limit, load.Shared, full}
 }
 
 var errKeepNeedsDesk = api.Invalid(errors.New("running as a desk, or WriterOptions.KeepUnhandled, needs a chain that is bound to an account, and is not a teller's"))
@@ -56,7 +55,7 @@ func (w *Writer) openKeeper() error {
 	}
 	w.duties.keepStated = stated != nil
 	after = min(max(after, w.Trimmed()), head)
-	k.Start(keeping || w.options.KeepUnhandled, cmp.Or(w.options.MaxUnhandled, DefaultMaxUnhandled), w.options.NoBookmark, after)
+	k.Start(keeping || w.options.KeepUnhandled, cmp.Or(w.options.MaxUnhandled, DefaultMaxUnhandled), after)
 	for e, err := range w.Events(after) {
 		if err != nil {
 			return err
@@ -65,7 +64,6 @@ func (w *Writer) openKeeper() error {
 	}
 	bookmark, err := w.Bookmark()
 	k.Handled(bookmark)
-	k.ForgetUnkept()
 	return err
 }
 

@@ -99,9 +99,6 @@ type WriterOptions struct {
 	// MaxUnhandled bounds what is kept, in bytes. Past it further notes wait in the mailbox until the
 	// bookmark moves, and Receive returns ErrUnhandled. 0 means DefaultMaxUnhandled.
 	MaxUnhandled uint64
-	// NoBookmark declares that the application never calls SetBookmark. Past MaxUnhandled the writer then
-	// goes on consuming, and lets go of the oldest notes, which only its state folder has after that.
-	NoBookmark bool
 	// MaxNotes caps the notes that one transition consumes, and those that it pays.
 	MaxNotes int
 	// Progress is told how far a rebuild from the key has come, in transitions.

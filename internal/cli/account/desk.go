@@ -49,7 +49,6 @@ idempotency key that the earlier one paid is not paid again.
 	readSecret := cmd.Flags().String("read-secret", "", "the `file` of a second secret, which can only read; made if it is missing")
 	addLimitFlags(cmd)
 	history := cmd.Flags().Uint32("max-history-mib", 0, "delete the oldest handled events, and so their memos, to keep about this many `MiB` (default: keep all)")
-	noBookmark := cmd.Flags().Bool("no-bookmark", false, "the software never moves the bookmark: go on consuming past 128 MiB of unhandled notes, though a standby then lacks the oldest")
 	cmd.Flags().Bool(session.YieldFlag, false, "exit with 5 if the desk was last started elsewhere, or once it is fenced; for a service that restarts")
 	session.AddCreditFlag(cmd)
 	session.AddEarlierStateFlag(cmd)
@@ -79,7 +78,7 @@ idempotency key that the earlier one paid is not paid again.
 		if err != nil {
 			return err
 		}
-		cfg.Writer.ChoosePolicy, cfg.Writer.NoBookmark = stated.Choose, *noBookmark
+		cfg.Writer.ChoosePolicy = stated.Choose
 		cfg.SecretFile, err = filepath.Abs(cmp.Or(*secret, filepath.Join(cfg.Writer.State, "secrets", s.Key.Address().String())))
 		if err != nil {
 			return err

@@ -69,16 +69,14 @@ type desk struct {
 	hints   rate.Sometimes
 	assets  int // how many the last commit left
 
-	unkept               uint64 // as of the last commit
-	nearLimit, overLimit rate.Sometimes
-	atLimit              rate.Sometimes
+	nearLimit, atLimit rate.Sometimes
 }
 
 // Run takes over the key's partition, and serves until ctx ends, the API is
 // told to stop, or a newer writer takes over, which is client.ErrFenced.
 func Run(ctx context.Context, cfg Config) error {
 	d := &desk{Config: cfg, hints: rate.Sometimes{Interval: 10 * time.Second}}
-	d.nearLimit.Interval, d.overLimit.Interval, d.atLimit.Interval = warnEvery, warnEvery, warnEvery
+	d.nearLimit.Interval, d.atLimit.Interval = warnEvery, warnEvery
 	d.writeStatement = cfg.Statement
 	d.monitor = newMonitor(&d.api, cfg.TokenExpires)
 	d.stopped, d.stop = context.WithCancel(ctx)
@@ -336,21 +334,14 @@ const sayHandled = "have the software PUT /v1/bookmark once it has handled an ev
 func (d *desk) mentionFull() {
 	if u := d.writer.Unhandled(); u.Full {
 		d.atLimit.Do(func() {
-			d.Log.Error(client.ErrUnhandled.Error()+"; "+sayHandled+", or start the desk with --no-bookmark if it never will", "kept", u.Notes)
+			d.Log.Error(client.ErrUnhandled.Error()+"; "+sayHandled, "kept", u.Notes)
 		})
 	}
 }
 
-// mentionUnhandled warns, now and then, that the room for unhandled notes runs out, or that a failover would lose some.
+// mentionUnhandled warns, now and then, that the room for unhandled notes runs out.
 func (d *desk) mentionUnhandled() {
-	switch u := d.writer.Unhandled(); {
-	case u.Unkept > d.unkept:
-		d.unkept = u.Unkept
-		d.overLimit.Do(func() {
-			d.Log.Warn("too many notes are unhandled, so operators no longer keep the oldest, and a standby would lack them; "+sayHandled,
-				"kept", u.Notes, "not_kept", u.Unkept)
-		})
-	case u.Notes > 0 && u.Unkept == 0 && u.Bytes > u.Limit/2:
+	if u := d.writer.Unhandled(); u.Notes > 0 && u.Bytes > u.Limit/2 {
 		d.nearLimit.Do(func() {
 			d.Log.Warn("unhandled notes fill over half of what operators keep for a standby; "+sayHandled, "kept", u.Notes)
 		})

@@ -1,0 +1,6 @@
+# Tests replaced with the rules for flags, payout files and kept notes
+
+| Test | Why | What guards its promise now |
+| --- | --- | --- |
+| `TestSoftwareThatNeverSaysHandledKeepsWorking` | It wanted a desk with `NoBookmark` to let go of unhandled notes. That option is gone. | `TestNotesWaitInTheMailboxWhileUnhandledOnesFillTheRoom`: nothing is let go, and the desk still pays. |
+| Half of `TestSoftwareThatNeverSetsTheBookmarkIsWarned`, and the test of the alert `NoterelayDeskUnkeptNotes` | They wanted a warning, a count and an alert for those lost notes. | The other half wants the early warning, and `TestADeskSaysThatItAwaitsTheBookmark` the metric of a full room. |
