@@ -27,6 +27,7 @@ type browser struct {
 // newBrowser skips the test if Chromium is missing. An uncaught exception or a
 // breach of a page's content security policy fails the test.
 func newBrowser(t *testing.T, more ...chromedp.ExecAllocatorOption) *browser {
+	try.Long(t)
 	t.Helper()
 	path, err := exec.LookPath("chromium")
 	if err != nil {
@@ -129,10 +130,16 @@ func (b *browser) shows(selector, want string) {
 	b.until(fmt.Sprintf("%s shows %q", selector, want), func() bool { return strings.Contains(b.text(selector), want) })
 }
 
+// reads waits until what matches the selector shows this text and no other.
+func (b *browser) reads(selector, want string) {
+	b.Helper()
+	b.until(fmt.Sprintf("%s shows just %q", selector, want), func() bool { return b.text(selector) == want })
+}
+
 // hides waits until what matches the selector shows nothing.
 func (b *browser) hides(selector string) {
 	b.Helper()
-	b.until(selector+" shows nothing", func() bool { return b.text(selector) == "" })
+	b.reads(selector, "")
 }
 
 func (b *browser) count(selector string) int {

@@ -124,7 +124,7 @@ func TestTheWalletPagePaysAndCollectsWhileAnOperatorIsDown(t *testing.T) {
 	equal(t, "a note shows on the first screen", b.onScreen("#waiting") && b.onScreen("#collect"), true)
 	b.doubleClick("#collect")
 	b.shows("#waiting", "No notes")
-	equal(t, "the message", b.text("#collection .notice"), "Collected 1 note.")
+	b.reads("#collection .notice", "Collected 1 note.")
 	n.holds(key, 400)
 
 	b.enters("#pay", desk, "4.01", "Too much")

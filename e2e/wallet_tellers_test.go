@@ -209,7 +209,7 @@ func TestTheWalletPageShowsMoneyOnItsWayUntilItsDeskHasSwept(t *testing.T) {
 	b.phone()
 	b.unlocks()
 	b.shows("#on-its-way", "7.00 USD more is on its way")
-	equal(t, "the balance", b.text("#balances"), "0.00 USD")
+	b.reads("#balances", "0.00 USD")
 	b.enters("#pay", c.address(shop), "3", "")
 	b.shows("#payment .notice", "cannot be spent yet")
 	b.screenshot("on-its-way")

@@ -238,7 +238,7 @@ func TestASavedKeyBringsBackTheTokenAndTheHistory(t *testing.T) {
 	fresh.shows("#balances", "35.50 USD")
 	fresh.shows("#activity .state", "Arrived\nArrived\nReceived")
 	const rows = "#activity :is(.party, .sum, .memo)"
-	equal(t, "its rows", fresh.text(rows), b.text(rows))
+	fresh.reads(rows, b.text(rows))
 	fresh.click("#backup summary")
 	paid := fmt.Sprintf(`"%s","0.00","12.50","USD","","Arrived","Order 17"`, n.address(n.desk(0)))
 	equal(t, "the file has a payment", strings.Contains(readText(t, fresh.download("#save-history")), paid), true)
