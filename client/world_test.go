@@ -67,6 +67,7 @@ func newWorld(t *testing.T, changes ...func(*node.Config)) *world {
 
 // newSoleWorld is for a test that must run alone.
 func newSoleWorld(t *testing.T, changes ...func(*node.Config)) *world {
+	try.Long(t)
 	w := &world{Cluster: testnet.Start(5, changes...), t: t}
 	t.Cleanup(w.Close)
 	w.client = w.connect(patient)

@@ -50,6 +50,12 @@ type user struct {
 }
 
 func newUser(t *testing.T) *user {
+	try.Long(t)
+	return newQuickUser(t)
+}
+
+// newQuickUser is for the few tests that `go test -short` runs too.
+func newQuickUser(t *testing.T) *user {
 	t.Parallel()
 	home := t.TempDir()
 	return &user{T: t, home: home, program: program, env: []string{"HOME=" + home, "PATH=" + filepath.Dir(program) + ":" + os.Getenv("PATH")}}

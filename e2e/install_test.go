@@ -13,9 +13,6 @@ import (
 
 // The guide clones a fresh commit of the working tree, so an embedded file that Git ignores fails it.
 func TestInstallGuide(t *testing.T) {
-	if testing.Short() {
-		t.Skip("this test builds the program twice")
-	}
 	u := newUser(t)
 	u.compiling = 15 * time.Minute // twice, and with nothing cached
 	tree, err := filepath.Abs("..")

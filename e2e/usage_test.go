@@ -14,7 +14,7 @@ import (
 )
 
 func TestReadmeWalkthrough(t *testing.T) {
-	u := newUser(t)
+	u := newQuickUser(t)
 	readme, err := os.ReadFile("../README.md")
 	try.OK(t, err)
 	script := regexp.MustCompile("(?s)```sh\n(noterelay dev up.*?)```").FindSubmatch(readme)
@@ -31,7 +31,7 @@ func TestReadmeWalkthrough(t *testing.T) {
 }
 
 func TestDemoChecksItselfAndCleansUp(t *testing.T) {
-	u := newUser(t)
+	u := newQuickUser(t)
 	scratch := t.TempDir()
 	u.env = append(u.env, "TMPDIR="+scratch)
 	leftovers := func() []string {

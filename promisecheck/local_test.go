@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 var timed = flag.Bool("timed", false, "hold every stall to 10 s, which takes a machine with cores to spare")
@@ -45,9 +47,7 @@ func logWarnings(t *testing.T, dir string) {
 }
 
 func checkLocally(t *testing.T, o localOptions) {
-	if testing.Short() {
-		t.Skip("runs a network for about two minutes")
-	}
+	try.Long(t)
 	dir := t.TempDir()
 	program := filepath.Join(dir, "noterelay")
 	if output, err := exec.Command("go", "build", "-o", program, "../cmd/noterelay").CombinedOutput(); err != nil {

@@ -43,6 +43,7 @@ func checkTables(w *world, want string) {
 }
 
 func TestEachStoredNetworkKeepsEverythingAndGoesOnTrading(t *testing.T) {
+	try.Long(t)
 	for folder := range tablesOf {
 		t.Run(filepath.Base(folder), func(t *testing.T) { keepsEverything(t, copyOf(t, folder)) })
 	}

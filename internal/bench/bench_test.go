@@ -14,6 +14,7 @@ import (
 	"noterelay.example/noterelay/internal/bench/history"
 	"noterelay.example/noterelay/internal/bench/workload"
 	"noterelay.example/noterelay/internal/devnet"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 var program string
@@ -32,6 +33,7 @@ func TestMain(m *testing.M) {
 }
 
 func small(t *testing.T, keys string) *workload.Workload {
+	try.Long(t)
 	if !strings.Contains(keys, "in_flight") {
 		keys += `, "rate": [{"notes_per_s": 100}]`
 	}

@@ -12,6 +12,7 @@ import (
 	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/node/admin"
 	"noterelay.example/noterelay/internal/testnet"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 const (
@@ -64,6 +65,7 @@ func newSoleRig(t *testing.T, sizes []int, changes ...func(*node.Config)) *rig {
 
 // startRig waits for no operator to vote.
 func startRig(t *testing.T, sizes []int, changes ...func(*node.Config)) *rig {
+	try.Long(t)
 	cluster := testnet.New("rig", rigShards, testnet.NewKeys(len(sizes)), func(operator int) int { return min(sizes[operator], 2) })
 	t.Cleanup(cluster.Close)
 	r := &rig{T: t, Cluster: cluster, net: cluster.Network, changes: changes, machines: make([][]*machine, len(sizes))}

@@ -32,6 +32,7 @@ type site struct {
 type host struct{ stop func() error }
 
 func newSite(t *testing.T) *site {
+	try.Long(t)
 	t.Parallel()
 	s := &site{Cluster: testnet.Start(5), t: t, key: client.GenerateKey(), bank: client.GenerateKey(), active: make(chan *host, 100), fenced: make(chan *host, 100)}
 	t.Cleanup(s.Close)

@@ -35,6 +35,7 @@ type world struct {
 }
 
 func newWorld(t testing.TB, changes ...func(*node.Config)) *world {
+	try.Long(t)
 	w := &world{TB: t, Cluster: testnet.Start(5, changes...), key: client.GenerateKey(), other: client.GenerateKey(), bank: client.GenerateKey()}
 	t.Cleanup(w.Close)
 	w.client = w.Client(client.Options{Timeout: time.Minute})

@@ -12,6 +12,7 @@ import (
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/kv"
 	"noterelay.example/noterelay/internal/sim/disk"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // A model keeps in one list the runs that Boxes keeps in its index, in sheets, under keys, and in blocks.
@@ -210,6 +211,7 @@ func (m *model) wantNothingLeft() {
 }
 
 func TestRunsReadAsOneListWhereverTheyAre(t *testing.T) {
+	try.Long(t)
 	for seed := range uint64(48) {
 		m := newModel(t, seed, []int{1 << 20, 12, 1}[seed%3])
 		steps := []func(){m.add, m.add, m.add, m.add, m.remove, m.remove, m.endRound, m.tick}

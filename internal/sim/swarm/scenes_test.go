@@ -7,14 +7,13 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/internal/sim/swarm"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 var sceneSeeds = flag.Uint64("scene-seeds", 1, "run each scene on the seeds from 1 to this")
 
 func TestScenes(t *testing.T) {
-	if testing.Short() {
-		t.Skip("each takes some seconds")
-	}
+	try.Long(t)
 	for _, s := range swarm.Scenes() {
 		for seed := uint64(1); seed <= *sceneSeeds; seed++ {
 			t.Run(fmt.Sprint(s.Name, "/", seed), func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/internal/sim/swarm"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 var seeds = flag.Uint64("seeds", 1000, "run the seeds from 1 to this")
@@ -31,11 +32,9 @@ var paths = []string{
 }
 
 func TestSeeds(t *testing.T) {
-	count, reached := *seeds, map[string]bool{}
-	if testing.Short() {
-		count = min(count, 200)
-	}
-	swarm.Sweep(1, count, runtime.GOMAXPROCS(0), func(r swarm.Result) bool {
+	try.Long(t)
+	reached := map[string]bool{}
+	swarm.Sweep(1, *seeds, runtime.GOMAXPROCS(0), func(r swarm.Result) bool {
 		for name := range r.Counts {
 			reached[name] = true
 		}
@@ -69,6 +68,7 @@ func TestAnOrderToReplaceLapsesWhenTheHolderReturns(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	try.Long(t)
 	for seed := uint64(1); seed <= 12; seed++ {
 		first, second := sha256.New(), sha256.New()
 		traced, silent := swarm.Run(seed, first), swarm.Run(seed, nil)

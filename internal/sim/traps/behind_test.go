@@ -8,10 +8,12 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim"
 	"noterelay.example/noterelay/internal/sim/scene"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // A node that took on every shard's page at once would spend its loop on looking them over, and never catch up.
 func TestAWipedNodeWaitsForOnlySoManyChainsAtOnce(t *testing.T) {
+	try.Long(t)
 	const chains = 6000
 	s := stage{scene.New(t, sim.Config{Shards: 512}), t}
 	s.Trace = nil // it would take longer than the test

@@ -4,6 +4,7 @@ package try
 import (
 	"errors"
 	"iter"
+	"testing"
 	"time"
 )
 
@@ -11,6 +12,15 @@ import (
 type Test interface {
 	Helper()
 	Fatalf(format string, args ...any)
+}
+
+// Long has `go test -short` skip a test. It is for those that start real nodes or compute for many seconds.
+// Each harness that starts nodes calls it.
+func Long(t testing.TB) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("it is a long test, which -short leaves out")
+	}
 }
 
 // Value returns the result of a call that only prepares a test, and panics if that failed.
