@@ -70,7 +70,7 @@ func (d *Draft) suspendDisputed(r *slip.Return) Verdict {
 func (d *Draft) tellDisputed(r *slip.Return) {
 	why := slip.Why{Reason: slip.RemovedKey, Words: "a bank that was removed has sent it back, so it went to the teller's suspense"}
 	advice := slip.Advice{Event: slip.Returned, Ref: r.Ref, Party: r.Payee, Asset: r.Asset, Amount: ledger.Sum{Lo: r.Amount}, Why: why}
-	if !d.creditAccount(slip.WalletOf(r.Payer), &r.Payer, advice) {
+	if !d.creditAccount(d.account(slip.WalletOf(r.Payer)), &r.Payer, advice) {
 		return
 	}
 	a := d.account(slip.WalletOf(r.Payer))

@@ -11,7 +11,8 @@ import (
 // A teller's thief can give its advices any number. But operators vouch for the transition that made each, and all
 // those of a new key come after the thief's. So the later transition wins, and the number decides only within one.
 //
-// A held statement leaves later than it was written. So it goes by its number, and its transition only bounds its time.
+// An earlier release held a statement, with no Ref, and sent it later than it was written. One may still wait.
+// So such a statement goes by its number, and its transition only bounds its time.
 
 // RankKey holds the rank of a wallet's View.
 func RankKey(treasury format.Hash) string { return "E" + string(treasury[:]) }

@@ -48,6 +48,10 @@ func (d *Draft) Release(key string) Verdict {
 		if d.isCourtesy(held.Slip) {
 			d.take(CourtesyTable, amount{Lo: 1})
 		}
+		if advice, is := held.Slip.(*slip.Advice); is {
+			d.account(slip.WalletOf(held.To)).stateIn(advice)
+			advice.Entry = min(advice.Entry, advice.Number) // which only a thief's record exceeds
+		}
 		d.send(held.To, held.Slip)
 		return Verdict{Outcome: SentBack}
 	})
@@ -132,7 +136,7 @@ func (d *Draft) undoPayment(r *slip.Return) Verdict {
 		return d.suspend(owner, r.Asset, sum, r.Reason)
 	case f.isTeller():
 		advice := slip.Advice{Event: slip.Returned, Ref: r.Ref, Party: r.Payee, Asset: r.Asset, Amount: ledger.Sum(sum), Why: r.Why}
-		credited = r.By == f.Self && f.keeps(payer) && !f.Account.IsTeller(r.Payer) && d.creditAccount(payer, &r.Payer, advice)
+		credited = r.By == f.Self && f.keeps(payer) && !f.Account.IsTeller(r.Payer) && d.creditAccount(d.account(payer), &r.Payer, advice)
 	case f.Account == nil:
 		sum = d.lessShortfall(r.Asset, sum)
 		credited = d.credit(r.Asset, sum, ledger.MaxAssets)

@@ -89,7 +89,7 @@ func (d *Draft) swept(note *Note, sweep *slip.Sweep) Verdict {
 	verdict := Verdict{Outcome: Credited}
 	for _, debt := range sweep.Debts {
 		advice := slip.Advice{Event: slip.Swept, Party: note.From, Asset: debt.Asset, Amount: debt.Amount}
-		if !d.facts.keeps(debt.Owner) || !d.creditAccount(debt.Owner, nil, advice) {
+		if !d.facts.keeps(debt.Owner) || !d.creditAccount(d.account(debt.Owner), nil, advice) {
 			verdict = d.suspend(debt.Owner, debt.Asset, amount(debt.Amount), slip.ManyAssets)
 		} else {
 			d.noteSwept(debt)

@@ -2,7 +2,6 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
-import { post } from "./direct.js";
 import { takeOutShares } from "./earlier/recount.js";
 import { duesIn, followDues } from "./earlier/shares.js";
 import { check, unlessRejected } from "./errors.js";
@@ -17,7 +16,6 @@ import type { Pool } from "./pool.js";
 import { Edits, emptyRegister, recordName } from "./register.js";
 import { TellerSilent, Unanswered } from "./request.js";
 import { Books, factsOf } from "./slips/book.js";
-import { sealSlip } from "./slips/sealing.js";
 import { events, type Slip } from "./slips/slip.js";
 import { newRef, otherTreasury } from "./slips/source.js";
 import { earlyMs, type Mishaps, type Tellers } from "./teller.js";
@@ -255,14 +253,6 @@ export class Accounts {
     return [present, former].find(({ length }) => length > 0) ?? desks; // one that has removed the bank refuses to pay it
   }
 
-  /** A teller omits its advices while the mailbox is full. Once there is room, this has it state the account, and does not wait for that. */
-  async askAfterOmitted(): Promise<void> {
-    const { network, key } = this.pool.login;
-    const inquire = async (home: Uint8Array) =>
-      post(this.pool, await sealSlip(network, key, home, { type: "inquiry", ref: newRef(), desks: [] }));
-    await Promise.allSettled(this.#homes().map(inquire));
-  }
-
   #homes(): Uint8Array[] {
     const { network, key } = this.pool.login;
     return network.trustedAccounts.flatMap((treasury) => network.homeOf(key.address, hexToBytes(treasury)) ?? []);
@@ -308,7 +298,7 @@ export class Accounts {
     const read = look.whole ? trial : await this.#booksAt(await this.look(false));
     for (const treasury of silent) read.books.doubt(hexToBytes(treasury), mishaps.recovered);
     const views = silent.map((treasury) => read.books.view(hexToBytes(treasury)));
-    const mayBeOld = mishaps.heldBack || this.tellers.mayOmit || views.some(({ stale, number }) => stale || number === 0n);
+    const mayBeOld = mishaps.heldBack || this.tellers.mayBeFull || views.some(({ stale, number }) => stale || number === 0n);
     return { ...read, silent, mayBeOld };
   }
 
@@ -320,14 +310,14 @@ export class Accounts {
     const isEarlierPayment = ({ stamp, plain }: Waiting) => plain && stamp && isOfAccount(stamp) && bytesToHex(stamp.account) === name;
     const merged = mishaps.recovered >= Date.now() - repeatedWithinMs; // which may have lost every advice
     const mayHaveMoney = merged || view.number > 0n || head.number > 0n || waiting.some(isEarlierPayment);
-    const mayOmit = doubted || mishaps.heldBack || (this.tellers.mayOmit && view.number > 0n);
-    if (!teller || !(!whole || mayOmit || view.stale || desks.length > 0 || (!view.open && mayHaveMoney))) return true;
+    const mayLack = doubted || mishaps.heldBack || (this.tellers.mayBeFull && view.number > 0n);
+    if (!teller || !(!whole || mayLack || view.stale || desks.length > 0 || (!view.open && mayHaveMoney))) return true;
 
-    const question = `${whole} ${mayOmit} ${view.open && !view.stale ? "dues" : `${view.number} ${head.number}`}`;
+    const question = `${whole} ${mayLack} ${view.open && !view.stale ? "dues" : `${view.number} ${head.number}`}`;
     let inquiry = this.#inquiries.get(name);
     const isRecent = inquiry?.question === question && performance.now() - inquiry.at <= (whole ? askAgainMs : earlyMs);
     // Where later advices may be missing, an earlier answer says nothing of now.
-    if (!inquiry || !isRecent || ((!whole || mayOmit) && (await inquiry.answer))) {
+    if (!inquiry || !isRecent || ((!whole || mayLack) && (await inquiry.answer))) {
       const asking = this.#state(treasury, desks, inquiryMs);
       const answer = asking.catch((error: unknown) => {
         if (!(error instanceof Unanswered)) throw error;

@@ -188,7 +188,6 @@ export class Orders {
     } catch (error) {
       return failed(error, !own);
     }
-    if (advice?.type === "denial") return advice.reason === reasons.orderPaid ? saved : refusalFor(advice.reason);
     check(advice?.type === "advice", "bad_reply", "a verdict is an advice");
     await this.#clearIfDue(advice.number, treasury, head);
     return advice.event === events.paid ? saved : refusalFor(advice.moved?.why.reason ?? reasons.none);

@@ -52,8 +52,9 @@ export class Unanswered extends Error {
 
 /** The operators have the request, and its teller has not answered. */
 export class TellerSilent extends Unanswered {
-  constructor() {
-    super("the teller has not answered in time", true);
+  constructor(mailboxIsFull = false) {
+    const cause = mailboxIsFull ? ": this key's mailbox has no room for the answer, so collect its notes first" : "";
+    super(`the teller has not answered in time${cause}`, true);
   }
 }
 

@@ -4,16 +4,15 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { isConsumed, post } from "./direct.js";
 import { isOfAccount, type Note } from "./format.js";
 import type { Inbox } from "./inbox.js";
-import { Key } from "./keys.js";
 import { checkPage, type Sealed } from "./mailbox.js";
-import { Opener, type Waiting } from "./opening.js";
+import type { Opener, Waiting } from "./opening.js";
 import type { Pool } from "./pool.js";
 import { ask, TellerSilent, Unanswered } from "./request.js";
 import { timeOf } from "./seal.js";
 import { mayBeLost } from "./slips/book.js";
 import { reasons } from "./slips/reasons.js";
 import { sealSlip } from "./slips/sealing.js";
-import type { Slip, SlipOf } from "./slips/slip.js";
+import type { Slip } from "./slips/slip.js";
 import { newRef } from "./slips/source.js";
 import { isUnlisted } from "./unlisted.js";
 import { standingFlags } from "./wire.js";
@@ -68,17 +67,14 @@ export class Tellers {
     const [sent, awaited] = await Promise.allSettled([post(this.pool, note, withheld), wait()]); // in one frame
     if (awaited.status === "fulfilled" && awaited.value) return awaited.value;
     if (sent.status === "rejected") throw sent.reason;
+    let full = false;
     try {
       for (let waits = 1; performance.now() < deadline; waits++) {
         // That operator may have missed the answer. Or another device has cleared it, and only a fresh try brings another.
         const missed = await among((await this.inbox.ofBalance(true)).notes);
         if (missed && !(slip.type === "order" && mayBeLost(timeOf(missed.id), (await this.mishapsOf(teller)).recovered))) return missed;
         if (waits % 2 === 0 && (await isConsumed(this.pool, teller, note.id))) {
-          const verdict =
-            slip.type === "order" &&
-            (this.inbox.isCrowded || (await this.mishapsOf(teller)).heldBack) &&
-            (await this.#askAtSpare(teller, slip, withheld));
-          if (verdict) return verdict;
+          full = (await this.mishapsOf(teller)).heldBack;
           note = await sealSlip(network, key, teller, slip);
           await post(this.pool, note, withheld);
         }
@@ -88,7 +84,7 @@ export class Tellers {
     } catch (error) {
       throw error instanceof Unanswered ? new Unanswered(error.message, true, error.problem) : error;
     }
-    throw new TellerSilent();
+    throw new TellerSilent(full);
   }
 
   /**
@@ -115,17 +111,6 @@ export class Tellers {
     );
   }
 
-  /** A full mailbox gets no advice. So this repeats an order, and has the verdict sent to a key that it draws for that. */
-  async #askAtSpare(teller: Uint8Array, order: SlipOf<"order">, withheld: Errand["withheld"]): Promise<Waiting | undefined> {
-    const [{ network, key }, spare] = [this.pool.login, Key.generate()];
-    const ticket = network.digest("ticket", spare.address, order.ref).slice(0, 4);
-    const note = await sealSlip(network, key, teller, { ...order, answerTo: spare.address });
-    const waiting = ask(this.pool, { type: "await", mailbox: spare.address, ticket }, "page", (page) => page);
-    const [{ runs }] = await Promise.all([waiting, post(this.pool, note, withheld)]);
-    const notes = await new Opener(network, spare).open(runs.flatMap(({ position, notes }) => notes.map((note) => ({ position, note }))));
-    return notes.find(({ from, slip }) => slip?.type === "denial" && equalBytes(from, teller) && equalBytes(slip.payer, key.address));
-  }
-
   /** Opens the waiting notes that bear on the balance, and adds the answers that no fetch has shown yet. */
   async waiting(hasty = false): Promise<{ notes: Waiting[]; number: bigint; whole: boolean }> {
     const { notes, ...look } = await this.inbox.ofBalance(hasty);
@@ -133,8 +118,8 @@ export class Tellers {
     return { notes: [...this.#early.map(({ answer }) => answer), ...(await this.opener.open(notes))], ...look };
   }
 
-  /** The last look found so much that a teller may have omitted advices. */
-  get mayOmit(): boolean {
+  /** The last look found so much that the mailbox may be full. */
+  get mayBeFull(): boolean {
     return this.inbox.isCrowded;
   }
 

@@ -201,10 +201,7 @@ export class Wallet {
 
   /** Consumes the waiting notes. It credits those that it trusts, and sends the other payments back. It also returns what `clear` has consumed, and opens the wallet's accounts. */
   collect(): Promise<Collected> {
-    return this.#collector.collect(async (verdict, hasNotes) => {
-      await this.#use.after(verdict);
-      if (hasNotes) await this.#accounts.askAfterOmitted();
-    });
+    return this.#collector.collect((verdict) => this.#use.after(verdict));
   }
 
   /** Moves the tellers' advices into the chain, if 16 or more wait, so that the mailbox stays short. `pay` does that by itself. */
@@ -233,7 +230,7 @@ export class Wallet {
 
   /**
    * Lists the key's history, oldest first, on any device. What moved in an account has its party and its memo.
-   * It lacks what no advice told of: what moved while the mailbox was full, or was swept before the account was open.
+   * It lacks what no advice told of: what was swept before the account was open.
    */
   async statement(): Promise<Statement> {
     const statement = await this.#history.statement();

@@ -64,7 +64,7 @@ type Result struct {
 	Ref     slip.Ref       // of a payment; its payee sees that too, and so does its return
 
 	Acked  time.Time    // when a wallet's order was saved for its teller
-	Advice *slip.Advice // the teller's verdict on that, unless the wallet's mailbox had no room for it
+	Advice *slip.Advice // the teller's verdict on that
 
 	inner Source
 }

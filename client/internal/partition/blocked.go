@@ -11,8 +11,8 @@ import (
 	"noterelay.example/noterelay/internal/pause"
 )
 
-// While a teller takes a mailbox for full, it omits advices to it and refuses payments. Once the operators have delivered
-// what waited, nothing tells a wallet that its balance is old. So the teller asks them when that is.
+// While a teller takes a mailbox for full, it sends back payments to that wallet, and drops its orders.
+// So it asks the operators when there is room again.
 
 const (
 	checkRoomEvery      = 500 * time.Millisecond // for one mailbox

@@ -21,7 +21,7 @@ const OrderLife = 5 * time.Minute
 func VerdictOf(ref slip.Ref, reason slip.Reason) api.Result {
 	result := api.Result{Outcome: api.Saved, NoteID: api.NoteIDOf(ref)}
 	switch reason {
-	case slip.None, slip.OrderPaid:
+	case slip.None:
 	case slip.LowBalance, slip.FromBank: // a bank orders only what its own balance lacks
 		result = api.RefusalError(format.NoteID{}, tellersRefusal{reason, ledger.ErrOverdraft})
 	case slip.OtherTerms:

@@ -3,13 +3,14 @@ package wallets
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/link"
-	"noterelay.example/noterelay/client/internal/mailbox"
 	"noterelay.example/noterelay/client/internal/remote"
 	"noterelay.example/noterelay/internal/clientcore/pool"
 	"noterelay.example/noterelay/internal/format"
@@ -29,7 +30,6 @@ type Request struct {
 	Slip   func() slip.Slip         // for each try
 	IsDone func(*api.Incoming) bool // reports the answer, among the teller's notes with this ref
 	seals  *api.NoteOpener          // the key's writer's, if it has one
-	spare  *format.Key              // that gets the answer in its place
 }
 
 func sealsOf(c *remote.Conn, r *Request) *api.NoteOpener {
@@ -67,11 +67,11 @@ type reply struct {
 // A petition is a request under way.
 type petition struct {
 	*Request
-	client  *remote.Conn
-	mailbox format.Key // that gets the answer
-	opener  *api.NoteOpener
-	end     context.CancelFunc
-	trying  sync.WaitGroup
+	client *remote.Conn
+	opener *api.NoteOpener
+	end    context.CancelFunc
+	trying sync.WaitGroup
+	full   atomic.Bool // the teller's notes wait for room in the key's mailbox
 
 	mu sync.Mutex
 	reply
@@ -84,10 +84,6 @@ func Ask(ctx context.Context, c *remote.Conn, r *Request) reply {
 	waiting, end := context.WithTimeout(ctx, c.Pool.Timeout)
 	defer end()
 	p := &petition{Request: r, client: c, opener: sealsOf(c, r), end: end}
-	p.mailbox = *cmp.Or(r.spare, &r.Key)
-	if r.spare != nil {
-		p.opener = api.LazyOpener(c.Net, *r.spare)
-	}
 	p.try()
 	err := p.await(waiting)
 	if p.result().Answer == nil { // so it matters whether any try has left
@@ -100,15 +96,18 @@ func Ask(ctx context.Context, c *remote.Conn, r *Request) reply {
 	}
 	result := p.result()
 	if result.Answer != nil {
-		if r.Kind != api.KindOrder || result.Answer.Advice != nil { // or it is in no mailbox of the key's
-			c.Answers.Add(r.Key.Address(), result.Answer.ID)
-		}
+		c.Answers.Add(r.Key.Address(), result.Answer.ID)
 		result.Err = nil
 	} else {
 		result.Err = cmp.Or(result.Err, context.Cause(ctx), err, ErrTellerSilent(r.Teller))
+		if p.full.Load() {
+			result.Err = fmt.Errorf("%w: %w", result.Err, errMailboxFull)
+		}
 	}
 	return result
 }
+
+var errMailboxFull = errors.New("this key's mailbox has no room for the answer, so receive its notes first")
 
 func ErrTellerSilent(teller format.Address) error {
 	return fmt.Errorf("%w: %w (%v)", link.ErrTimeout, api.ErrTellerSilent, teller)
@@ -137,7 +136,7 @@ func (p *petition) try() {
 
 // await returns once there is an answer, the time is up, or no operator will wait for it. No try begins after that.
 func (p *petition) await(ctx context.Context) error {
-	call := link.Call{Body: &wire.Await{Mailbox: p.mailbox.Address(), Ticket: seal.Ticket(p.client.Net, p.mailbox.Address(), p.Ref)}}
+	call := link.Call{Body: &wire.Await{Mailbox: p.Key.Address(), Ticket: seal.Ticket(p.client.Net, p.Key.Address(), p.Ref)}}
 	var chasing sync.WaitGroup
 	defer chasing.Wait()
 	defer p.end()
@@ -172,13 +171,10 @@ func (p *petition) chase(ctx context.Context) {
 		if consumed, _ := p.client.Consumed(ctx, p.Teller, saved); !consumed { // an outage is for the wait to report
 			continue
 		}
-		read, known := 0, MishapsOf(ctx, p.client, p.Teller, p.Key.Address())
-		_, err := Skim(ctx, p.client, p.mailbox, SkimBytes, func(page *wire.Page) {
-			read += mailbox.SizeOf(page)
-			p.take(page, known.Recovered)
-		})
-		if len(p.aborts) > 1 && p.spare == nil && (read >= crowdedBytes || known.HeldBack) && ctx.Err() == nil {
-			p.askAtSpare(ctx)
+		known := MishapsOf(ctx, p.client, p.Teller, p.Key.Address())
+		_, err := Skim(ctx, p.client, p.Key, SkimBytes, func(page *wire.Page) { p.take(page, known.Recovered) })
+		if err == nil {
+			p.full.Store(known.HeldBack)
 		}
 		if err == nil && ctx.Err() == nil {
 			p.try()
@@ -188,10 +184,10 @@ func (p *petition) chase(ctx context.Context) {
 
 // take ends the request if its answer is on a page, and reports whether it is. A verdict from before a recovery is none.
 func (p *petition) take(page *wire.Page, recovered slip.Time) bool {
-	ticket := seal.Ticket(p.client.Net, p.mailbox.Address(), p.Ref)
+	ticket := seal.Ticket(p.client.Net, p.Key.Address(), p.Ref)
 	notes := NotesOf(page, func(n *format.Note) bool { return n.Bears(ticket) && n.Stamp.Partition == p.Teller })
 	for _, note := range api.OpenAll(p.opener, notes) {
-		mayBeLost := p.Kind == api.KindOrder && p.spare == nil && money.MayBeLost(slip.At(note.ID.Time()), recovered)
+		mayBeLost := p.Kind == api.KindOrder && money.MayBeLost(slip.At(note.ID.Time()), recovered)
 		if note.Ref == p.Ref && !mayBeLost && p.IsDone(&note) {
 			p.conclude(&note)
 			return true

@@ -90,7 +90,7 @@ type Glance struct {
 	Silent   []format.Hash  // treasuries whose tellers a survey has asked in vain
 }
 
-// mayLackAdvices reports whether some were left unread or cannot arrive, or so much waits that a teller may have omitted some.
+// mayLackAdvices reports whether some were left unread or cannot arrive, or so much waits that the mailbox may be full.
 func (g *Glance) mayLackAdvices() bool { return g.Partial || g.heldBack || g.bytes >= crowdedBytes }
 
 // Look reads about so many bytes of the mailbox, or for 0 all, and the chain if that has moved. The caller holds w.Reading.

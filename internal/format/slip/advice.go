@@ -36,7 +36,7 @@ func (e Event) String() string { return eventNames[e] }
 // An Advice is a teller's word to a wallet. It carries no value.
 type Advice struct {
 	// Number counts the changes to the account. Open and Balances are as that many left it. So unless
-	// it is Partial, the advice with the highest number tells all, whichever others were omitted.
+	// it is Partial, the advice with the highest number tells all, whichever others have yet to come.
 	Number   uint64
 	Open     bool
 	Balances ledger.Balances // without those that are 0

@@ -15,7 +15,7 @@ type Order struct {
 	Asset     string
 	Amount    uint64
 	Enclosure []byte // empty if there is no memo
-	// AnswerTo, if set, gets the verdict too. That is a Denial, since its owner could take an Advice for its own.
+	// AnswerTo is ignored. An order of an earlier release may have one.
 	AnswerTo *format.Address
 }
 

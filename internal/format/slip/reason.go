@@ -60,7 +60,7 @@ const (
 	// The answer to a Question about a credit that a recall would undo.
 	Unclaimed
 
-	// What the AnswerTo of an Order is told in place of None.
+	// Only an earlier release gave this, to the AnswerTo of an Order.
 	OrderPaid
 
 	// Why the payment of a request goes back.

@@ -50,9 +50,6 @@ func Fits(s Slip, stamp *format.Stamp) bool { return s.fits(stamp != nil) }
 func Named(s Slip) []format.Address {
 	switch s := s.(type) {
 	case *Order:
-		if s.AnswerTo != nil {
-			return []format.Address{s.Payee, *s.AnswerTo}
-		}
 		return []format.Address{s.Payee}
 	case *Transfer:
 		return []format.Address{s.Payer, s.Payee}

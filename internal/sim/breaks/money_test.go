@@ -52,12 +52,15 @@ var tellerRules = []breakage{
 	inEconomy("a late repeat is called expired", "rewritten", "teller.go", "first, found := load[pastVerdict](d, key); found {", "first, found := load[pastVerdict](d, key); found && d.facts.Now <= o.Deadline {"),
 
 	// Tell
-	inEconomy("an advice goes to a full mailbox", "a note stops its recipient", "teller.go", "if to == nil || d.facts.Full(*to) {", "if to == nil {"),
+	inEconomy("an advice goes to a full mailbox", "a note stops its recipient", "teller.go", "if !d.facts.Full(*to) {", "if true {"),
+	inEconomy("a full mailbox's account is credited", "changed untold", "teller.go", "if d.facts.Full(*cmp.Or(payee.Holder, &t.Payee)) {", "if false {"),
+	inEconomy("a full mailbox's order is taken up", "changed untold", "teller.go", "if d.facts.Full(from) {", "if false {"),
+	inEconomy("a return's advice is omitted", "not told", "teller.go", "} else if advice.Entry > 0 {", "} else if false {"),
+	inEconomy("a held advice states an old balance", "false advice", "returns.go", "d.account(slip.WalletOf(held.To)).stateIn(advice)", ""),
 	inEconomy("advices are not numbered", "not told", "teller.go", "\ta.Number++\n", ""),
 	inEconomy("strangers are not paced", "strangers are not paced", "teller.go", "if d.Strangers >= d.facts.Strangers {", "if false {"),
 	inEconomy("a wallet believes any advice", "wrong view", "wallet.go", "if !d.facts.Counts(note.Stamp) {", "if false {"),
 	inEconomy("a late advice replaces a newer one", "wrong view", "wallet.go", "case a.Number < v.Number, a.Number", "case a.Number"),
-	inEconomy("a spare key is always told paid", "false verdict", "teller.go", "cmp.Or(verdict.Reason, slip.OrderPaid)", "slip.OrderPaid"),
 	broken("an await takes any note", awaitsItsTicket, "a wrong await", edit{"protocol/read/await.go", "r.Notes[i].Bears(a.Ticket)", "true"}),
 	broken("an await misses the output that has just come", awaitsItsTicket, "a wrong await", edit{"protocol/read/await.go", "unseen: as.recent", "unseen: as.boxes.Arrived()"}),
 	broken("an await reads the whole mailbox", awaitsItsTicket, "a wrong await", edit{"protocol/read/await.go", "unseen: as.recent", "unseen: 0"}),
@@ -139,7 +142,6 @@ var tellerRules = []breakage{
 	atALimit("a draft has no end", "TestADraftEndsBeforeItOutgrowsATransition", "has no room", "draft.go", "d.Sealed > limit.sealed ||", ""),
 	atALimit("a refusal repeats a long memo", "TestOnLowDisksALongMemoIsRefusedAndDraftsAreSmall", "the verdict", "pay.go", "return d.facts.LowDisks && len(memo) > lowDiskBytes/4", "return false"),
 	atALimit("a desk has swept once its last note is in", "TestADeskHasSweptOnceAllItsSweepsAreIn", "has swept", "teller.go", "got.total > 0 && got.count >= got.total", "got.total > 0"),
-	atALimit("an omitted advice is forgotten", "TestOneStatementMakesUpForOmittedAdvices", "want sent back", "teller.go", "d.holdStatement(a, to)", ""),
 	atALimit("a gap before a partial advice goes unnoticed", "TestAViewIsRightOrKnowsThatItIsStale", "the view is", "wallet.go", " || a.Number > v.Number+1", ""),
 }
 

@@ -1,7 +1,6 @@
 package economy
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -30,6 +29,7 @@ type account struct {
 	verdicts map[slip.Ref]verdict
 	credits  map[slip.Recall]*credit // from before it was open
 	paidIn   []slip.Recall
+	untold   map[uint64]slip.Event // by entry, the changes whose advices wait for room
 
 	allowance allowance
 }
@@ -54,7 +54,7 @@ func (a *account) balances() sums { return a.history[a.number()] }
 func (o *oracle) account(teller *party, wallet format.Address) *account {
 	name := accountName{teller, slip.WalletOf(wallet)}
 	if o.accounts[name] == nil {
-		o.accounts[name] = &account{holder: o.e.byAddress[wallet], swept: sums{}, history: []sums{{}}, verdicts: map[slip.Ref]verdict{}, credits: map[slip.Recall]*credit{}}
+		o.accounts[name] = &account{holder: o.e.byAddress[wallet], swept: sums{}, history: []sums{{}}, verdicts: map[slip.Ref]verdict{}, credits: map[slip.Recall]*credit{}, untold: map[uint64]slip.Event{}}
 	}
 	return o.accounts[name]
 }
@@ -78,10 +78,16 @@ func (j judge) move(a *account, event slip.Event, asset string, amount int64) *s
 	return j.told(a, event, a.number())
 }
 
-// told returns the advice that the step must have sent, and checks it. It is nil if the mailbox was full.
+// told returns the advice that the step must have sent, and checks it. It is nil if that must be held.
 func (j judge) told(a *account, event slip.Event, entry uint64) *slip.Advice {
 	if a.holder.full {
-		j.e.counts["advice omitted"]++
+		if event == slip.Credited || j.arrival != nil && j.arrival.stamp == nil && j.arrival.from == a.holder {
+			fail("changed untold", "%v books %q for %v, whose mailbox is full", j.p, event, a.holder)
+		}
+		j.e.counts["advice held"]++
+		if entry == a.number() {
+			a.untold[entry] = event
+		}
 		return nil
 	}
 	for _, l := range j.outputs {
@@ -96,6 +102,18 @@ func (j judge) told(a *account, event slip.Event, entry uint64) *slip.Advice {
 	}
 	fail("not told", "%v sends %v no advice %d that says %q; its verdict is %+v", j.p, a.holder, a.number(), event, j.verdict)
 	return nil
+}
+
+// released judges an advice that was held. It tells of its own change, and of the account as that is now.
+func (j judge) released(to *party, advice *slip.Advice) {
+	a := j.account(j.p, to.address)
+	if event, waits := a.untold[advice.Entry]; !waits || event != advice.Event {
+		fail("false advice", "%v releases %+v to %v, and owes it %v", j.p, advice, to, a.untold)
+	}
+	if advice.Number != a.number() || advice.Open != a.open || !maps.Equal(sumsOf(advice.Balances), a.balances()) {
+		fail("false advice", "%v releases %+v to %v, which has %v at %d", j.p, advice, to, a.balances(), a.number())
+	}
+	delete(a.untold, advice.Entry)
 }
 
 func (j judge) creditWallet(by *party, p slip.Payment) {
@@ -128,7 +146,6 @@ func (j judge) bookedAtTeller() {
 	case *slip.Order:
 		if a := j.admitted(); a != nil {
 			j.order(a, s)
-			j.checkSpareAnswer(a, s)
 		}
 	case *slip.Inquiry:
 		if a := j.admitted(); a != nil {
@@ -225,7 +242,7 @@ func (j judge) isDue(c *credit) bool {
 func (j judge) admitted() *account {
 	a := j.account(j.p, j.arrival.from.address)
 	switch {
-	case !j.p.keeps(a.holder.address), !a.funded && j.verdict.Reason == slip.Paced:
+	case !j.p.keeps(a.holder.address), a.holder.full && j.verdict.Reason == slip.PayeeFull, !a.funded && j.verdict.Reason == slip.Paced:
 		if len(j.outputs) > 0 || j.verdict.Outcome != money.Read {
 			fail("answered without a record", "%v answers %v", j.p, a.holder)
 		}
@@ -254,23 +271,6 @@ func (j judge) order(a *account, o *slip.Order) {
 	event := map[bool]slip.Event{true: slip.Paid, false: slip.Refused}[first.reason == slip.None]
 	if advice := j.told(a, event, first.entry); advice != nil && (advice.Reason != first.reason || !advice.Repeat || !advice.Answers(o)) {
 		fail("false verdict", "%v's repeat is told %+v, and the first verdict was %+v", a.holder, advice, first)
-	}
-}
-
-// checkSpareAnswer holds the verdict that goes to another address to the one that is recorded.
-func (j judge) checkSpareAnswer(a *account, o *slip.Order) {
-	if o.AnswerTo == nil || j.e.byAddress[*o.AnswerTo].full {
-		return
-	}
-	want := cmp.Or(a.verdicts[o.Ref].reason, slip.OrderPaid)
-	if a.verdicts[o.Ref].terms != o.Terms() {
-		want = slip.OtherTerms
-	}
-	if !slices.ContainsFunc(j.outputs, func(l *letter) bool {
-		answer, is := l.slip.(*slip.Denial)
-		return is && l.to.address == *o.AnswerTo && answer.Ref == o.Ref && answer.Reason == want
-	}) {
-		fail("false verdict", "%v does not tell %v's spare key: %v", j.p, a.holder, want)
 	}
 }
 

@@ -161,9 +161,6 @@ func (e *economy) order() {
 func (e *economy) try(in *intent) {
 	order := in.order
 	order.Deadline = e.timeAt(in.wallet) + slip.Time(orderLife.Milliseconds())
-	if e.chance(0.1) {
-		order.AnswerTo = &e.somePayee().address
-	}
 	e.post(&letter{from: in.wallet, to: in.teller, slip: &order})
 }
 

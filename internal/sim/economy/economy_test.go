@@ -31,6 +31,7 @@ func config(seed uint64, onProtocol bool) Config {
 var reached = []string{
 	"order paid", "order read", "order read: " + slip.OtherTerms.String(), "order read: " + slip.Paced.String(),
 	"order refused: " + slip.Expired.String(), "order refused: " + slip.LowBalance.String(), "order refused: " + slip.PayeeFull.String(),
+	"order read: " + slip.PayeeFull.String(), "transfer sent back: " + slip.PayeeFull.String(),
 	"order refused: " + slip.PayeeLeft.String(), "order refused: " + slip.FromBank.String(),
 	"recall sent back: " + slip.Recalled.String(), "recall sent back: " + slip.PayeeIsDesk.String(),
 	"recall read: " + slip.Claimed.String(), "recall read: " + slip.TooSoon.String(), "recall read: " + slip.Recalled.String(),
@@ -39,7 +40,7 @@ var reached = []string{
 	"bounced return sent back: " + slip.TurnedDown.String(), "bounced return suspended: " + slip.NoHeir.String(),
 	"estate credited", "bounced estate credited", "a note waits for an estate", "desk left", "desk abandoned", "member recovered",
 	"sweep credited", "earlier note paid", "earlier note read: " + slip.AtHome.String(), "earlier note sent back: " + slip.NotOwed.String(),
-	"books closed", "books proved", "advice omitted", "archive searched", "twins race", "a bank's debt is written off",
+	"books closed", "books proved", "advice held", "archive searched", "twins race", "a bank's debt is written off",
 	"a foreign desk's sweep is suspended", "a desk that has left recalls", "a sign of use stops a recall", "recall suspended: " + slip.PayeeIsDesk.String(),
 	"return suspended: " + slip.RemovedKey.String(), "a desk asks for another's due credit",
 	"question answered: " + slip.TooSoon.String(), "question answered: " + slip.Unclaimed.String(), "question answered: " + slip.Claimed.String(),

@@ -36,6 +36,10 @@ func (j judge) sent(l *letter) {
 		if !j.isColleague(l.to) {
 			j.paidOut(j.p, map[bool]format.Address{true: s.Payer, false: j.p.address}[j.p.isTeller()], s.Payee, s.Asset, s.Amount)
 		}
+	case *slip.Advice:
+		if j.release {
+			j.released(l.to, s)
+		}
 	case *slip.Sweep:
 		pair := [2]*party{j.p, l.to}
 		j.unswept[pair] = append(j.unswept[pair], l)
@@ -129,6 +133,7 @@ func (j judge) booked() {
 			}
 		case credited && j.p.isTeller():
 			j.creditWallet(a.from, s.Payment)
+		case j.p.isTeller() && j.verdict.Reason == slip.PayeeFull && j.e.byAddress[s.Payee].full:
 		case credited && s.Payee == j.p.address:
 			j.creditOwn(s.Asset, s.Amount)
 		case credited || j.isColleague(a.from) && j.verdict.Reason != slip.TurnedDown:

@@ -249,6 +249,11 @@ func (o *oracle) checkSettled() {
 			fail("stuck", "%v was swept to %v, which never orders", a.swept, desk)
 		}
 	}
+	for name, a := range o.accounts {
+		if len(a.untold) > 0 && e.receives(name.teller) {
+			fail("not told", "%v never tells %v of %v", name.teller, a.holder, a.untold)
+		}
+	}
 	for _, in := range e.orders {
 		if in.teller.keeps(in.wallet.address) && !o.answered(in) {
 			fail("in doubt for ever", "%v's order %v", in.wallet, in.order.Ref)

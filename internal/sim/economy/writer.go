@@ -26,6 +26,7 @@ type step struct {
 	batch   []money.Payment
 	settled *slip.Payment // out of suspense
 	vacated *party
+	release bool // of what was held
 	verdict money.Verdict
 	outputs []*letter
 }
@@ -143,7 +144,7 @@ func (e *economy) drain(p *party, waiting []arrival) *transition {
 	t := e.draft(p)
 	for _, key := range p.keysOf(money.HeldTable) {
 		if to := e.byAddress[format.Address([]byte(key[1:]))]; (to == nil || !to.full) && !e.trouble(0.3) {
-			e.take(p, t, step{}, func() money.Verdict { return t.Release(key) })
+			e.take(p, t, step{release: true}, func() money.Verdict { return t.Release(key) })
 		}
 	}
 	for _, i := range e.rand.Perm(len(waiting)) {

@@ -254,7 +254,7 @@ export class Books {
 
   /**
    * A teller's thief can give its advices any number. So the later transition wins, and the number decides only within one.
-   * A held statement leaves later than it was written. So it goes by its number, and its transition only bounds its time.
+   * An earlier release held a statement, and sent it later than it was written. So it goes by its number, and its transition only bounds its time.
    */
   #hearRanked({ account, number: transition }: Stamp, time: bigint, advice: Advice): void {
     const view = this.view(account);

@@ -126,7 +126,7 @@ export const answers = (slip: Slip, order: Order): boolean =>
 function named(slip: Slip): Uint8Array[] {
   switch (slip.type) {
     case "order":
-      return slip.answerTo ? [slip.payee, slip.answerTo] : [slip.payee];
+      return [slip.payee];
     case "transfer":
       return [slip.payment.payer, slip.payment.payee];
     case "return":

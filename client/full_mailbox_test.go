@@ -3,6 +3,7 @@ package client_test
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/node"
@@ -10,7 +11,7 @@ import (
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-// overfill pays a wallet until its teller omits an advice. Then catchUp has it receive, until it shows a balance.
+// overfill pays a wallet until its teller sends a payment back. Then catchUp has it receive, until it shows a balance.
 func overfill(t *testing.T) (tr *treasury, wallet client.Key, want uint64, catchUp func(balance uint64)) {
 	tr = found(newWorld(t, withWeb, func(c *node.Config) { c.MailboxQuota = 256 << 10 }), 1, 1)
 	desk, teller, wallet, want := tr.desks[0], tr.tellers[0], tr.paidWallet(100), uint64(100)
@@ -18,15 +19,22 @@ func overfill(t *testing.T) (tr *treasury, wallet client.Key, want uint64, catch
 	tr.sendFrom(tr.bank, usd(desk, 1_000_000))
 	tr.receive(desk, 1)
 
-	var omitted atomic.Int64
+	var booked, sentBack atomic.Uint64
 	host := tr.tellerWriters[0]
 	restart := func() {
 		try.OK(t, host.Close())
-		host = tr.runTeller(teller, client.WriterOptions{OnCommit: func(e *client.Event) { omitted.Add(int64(len(e.Received) - len(e.Relayed))) }})
+		host = tr.runTeller(teller, client.WriterOptions{OnCommit: func(e *client.Event) {
+			for _, note := range e.Received {
+				if note.Returned {
+					sentBack.Add(note.Amount)
+				}
+				booked.Add(note.Amount)
+			}
+		}})
 	}
 	restart()
 	payer := tr.device(desk)
-	tr.eventually("an omitted advice", func() bool {
+	tr.eventually("a payment that goes back", func() bool {
 		results := make(chan client.Result, output.MaxBlocked)
 		for range output.MaxBlocked {
 			payer.PayAsync("", usd(wallet, 1), func(r client.Result) { results <- r })
@@ -35,9 +43,11 @@ func overfill(t *testing.T) (tr *treasury, wallet client.Key, want uint64, catch
 			expect(t, <-results, client.Saved)
 		}
 		want += output.MaxBlocked
-		tr.awaitUSD(teller, want)
-		return omitted.Load() > 0
+		tr.eventually("the teller to book them", func() bool { return booked.Load() >= want-100 })
+		return sentBack.Load() > 0
 	})
+	want -= sentBack.Load()
+	tr.awaitUSD(teller, want)
 
 	return tr, wallet, want, func(balance uint64) {
 		tr.eventually("the right balance", func() bool {
@@ -49,34 +59,31 @@ func overfill(t *testing.T) (tr *treasury, wallet client.Key, want uint64, catch
 	}
 }
 
-func TestAWalletLearnsItsVerdictsAndItsBalanceAlthoughItsLastAdvicesWereOmitted(t *testing.T) {
+func TestAnOrderOfAFullMailboxIsInDoubtUntilThereIsRoom(t *testing.T) {
 	tr, wallet, want, catchUp := overfill(t)
-	desk := tr.desks[0]
-	device, phone := tr.device(wallet), tr.newDevice()
-	for range 2 {
-		expect(t, result(device.Pay(t.Context(), "lamp", usd(desk, 10))), client.Saved)
-	}
-	expect(t, result(device.Pay(t.Context(), "yacht", usd(desk, want))), client.Refused, client.ErrOverdraft)
-	phone.call("pay", wallet, "bread", usd(desk, 1))
-	if answer := phone.ask("pay", wallet, "castle", usd(desk, want)); answer.Outcome != "refused" {
-		t.Errorf("TypeScript says %+v", answer)
-	}
-	catchUp(want - 11)
+	lamp, phone := usd(tr.desks[0], 10), tr.newDevice()
+	hasty := tr.open(tr.connect(client.Options{Timeout: 2 * time.Second}), wallet, client.WriterOptions{})
+	expect(t, result(hasty.Pay(t.Context(), "lamp", lamp)), client.InDoubt)
+	tr.expectBalance(tr.tellers[0], want)
+	catchUp(want)
+	expect(t, result(tr.device(wallet).Pay(t.Context(), "lamp", lamp)), client.Saved)
+	phone.call("pay", wallet, "lamp", lamp)
+	tr.awaitUSD(wallet, want-10)
 }
 
-func TestKnownOmittedCreditsAreMissingFromTheHistory(t *testing.T) {
+func TestTheHistoryOfAFullMailboxHasEveryCredit(t *testing.T) {
 	tr, wallet, want, catchUp := overfill(t)
 	catchUp(want)
-	tr.receive(wallet, 0)
-	var listed uint64
-	for _, posting := range try.All(tr.client.Postings(t.Context(), wallet, 0, 0)) {
-		for _, m := range posting.Movements {
-			listed += m.Amount
+	tr.eventually("a row for each credit", func() bool { // advices that waited for room come in any order
+		tr.receive(wallet, 0)
+		var listed uint64
+		for _, posting := range try.All(tr.client.Postings(t.Context(), wallet, 0, 0)) {
+			for _, m := range posting.Movements {
+				listed += m.Amount
+			}
 		}
-	}
-	if listed >= want {
-		t.Errorf("the history lists %d of %d, so the known issue is gone", listed, want)
-	}
+		return listed == want
+	})
 }
 
 func TestTheBalanceOfAFullMailboxIsNotCalledCurrent(t *testing.T) {
