@@ -16,6 +16,7 @@ import (
 const (
 	AccountTable  = "A" // a teller's: an Account for each wallet
 	VerdictTable  = "V" // a teller's: the verdict on each order
+	GuardTable    = "J" // a teller's: the last guarded orders that each account has paid
 	CreditTable   = "C" // a teller's: each credit to an account that was not open, and its undoing
 	SweepTable    = "S" // how many sweeps a desk has sent each teller, and a teller has had from each desk
 	SuspenseTable = "X" // a ledger.Sum for each owner and asset

@@ -1,5 +1,5 @@
 // Turns the key's statement into rows, for all that this browser's own records lack.
-import { fromText, reasonText, type Received, type Sent, type StatementEntry } from "../src/index.js";
+import { fromText, reasonText, refusalFor, type Received, type Sent, type StatementEntry } from "../src/index.js";
 
 /** A payment that another page or device has made. */
 export type SentElsewhere = Sent & { elsewhere: true; cameBack: StatementEntry["cameBack"] };
@@ -22,8 +22,7 @@ export function paidElsewhere(entries: StatementEntry[], sent: Sent[]): SentElse
   return entries
     .filter((entry) => ["paid", "refused"].includes(entry.kind) && !isKnown(entry))
     .map(({ kind, party, reason, cameBack, ...entry }) => {
-      const verdict =
-        kind === "paid" ? ({ outcome: "saved" } as const) : ({ outcome: "refused", reason: reasonText(reason ?? 0) } as const);
+      const verdict = kind === "paid" ? ({ outcome: "saved" } as const) : refusalFor(reason ?? 0);
       return { id: "", time: 0, memo: none, ...entry, to: party, direct: false, ...verdict, elsewhere: true, cameBack };
     });
 }

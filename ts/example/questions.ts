@@ -1,6 +1,6 @@
 // Asks before the page sends anything that its user may since have given up. It asks nothing about money that may still move.
 import { requestOf, type Sent } from "../src/index.js";
-import { isLike } from "./activity.js";
+import { isLike, type Followed } from "./activity.js";
 import { answerTo, isOnHold, noteAnswer } from "./consent.js";
 import { find, say } from "./dom.js";
 import { formatMoney } from "./money.js";
@@ -34,8 +34,8 @@ export function questionAbout(sent: Sent, payments: Sent[]): keyof typeof wordin
 }
 
 /** Shows the first question that has no answer yet. `payAgain` reports whether it could begin. */
-export function askAbout(payments: Sent[], payAgain: (sent: Sent, confirmed: boolean) => boolean): void {
-  const sent = payments.find((each) => questionAbout(each, payments));
+export function askAbout(payments: Followed[], payAgain: (sent: Sent, confirmed: boolean) => boolean): void {
+  const sent = payments.find((each) => !each.elsewhere && questionAbout(each, payments));
   const question = sent && questionAbout(sent, payments);
   find("#question").hidden = !question;
   if (!question) return;

@@ -15,7 +15,7 @@ export const obstacles: Partial<Record<Obstacle, string>> = {
   frozen: "Your account is frozen. Its money stays there. Ask your treasury to release it.",
   claimed: "The recipient has collected it meanwhile.",
   too_soon: "The recipient still has time to collect it.",
-  paid_since: "It was not repeated, because this wallet had made another payment by then.",
+  paid_since: "This wallet made another payment meanwhile, which may be the same one.",
   interrupted: "The page was closed before it was sent. Pay again if you still want to.",
   denied: "The operators no longer accept your access token. Enter another under “Key and token”.",
   recipient_full: "The recipient has too many notes waiting.",

@@ -102,7 +102,7 @@ export function advisedEntry(net: Network, { note, from, slip, paid, memo, memoU
   if (slip?.type !== "advice" || paid || !slip.moved || slip.entry === 0n || !net.mayBeFromHome(note)) return undefined;
   const via = net.tellers.has(bytesToHex(note.stamp.account)) ? "" : formatAddress(from);
   const [kind = "uncredited", { party, asset, amount, why }] = [advisedKinds[slip.event], slip.moved];
-  const said = kind === "paid" || kind === "received" ? { memo, memoUnproved } : { memo: why.words, memoUnproved: true };
+  const said = ["paid", "refused", "received"].includes(kind) ? { memo, memoUnproved } : { memo: why.words, memoUnproved: true };
   const place = { ref: bytesToHex(slip.ref), treasury: bytesToHex(note.stamp.account), entry: slip.entry, time: timeOf(note.id) };
   const moved = { party: formatAddress(party), asset, amount: amount < maxU64 ? amount : maxU64 };
   return { kind, ...moved, ...place, ...present({ via, reason: why.reason, ...(said.memo.length > 0 ? said : {}) }) };

@@ -89,7 +89,7 @@ export class Opener {
     if (slip.type !== "advice" || !slip.moved) return { memo: none };
     const { party, asset, amount, why, enclosure } = slip.moved;
     const moved = { ref: slip.ref, asset, amount };
-    if (slip.event === events.paid)
+    if (slip.event === events.paid || slip.event === events.refused)
       return enclosed(openOwnEnclosure(this.net, this.key, { ...moved, payer: self, payee: party }, enclosure));
     if (slip.event !== events.credited) return { memo: fromText(wordsOf(why)) };
     const proved = await enclosed(slips.enclosure({ ...moved, payer: party, payee: self }, enclosure));

@@ -2,7 +2,7 @@
 //
 // Each source pays an id once, and knows nothing of the others. Only the teller's verdict ends an order that may have left.
 import { equalBytes } from "@noble/curves/utils.js";
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import { repeatedWithinMs, type Accounts } from "./accounts.js";
 import { deskKey, type Chain } from "./chain.js";
 import { clearAt, type Collector } from "./collector.js";
@@ -20,8 +20,9 @@ import { TellerSilent } from "./request.js";
 import { mayBeLost } from "./slips/book.js";
 import { reasons, reasonText } from "./slips/reasons.js";
 import { enclose } from "./slips/sealing.js";
-import { answers, events, type Slip } from "./slips/slip.js";
+import { answers, events, type Guard, type Slip } from "./slips/slip.js";
 import { idOf, namesSource, noteIDOf, orderRef, otherTreasury, sourceOf, type Source } from "./slips/source.js";
+import type { Store } from "./store.js";
 import type { Tellers } from "./teller.js";
 import { expiryIn } from "./till.js";
 import { checkListed, hasTellers } from "./unlisted.js";
@@ -36,6 +37,7 @@ const obstacles: Record<number, Obstacle> = {
   [reasons.payeeLeft]: "recipient_left",
   [reasons.payeeFull]: "recipient_full",
   [reasons.longMemo]: "disks_full",
+  [reasons.paidSince]: "paid_since",
   [reasons.frozen]: "frozen",
   [reasons.overPaymentLimit]: "over_limit",
   [reasons.overDailyLimit]: "over_limit",
@@ -59,10 +61,11 @@ export class Orders {
     private readonly accounts: Accounts,
     private readonly collector: Collector,
     private readonly history: History,
+    private readonly store: Store,
   ) {}
 
   async pay(paying: Paying): Promise<Result> {
-    let head, source, replaced;
+    let head, source, replaced, guard;
     try {
       head = await this.chain.head();
       check(!head.bound && !(head.number === 0n && this.pool.login.key.forDesk), "desk_key", deskKey);
@@ -73,13 +76,13 @@ export class Orders {
       }
       await this.#checkNoHiddenFunds(paying, head);
       source = await this.#bind(paying, head);
-      replaced = await this.#isReplaced(paying, source);
+      ({ replaced, guard } = await this.#lookForOthers(paying, source));
       if (replaced && !paying.repeat) return await this.#tellOfOthers(paying);
     } catch (error) {
       return { ...failed(error, true), outcome: paying.own ? "refused" : "in_doubt" };
     }
     if (equalBytes(source.treasury, zeroHash)) return this.payer.pay({ ...paying, replaced });
-    const verdict = await this.#order(paying, source, head, paying.barred || replaced);
+    const verdict = await this.#order(paying, source, head, paying.barred || replaced, guard);
     return replaced && verdict.obstacle === "expired" ? { ...verdict, reason: paidSince, obstacle: "paid_since" } : verdict;
   }
 
@@ -142,15 +145,29 @@ export class Orders {
     return order.amount > 0n ? unlessUnadvised(this.accounts, this.history, order, await this.accounts.choose(order, head)) : undefined;
   }
 
-  /** Reports whether another payment was made since the caller last looked, unless this one has its verdict. */
-  async #isReplaced({ seen, madeHere }: Paying, source: Source): Promise<boolean> {
-    if (seen === undefined) return false;
+  /**
+   * Reports whether another payment was made since the caller last looked, unless this one has its verdict.
+   * An order that still waits for the teller shows nowhere, so the guard has the teller look again.
+   */
+  async #lookForOthers({ seen, madeHere }: Paying, source: Source): Promise<{ replaced: boolean; guard?: Guard }> {
+    if (seen === undefined) return { replaced: false };
     const verdicts = (await this.history.statement()).entries.filter(({ kind }) => kind === "paid" || kind === "refused");
-    if (verdicts.some(({ treasury, ref }) => treasury && ref === bytesToHex(source.ref))) return false;
+    const ofSource = verdicts.filter(({ treasury }) => treasury === bytesToHex(source.treasury));
+    const guard = { device: await this.#device(), seen: ofSource.reduce((last, { entry = 0n }) => (entry > last ? entry : last), 0n) };
+    if (verdicts.some(({ treasury, ref }) => treasury && ref === bytesToHex(source.ref))) return { replaced: false, guard };
     const here = await madeHere();
     const since = verdicts.filter(({ kind, number }) => kind === "paid" && (number === undefined || number > seen));
     // A payment from the key's own balance looks for others from there by itself, under its claim.
-    return since.some(({ treasury, ref = "" }) => (treasury ? !here.has(ref) : !equalBytes(source.treasury, zeroHash)));
+    const replaced = since.some(({ treasury, ref = "" }) => (treasury ? !here.has(ref) : !equalBytes(source.treasury, zeroHash)));
+    return { replaced, guard };
+  }
+
+  /** Returns this store's name in guards. A store that is cleared forgets its orders, so it must get a new name too. */
+  async #device(): Promise<Uint8Array> {
+    const stored = (await this.store.get("device")) as Uint8Array | undefined;
+    const device = stored ?? randomBytes(8);
+    if (!stored) await this.store.put("device", device);
+    return device;
   }
 
   /** Puts the other payments into the chain. Until then no transition's number could say that the caller has seen them. */
@@ -161,7 +178,7 @@ export class Orders {
   }
 
   /** An order that is `spent` has a deadline long past. It can only fetch the first verdict, or have the id refused for good. */
-  async #order({ id, order, own, keep, withheld }: Paying, source: Source, head: Head, spent: boolean): Promise<Verdict> {
+  async #order({ id, order, own, keep, withheld }: Paying, source: Source, head: Head, spent: boolean, guard?: Guard): Promise<Verdict> {
     const { network, key } = this.pool.login;
     const { treasury, ref } = source;
     const teller = network.homeOf(key.address, treasury);
@@ -169,7 +186,7 @@ export class Orders {
     const terms = { payee: order.to, ref, asset: order.asset, amount: order.amount };
     const enclosure = await enclose(network, key, { ...terms, payer: key.address }, order.memo);
     const deadline = BigInt(Math.min(Date.now() + lifeMs, expiryIn(ref)));
-    const slip = { type: "order", ...terms, deadline: spent ? 0n : deadline, enclosure, answerTo: undefined } as const;
+    const slip = { type: "order", ...terms, deadline: spent ? 0n : deadline, enclosure, guard } as const;
 
     const noteID = noteIDOf(bytesToHex(ref));
     const parts = [{ via: formatAddress(teller), amount: order.amount, noteID }];

@@ -274,7 +274,7 @@ export class Outbox {
     const verdict = await (letter.sent.direct ? this.#send(letter, own) : this.#pay(letter, own, kind === "repeat"));
     const { sent } = letter;
     const obstacle = verdict.obstacle === "other_payment" ? "id_reused" : verdict.obstacle;
-    const isUntried = obstacle === "paid_since" || obstacle === "unlisted_treasury";
+    const isUntried = (obstacle === "paid_since" && !sent.treasury) || obstacle === "unlisted_treasury";
     if (obstacle === "id_reused" || obstacle === "desk_key" || (isUntried && kind !== "repeat")) {
       await this.store.delete(placeOf(sent.id)); // so that the id is free, or its first payment can still be repeated here
       throw new Rejected(obstacle, verdict.reason ?? reused);

@@ -11,6 +11,7 @@ import { isPaid, openChange, type Head, type Payout } from "./ledger.js";
 import type { Sent } from "./outbox.js";
 import { failed, refusedBefore, saved, unsent, type Obstacle, type Verdict } from "./outcome.js";
 import type { Pool } from "./pool.js";
+import { reasons, reasonText } from "./slips/reasons.js";
 import { namesSource, refOf, type Source } from "./slips/source.js";
 import { unconfirmed, type Signed, type Writer } from "./writer.js";
 
@@ -51,7 +52,7 @@ export type Result = Verdict & { noteID?: string; recorded?: boolean };
 /** These are the payment's own faults. After any other the operators would not take its refusal either. */
 const grounds: (Obstacle | undefined)[] = ["overdraft", "bad_payment", "malformed", "recipient_full", "recipient_left"];
 
-export const paidSince = "this key has made another payment meanwhile";
+export const paidSince = reasonText(reasons.paidSince);
 
 const lostNote: Verdict = { outcome: "in_doubt", reason: "the operators have lost its note, and the chain still has its debit" };
 

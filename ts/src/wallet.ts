@@ -99,7 +99,7 @@ export class Wallet {
     this.#history = new History(network, key, chain, this.#accounts);
     this.#tracer = new Tracer(pool, chain, writer, this.#collector, own, tellers, this.#history);
     this.#recaller = new Recaller(pool, tellers, this.#history);
-    const orders = new Orders(pool, chain, payer, tellers, this.#accounts, this.#collector, this.#history);
+    const orders = new Orders(pool, chain, payer, tellers, this.#accounts, this.#collector, this.#history, own);
     this.#outbox = new Outbox(pool, new Sender(pool, chain), payer, orders, within(own, "sent/"), withhold);
   }
 
@@ -119,6 +119,7 @@ export class Wallet {
    *
    * `seen` is the last transition that the user knew of. With it, nothing is paid if a later one has made another payment, or if
    * another store has paid from an account since: the first try throws a Rejected of class "paid_since", and a repeat is refused with that obstacle.
+   * If two stores give `seen`, and neither knows of the other's order, the teller pays one and refuses the other with that obstacle.
    */
   pay(id: string | undefined, payment: Payment, seen?: bigint): Promise<Sent> {
     return this.#use.after(this.#outbox.post(id, payment, false, seen));

@@ -15,7 +15,7 @@ test("a payment does not wait for a clearing that never ends", async () => {
   const accounts = { cleared: () => Promise.resolve(0n) };
   const collector = { clear: () => new Promise(() => {}) };
   const unused = undefined as never;
-  const orders = new Orders(pool as never, chain as never, unused, tellers as never, accounts as never, collector as never, unused);
+  const orders = new Orders(pool as never, chain as never, unused, tellers as never, accounts as never, collector as never, unused, unused);
 
   const order = { to: bob.address, asset: "USD", amount: 7n, memo: none };
   const id = idOf(network, alice, { treasury, ref: newRef() }, termsOf(network, order));

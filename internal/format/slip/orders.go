@@ -17,6 +17,22 @@ type Order struct {
 	Enclosure []byte // empty if there is no memo
 	// AnswerTo is ignored. An order of an earlier release may have one.
 	AnswerTo *format.Address
+	Guard    *Guard
+}
+
+// A Guard has an order refused if the teller has paid another device's guarded order, of which this device knew nothing.
+type Guard struct {
+	Device Device
+	Seen   uint64 // the entry of the last verdict that the device knew of
+}
+
+// A Device is a random name for one of the stores that a wallet is used from.
+type Device [8]byte
+
+// Code implements codec.Value.
+func (g *Guard) Code(c *codec.Coder) {
+	c.Fixed(g.Device[:])
+	codec.Uint(c, &g.Seen)
 }
 
 // Code implements codec.Value.
@@ -24,7 +40,14 @@ func (o *Order) Code(c *codec.Coder) {
 	o.Ref.Code(c)
 	codec.Uint(c, &o.Deadline)
 	o.codeTerms(c)
-	codec.Option(c, &o.AnswerTo)
+	answered, guarded := o.AnswerTo != nil, o.Guard != nil
+	c.BoolPair(&answered, &guarded)
+	if answered {
+		codec.Ref(c, &o.AnswerTo)
+	}
+	if guarded {
+		codec.Ref(c, &o.Guard)
+	}
 	require(c, o.Amount > 0, "an order has no amount")
 }
 
@@ -39,7 +62,7 @@ func (*Order) fits(output bool) bool { return !output }
 // Terms tells a wallet which of its orders with one Ref a verdict is about. A wallet can make two match, so no teller relies on it.
 type Terms [8]byte
 
-// Terms covers all of o but its Ref and its Deadline.
+// Terms covers the payee, the amount and the enclosure.
 func (o *Order) Terms() (terms Terms) {
 	codec.Borrow(o.codeTerms, func(encoded []byte) {
 		digest := sha256.Sum256(encoded)

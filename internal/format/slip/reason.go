@@ -83,6 +83,9 @@ const (
 
 	// Why the return of a payout is in suspense.
 	RemovedKey
+
+	// Why an order with a Guard is refused.
+	PaidSince
 )
 
 var reasonTexts = map[Reason]string{
@@ -127,6 +130,7 @@ var reasonTexts = map[Reason]string{
 	ControlsSet:      "the controls are set",
 	ControlsChanged:  "another change of the controls came first",
 	RemovedKey:       "it returns a payout, and its sender has been removed since",
+	PaidSince:        "this key has made another payment meanwhile",
 	Paced:            "too many keys that were never paid have sent orders",
 	Unproved:         "it may bring back a payment of an earlier release, and is in suspense until someone settles it",
 }

@@ -47,6 +47,10 @@ var tellerRules = []breakage{
 	inEconomy("the archive is not searched", "false verdict", "draft.go", "value == nil && d.facts.Unread", "false && d.facts.Unread"),
 	inEconomy("the archive is searched for every id", "a new id is searched for", "teller.go", "if o.Ref.Time() <= a.Latest {", "if true {"),
 
+	// Guard
+	inEconomy("an order is paid past its guard", "paid what it must refuse", "guard.go", "if g.others > guard.Seen {", "if false {"),
+	inEconomy("a device's own payments stop its orders", "false verdict", "guard.go", "if g.device != guard.Device {", "if true {"),
+
 	// Expire
 	inEconomy("an order has no deadline", "paid what it must refuse", "teller.go", "case d.facts.Now > o.Deadline:", "case false:"),
 	inEconomy("a late repeat is called expired", "rewritten", "teller.go", "first, found := load[pastVerdict](d, key); found {", "first, found := load[pastVerdict](d, key); found && d.facts.Now <= o.Deadline {"),

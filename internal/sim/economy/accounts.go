@@ -30,6 +30,7 @@ type account struct {
 	credits  map[slip.Recall]*credit // from before it was open
 	paidIn   []slip.Recall
 	untold   map[uint64]slip.Event // by entry, the changes whose advices wait for room
+	guarded  []guardedPayment
 
 	allowance allowance
 }
@@ -285,6 +286,7 @@ func (j judge) newOrder(a *account, o *slip.Order, paid bool) {
 		fail("false verdict", "%v's new order gets %+v", a.holder, j.verdict)
 	}
 	j.checkControls(a, o, paid)
+	j.checkGuard(a, o, paid)
 	a.open, a.verdicts[o.Ref], a.latest = true, v, max(a.latest, o.Ref.Time())
 	event, debit := slip.Refused, int64(0)
 	if paid {

@@ -161,6 +161,7 @@ func (e *economy) order() {
 func (e *economy) try(in *intent) {
 	order := in.order
 	order.Deadline = e.timeAt(in.wallet) + slip.Time(orderLife.Milliseconds())
+	order.Guard = e.someGuard(in)
 	e.post(&letter{from: in.wallet, to: in.teller, slip: &order})
 }
 

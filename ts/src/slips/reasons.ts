@@ -45,6 +45,7 @@ const texts = {
   controlsSet: "the controls are set",
   controlsChanged: "another change of the controls came first",
   removedKey: "it returns a payout, and its sender has been removed since",
+  paidSince: "this key has made another payment meanwhile",
 };
 
 export const reasons = Object.fromEntries(Object.keys(texts).map((name, number) => [name, number])) as Record<keyof typeof texts, number>;

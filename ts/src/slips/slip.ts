@@ -1,24 +1,7 @@
 // The typed notes of docs/internals/slips.md.
 import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
-import {
-  bool,
-  bytes,
-  encode,
-  fixed,
-  list,
-  mapped,
-  maxU64,
-  option,
-  struct,
-  text,
-  u64,
-  u8,
-  union,
-  where,
-  type Codec,
-  type Of,
-} from "../codec.js";
+import { bool, bytes, encode, fixed, list, mapped, maxU64, struct, text, u64, u8, union, where, type Codec, type Of } from "../codec.js";
 import { check } from "../errors.js";
 import { Address, Hash, NoteID } from "../format.js";
 import { usable } from "../keys.js";
@@ -53,8 +36,25 @@ export const why = (reason: number): Why => ({ reason, words: new Uint8Array() }
 const Reasoned = where(Why, (why) => why.reason > 0);
 
 const orderTerms = { payee: Address, asset: Asset, amount: u64, enclosure: Enclosure };
-const Order = where(struct({ ref: Ref, deadline: u64, ...orderTerms, answerTo: option(Address) }), hasAmount);
-export type Order = Of<typeof Order>;
+/** Has an order refused if the teller has paid another device's guarded order after the entry `seen`. */
+const Guard = struct({ device: fixed(8), seen: u64 });
+export type Guard = Of<typeof Guard>;
+const OrderHead = where(struct({ ref: Ref, deadline: u64, ...orderTerms }), hasAmount);
+export type Order = Of<typeof OrderHead> & { answerTo?: Uint8Array | undefined; guard?: Guard | undefined };
+
+const Order: Codec<Order> = {
+  write(out, order) {
+    OrderHead.write(out, order);
+    u8.write(out, (order.answerTo ? 1 : 0) + (order.guard ? 2 : 0));
+    if (order.answerTo) Address.write(out, order.answerTo);
+    if (order.guard) Guard.write(out, order.guard);
+  },
+  read(input) {
+    const [head, flags] = [OrderHead.read(input), u8.read(input)];
+    check(flags < 4, "malformed", "an order has an unknown flag");
+    return { ...head, answerTo: flags & 1 ? Address.read(input) : undefined, guard: flags & 2 ? Guard.read(input) : undefined };
+  },
+};
 
 /** Tells a repeat from another order with its ref. */
 export const termsOf = (order: Order): Uint8Array => sha256(encode(struct(orderTerms), order)).slice(0, 8);

@@ -60,5 +60,6 @@ func Samples(payer, payee format.Address) []Sample {
 		{"an order that is answered elsewhere", &slip.Order{Ref: Ref, Payee: payee, Asset: "USD", Amount: 300, AnswerTo: &payer}, true},
 		{"a question", &slip.Question{Recall: recall, Asked: slip.Ref{1, 15: 2}}, true},
 		{"a control", &slip.Control{Ref: Ref, Wallet: payer, Controls: slip.Controls{Version: 2, Frozen: true, Limits: []slip.Limit{{Asset: "USD", Payment: 300, Day: slip.Unlimited}}}}, true},
+		{"a guarded order", &slip.Order{Ref: Ref, Payee: payee, Asset: "USD", Amount: 300, Guard: &slip.Guard{Device: slip.Device{7}, Seen: 200}}, true},
 	}
 }

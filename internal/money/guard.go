@@ -1,0 +1,40 @@
+package money
+
+import (
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/slip"
+)
+
+// A device cannot see another's order that still waits for the teller, and the teller takes waiting orders in any order.
+// So only the teller can keep a person from making one purchase twice, on two devices.
+
+// guarded is what a teller keeps of the guarded orders that it has paid from one account.
+type guarded struct {
+	device slip.Device // of the last one
+	last   uint64      // its entry
+	others uint64      // the entry of the last one from any other device
+}
+
+func guardKey(w slip.Wallet) string { return GuardTable + string(w[:]) }
+
+func (g *guarded) Code(c *codec.Coder) {
+	c.Fixed(g.device[:])
+	codec.Uint(c, &g.last)
+	codec.Uint(c, &g.others)
+}
+
+// passGuard records an order's payment under its entry, unless its device has missed another's.
+func (d *Draft) passGuard(w slip.Wallet, guard *slip.Guard, entry uint64) bool {
+	if guard == nil {
+		return true
+	}
+	g, _ := load[guarded](d, guardKey(w))
+	if g.device != guard.Device {
+		g.others = g.last
+	}
+	if g.others > guard.Seen {
+		return false
+	}
+	d.put(guardKey(w), &guarded{guard.Device, entry, g.others})
+	return true
+}
