@@ -120,8 +120,10 @@ func TestAnOrderWhoseRecordIsLostIsNotPaidFromAnotherSource(t *testing.T) {
 	tr.expectBalance(key, 1000)
 }
 
+func anHourAhead() time.Time { return time.Now().Add(time.Hour) }
+
 func TestAVerdictThatARecoveryMayHaveLostAnswersNoRepeat(t *testing.T) {
-	w := newWorld(t, withWeb, func(c *node.Config) { c.ClockShift = time.Hour }) // so that all advices are from before it
+	w := newWorld(t, withWeb, func(c *node.Config) { c.WallClock = anHourAhead }) // so that all advices are from before it
 	w.recoverFromThreeLostDisks()
 	tr := newTreasury(w, 1)
 	key, phone := tr.paidWallet(100), tr.newDevice()

@@ -94,10 +94,11 @@ func requests() []vector {
 	for _, body := range []codec.Value{
 		&wire.Ping{}, &wire.Send{Notes: []format.Note{*sealed(bob, nil, dollars)}},
 		&wire.Fetch{Cursor: wire.Cursor{Session: 1 << 63, Next: 2, End: 3}, MaxBytes: 70000, Wait: true},
-		&wire.Claim{Claim: claim}, &wire.Submit{Claim: claim, Transition: transition()},
+		&wire.Claim{Claim: claim}, &wire.Submit{Claim: claim, Transition: transition(), Heeds: true, Recovered: 300},
 		&wire.ReadChain{Partition: alice.Address(), From: 128, Changes: true}, &wire.ReadRoot{Account: treasury},
 		&wire.Lookup{Mailbox: bob.Address(), Note: format.NoteID{1}}, &wire.Status{}, &wire.Follow{Redirects: true},
 		&wire.Await{Mailbox: bob.Address(), Ticket: format.Ticket{1, 2, 3, 4}},
+		&wire.AskStamp{Mailbox: bob.Address(), Cursor: wire.Cursor{Session: 1, Next: 2, End: 3}},
 	} {
 		vectors = append(vectors, good(nameOf(body), encode(&wire.Requests{{ID: 300, Key: key, Body: body}}), nil))
 	}
@@ -120,14 +121,16 @@ func replies() []vector {
 	chain := stretch(alice, 2)
 	var vectors []vector
 	for _, body := range []codec.Value{
-		&wire.Welcome{Challenge: format.Challenge{Operator: 200, Nonce: format.Hash{1}}},
+		&wire.Welcome{Challenge: format.Challenge{Operator: 200, Nonce: format.Hash{1}}, Time: 1_800_000_000_000},
 		&wire.Problem{Reason: wire.Fenced, Detail: "a newer claim", Notes: []format.NoteID{*id}, Claim: format.Claim{Counter: 2, Nonce: 3}},
-		&wire.Pong{Voting: true}, &wire.Receipts{Proof: saved.Proof, Notes: []wire.Saved{{ID: *id, Path: saved.Path}}},
+		&wire.Pong{Voting: true, Time: 1_800_000_000_000}, &wire.Receipts{Proof: saved.Proof, Notes: []wire.Saved{{ID: *id, Path: saved.Path}}},
 		&wire.Page{Runs: []format.Run{{Position: format.Position{Seq: 1}, Notes: transition().Outputs}}, Cursor: wire.Cursor{Next: 300}, More: true, Number: 9},
-		&wire.Claimed{Head: *chain, Account: &treasury}, chain, &wire.History{Stretch: *chain, Changes: [][]byte{{1}, {2, 3}}, Head: 2},
+		&wire.Claimed{Head: *chain, Account: &treasury, Recovered: 1_700_000_000_000}, chain, &wire.History{Stretch: *chain, Changes: [][]byte{{1}, {2, 3}}, Head: 2},
 		&format.Root{Account: treasury.ID(home), Leaves: []format.Leaf{chain.Headers[1].Leaf(home)}, Proof: chain.Certificate.Proof},
 		&wire.Fate{Consumed: true}, &wire.Health{Nodes: 1, Shards: 1024, Lag: 2, Deepest: 3, RootAge: 400, DiskFull: true},
 		&format.Challenge{Operator: 200, Nonce: format.Hash{1}},
+		&wire.Standing{Account: treasury.ID(home), Teller: true, Begun: true, Recovered: 1_700_000_000_000},
+		&wire.Stamped{Number: 300, Cursor: wire.Cursor{Session: 1, Next: 2, End: 3}, More: true},
 	} {
 		vectors = append(vectors, good(nameOf(body), encode(&wire.Replies{{ID: 1, Body: body}}), nil))
 	}

@@ -12,6 +12,10 @@ func (c *Core) standing(s *host.Replica, caller host.Caller, call *wire.Call, m 
 		c.reads.NameSigner(s, caller, token, m.Mailbox)
 		return
 	}
+	if m.Teller {
+		c.reads.StandingWithRole(s, caller, token, m.Mailbox)
+		return
+	}
 	if m.LastLook {
 		c.reads.LastLook(s, caller, token, m.Mailbox)
 		return
@@ -23,7 +27,6 @@ func (c *Core) standing(s *host.Replica, caller host.Caller, call *wire.Call, m 
 	if m.Start && !m.Fresh {
 		standing := c.chains.Standing(m.Mailbox)
 		standing.Blocked = c.outputs.Blocked(m.Mailbox, *m.Towards)
-		standing.Recovered = c.catchUp.Recovered()
 		c.h.ReplyNow(caller, standing)
 		return
 	}

@@ -19,6 +19,8 @@ import (
 
 // A Node is one machine. Its orders, its view of placement and its disk's space outlast a restart.
 type Node struct {
+	WrongBy time.Duration // how far its wall clock is ahead
+
 	ID      wire.NodeID
 	Core    *protocol.Core  // nil while the node is down
 	Durable *oracle.Replica // reads what a crash would leave
@@ -94,6 +96,7 @@ var indexBytes = [...]int{0, 4 << 10, 1}
 
 func (n *Node) config() protocol.Config {
 	return protocol.Config{
+		Wall:    func() time.Time { return dawn.Add(n.w.Now + n.WrongBy) },
 		Network: n.net, Key: n.key, Self: n.ID, Disk: &n.disk, WriteCounter: n.counter, MailboxQuota: n.w.Quota, KeptLimit: n.w.KeptLimit,
 		Rand: rand.New(rand.NewPCG(n.w.Rand.Uint64(), 2)), IndexBytes: indexBytes[int(n.ID.Operator)%len(indexBytes)], Tiers: n.tiers(),
 	}

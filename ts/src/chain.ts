@@ -23,6 +23,8 @@ export class Chain {
   readonly #net: Network;
   #claim: Claim;
   #lone = false; // the chain began outside any account
+  #heeds = false; // it has claimed or presumed, as no writer of a side chain does
+  #recovered = 0n;
   #known = 0n; // the highest number seen committed; an operator that shows less is behind
 
   constructor(
@@ -72,10 +74,16 @@ export class Chain {
     return this.#claim.counter;
   }
 
+  /** The mark of the last recovery, as the last claim told it. Operators take no `submit` while they know a later one. */
+  get recovered(): bigint {
+    return this.#recovered;
+  }
+
   /** A counter is the time in microseconds, as other clients' are, so that it seldom has to be raised again. */
   #raise(above: bigint): Claim {
     const counter = [this.#claim.counter + 1n, above + 1n, BigInt(Date.now()) * 1000n].reduce((a, b) => (a > b ? a : b));
     this.#claim = { ...this.#claim, counter };
+    this.#heeds = true;
     return this.#claim;
   }
 
@@ -111,7 +119,14 @@ export class Chain {
       check(first.number === transition.header.number, "bad_reply", "it answered for another transition");
       return this.#same(first, transition.header);
     };
-    return ask(this.pool, { type: "submit", claim: this.#claim, transition, control, signer: this.key }, "stretch", isIt, withheld);
+    const heeded = { heeds: this.#heeds, recovered: this.#recovered };
+    return ask(
+      this.pool,
+      { type: "submit", claim: this.#claim, transition, control, ...heeded, signer: this.key },
+      "stretch",
+      isIt,
+      withheld,
+    );
   }
 
   /** Reports whether a header is the one committed at its number, which the chain must have reached. */
@@ -132,11 +147,12 @@ export class Chain {
   }
 
   /** Returns the number of the claimed chain's last transition. */
-  #checkClaimed({ head }: ReplyOf<"claimed">): bigint {
+  #checkClaimed({ head, recovered }: ReplyOf<"claimed">): bigint {
     const { ballot } = head.certificate;
     check(ballot.number >= this.#known, "bad_reply", "it left out committed transitions");
     if (ballot.number === 0n && equalBytes(ballot.partition, this.key.address)) verifyCertificate(this.#net, head.certificate);
     else check(equalBytes(this.#verify(head).account, zeroHash), "desk_key", deskKey); // it has joined an account just now
+    if (recovered > this.#recovered) this.#recovered = recovered;
     return ballot.number;
   }
 

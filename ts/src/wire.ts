@@ -8,7 +8,7 @@ import { Token } from "./token.js";
 export const Hello = struct({ version: u8, network: f.Hash, token: option(Token), peer: bool });
 
 /** The version of the clients' protocol that this library speaks. */
-export const version = 3;
+export const version = 4;
 
 /** How long an operator may hold an `await`. */
 export const awaitMs = 1000;
@@ -16,7 +16,7 @@ export const awaitMs = 1000;
 const Cursor = struct({ session: u64, next: u64, end: u64 });
 
 /** The flags of an `askStanding`. Those with bit 2 ask about a second address. */
-export const standingFlags = { fresh: 1, isBlocked: 6, isBank: 7 };
+export const standingFlags = { fresh: 1, isBlocked: 6, isBank: 7, isTeller: 32 };
 const StandingQuestion: Codec<{ flags: number; about?: Uint8Array }> = {
   write(out, { flags, about }) {
     u8.write(out, flags);
@@ -50,10 +50,19 @@ const Standing = mapped(
     ...((flags & 16) > 0 && { bank: true }),
     ...((flags & 128) > 0 && { wasBank: true }),
     ...((flags & 32) > 0 && { blocked: true }),
+    ...((flags & 512) > 0 && { teller: true }),
+    ...((flags & 1024) > 0 && { begun: true }),
   }),
-  ({ closed, bank, wasBank, blocked, ...standing }) => ({
+  ({ closed, bank, wasBank, blocked, teller, begun, ...standing }) => ({
     ...standing,
-    flags: Number(closed) + (bank ? 16 : 0) + (wasBank ? 128 : 0) + (blocked ? 32 : 0) + (standing.recovered ? 256 : 0),
+    flags:
+      Number(closed) +
+      (bank ? 16 : 0) +
+      (wasBank ? 128 : 0) +
+      (blocked ? 32 : 0) +
+      (standing.recovered ? 256 : 0) +
+      (teller ? 512 : 0) +
+      (begun ? 1024 : 0),
   }),
 );
 
@@ -62,7 +71,7 @@ const Request = union({
   send: struct({ notes: list(f.Note, 4096) }),
   fetch: struct({ cursor: Cursor, maxBytes: u32, wait: bool }),
   claim: struct({ claim: f.Claim, control: bool }),
-  submit: struct({ claim: f.Claim, transition: f.Transition, control: bool }),
+  submit: struct({ claim: f.Claim, transition: f.Transition, control: bool, heeds: bool, recovered: u64 }),
   readChain: struct({ partition: f.Address, from: u64, changes: bool }),
   readRoot: struct({ account: f.Account }),
   lookup: struct({ mailbox: f.Address, note: f.NoteID }),
@@ -72,6 +81,7 @@ const Request = union({
   askStanding: struct({ mailbox: f.Address, question: StandingQuestion }),
   search: struct({ address: f.Address, note: f.NoteID, number: u64 }),
   await: struct({ mailbox: f.Address, ticket: fixed(4) }),
+  askStamp: struct({ mailbox: f.Address, cursor: Cursor }),
 });
 /** One that needs a key is made with the wallet's own, unless it names a `signer`. */
 export type Request = Of<typeof Request> & { signer?: Key };
@@ -95,12 +105,12 @@ const ProblemReply: Codec<Of<typeof AnyProblem> & { waitMs: number }> = {
 export const followGrants = 2n ** 64n - 1n;
 
 const Reply = union({
-  welcome: struct({ challenge: f.Challenge }),
+  welcome: struct({ challenge: f.Challenge, time: u64 }),
   problem: ProblemReply,
-  pong: struct({ voting: bool }),
+  pong: struct({ voting: bool, time: u64 }),
   receipts: struct({ proof: f.Proof, notes: list(struct({ id: f.NoteID, path: f.Path }), 4096) }),
   page: struct({ runs: list(f.Run, 4096), cursor: Cursor, more: bool, number: u64 }),
-  claimed: struct({ head: f.Stretch, account: option(f.Account) }),
+  claimed: struct({ head: f.Stretch, account: option(f.Account), recovered: u64 }),
   stretch: f.Stretch,
   history: struct({ stretch: f.Stretch, changes: list(f.Change, 1024), head: u64, account: option(f.Account) }),
   root: f.Root,
@@ -120,6 +130,7 @@ const Reply = union({
   }),
   found: struct({ consumed: bool, held: bool }),
   challenge: struct({ challenge: f.Challenge }),
+  stamped: struct({ number: u64, cursor: Cursor, more: bool }),
 });
 export type Reply = Of<typeof Reply>;
 export type ReplyOf<T extends Reply["type"]> = Extract<Reply, { type: T }>;

@@ -12,12 +12,17 @@ function submit(t: TestContext, operators: Operators): Promise<unknown> {
   const pool = new Pool({ network: home, token: home.parseToken(token), key: alice, dial: operators.dial }, 60_000);
   t.after(() => pool.close());
   const transition = decode(Transition, new Uint8Array(296)); // the shortest
-  return ask(pool, { type: "submit", claim: { counter: 1n, nonce: 0n }, transition, control: false }, "pong", (reply) => reply);
+  return ask(
+    pool,
+    { type: "submit", claim: { counter: 1n, nonce: 0n }, transition, control: false, heeds: false, recovered: 0n },
+    "pong",
+    (reply) => reply,
+  );
 }
 
 test("a transition is offered to the fifth operator when four have no room", async (t) => {
   const [operators, asked] = [new Operators(), new Set<number>()];
-  operators.verdict = (operator) => (asked.add(operator).size < 5 ? problem(Reason.diskFull) : { type: "pong", voting: true });
+  operators.verdict = (operator) => (asked.add(operator).size < 5 ? problem(Reason.diskFull) : { type: "pong", voting: true, time: 0n });
   await submit(t, operators);
   assert.equal(asked.size, 5);
 });

@@ -28,3 +28,20 @@ func (c *Conn) Search(ctx context.Context, to format.Address, id format.NoteID, 
 	}
 	return api.Unknown, nil
 }
+
+// WaitingStamp returns the number of the payer's latest transition that has a note waiting in a mailbox, or 0.
+// It may miss a note that is consumed meanwhile, so read the payee's marks afterwards.
+func (c *Conn) WaitingStamp(ctx context.Context, payer format.Key, mailbox format.Address) (number uint64, err error) {
+	call, cursor := link.Call{Key: &payer}, wire.Cursor{}
+	for {
+		call.Body = &wire.AskStamp{Mailbox: mailbox, Cursor: cursor}
+		part, operator, err := link.Do[*wire.Stamped](ctx, c.Pool, call, nil)
+		if err != nil {
+			return 0, err
+		}
+		number, cursor, call.Prefer = max(number, part.Number), part.Cursor, &operator
+		if !part.More {
+			return number, nil
+		}
+	}
+}

@@ -32,7 +32,8 @@ func NodeCommand() *cobra.Command {
 		Short:   "Run one of an operator's nodes",
 		Example: "  noterelay node run --config node.toml",
 	}
-	addConfigured(cmd, nodeInitCommand, nodeRunCommand, nodeReadyCommand, nodeStatusCommand, nodeMayRestartCommand, nodeRecoverCommand, nodeRetireCommand)
+	addConfigured(cmd, nodeInitCommand, nodeRunCommand, nodeReadyCommand, nodeStatusCommand, nodeMayRestartCommand, nodeRecoverCommand,
+		nodeMarkRecoveryCommand, nodeRetireCommand)
 	cmd.AddCommand(nodeAddCommand())
 	return cmd
 }

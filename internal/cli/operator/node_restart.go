@@ -195,7 +195,7 @@ func emitRecovered(cmd *cobra.Command, view web.View) error {
 	if len(names) > 0 {
 		text += " These still count as lost disks, until 'noterelay node ready' passes there: " + strings.Join(names, ", ") + "."
 	}
-	return command.Emit(cmd, map[string]bool{"recovered": true, "copies_whole": len(names) == 0}, text+" Have each account's auditor run 'noterelay audit'.")
+	return command.Emit(cmd, map[string]bool{"recovered": true, "copies_whole": len(names) == 0}, text+" "+afterRecovery)
 }
 
 // agree renews the node's consent, and returns any lines that say what the recovery waits for.

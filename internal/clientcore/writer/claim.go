@@ -54,6 +54,8 @@ type claimState struct {
 	outbids  int
 	probing  bool // renewed with an empty pipeline, only to learn that it stands
 
+	recovered uint64 // as in the last Claimed
+
 	began   time.Time
 	made    moment
 	known   []format.Leaf // the head, and then the pipeline, as they were then
@@ -82,6 +84,10 @@ func (m *Machine) Writable() bool { return m.claim.phase == held && m.err == nil
 
 // Granted reports whether operators have ever granted the writer's claim, which fenced all earlier writers.
 func (m *Machine) Granted() bool { return m.claim.granted }
+
+// Recovered returns the mark of the last recovery, as the writer's last claim told it.
+// Operators take no new transition of the writer's while they know a later one.
+func (m *Machine) Recovered() uint64 { return m.claim.recovered }
 
 // Confirm returns a test of whether operators have honoured the claim since this call. While it fails, it has the writer ask them.
 func (m *Machine) Confirm() (confirmed func() bool) {
@@ -248,6 +254,7 @@ func (m *Machine) checkClaimed(answer pool.Answer) (*wire.Claimed, error) {
 func (m *Machine) compare(claimed *wire.Claimed) {
 	c, head := &m.claim, claimed.Head.Certificate
 	first := m.confirmedAt == 0
+	c.recovered = max(c.recovered, claimed.Recovered)
 	base, tip := c.known[0], c.known[len(c.known)-1]
 	c.catchUp = &CatchUp{Head: head.Number, Account: claimed.Account}
 	switch {

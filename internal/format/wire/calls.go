@@ -17,10 +17,16 @@ func (*Ping) Code(*codec.Coder) {}
 // Pong answers a Ping.
 type Pong struct {
 	Voting bool // the node is caught up in all its shards
+	// Time is the network's, in Unix milliseconds: the median of the operators' clocks.
+	// It is 0 until the node has heard a majority of those.
+	Time uint64
 }
 
 // Code implements codec.Value.
-func (m *Pong) Code(c *codec.Coder) { c.Bool(&m.Voting) }
+func (m *Pong) Code(c *codec.Coder) {
+	c.Bool(&m.Voting)
+	codec.Uint(c, &m.Time)
+}
 
 // Send offers direct notes. Each is answered by Receipts or by a Problem that lists it.
 type Send struct{ Notes []format.Note }
@@ -133,12 +139,15 @@ func (m *Claim) Code(c *codec.Coder) {
 type Claimed struct {
 	Head    format.Stretch  // the last header alone; an empty chain has none, and a certificate of number 0
 	Account *format.Account // that the chain is bound to
+
+	Recovered uint64 // RecoveryMark.Fence, as that majority has it
 }
 
 // Code implements codec.Value.
 func (m *Claimed) Code(c *codec.Coder) {
 	m.Head.Code(c)
 	codec.Option(c, &m.Account)
+	codec.Uint(c, &m.Recovered)
 }
 
 // MaxPipeline is how many transitions a writer may have uncommitted at once.
@@ -152,6 +161,10 @@ type Submit struct {
 	Transition *format.Transition
 	// Control lets a transition that moves no note use the room that low disks keep for such writes. A token has little of that.
 	Control bool
+	// Heeds has a new transition declined as Fenced if the network's RecoveryMark.Fence is past Recovered.
+	// So a writer that runs through a recovery, or skips its claim, must claim and be told of it.
+	Heeds     bool
+	Recovered uint64 // as in the writer's last Claimed
 }
 
 // Code implements codec.Value.
@@ -159,6 +172,8 @@ func (m *Submit) Code(c *codec.Coder) {
 	m.Claim.Code(c)
 	codec.Ref(c, &m.Transition)
 	c.Bool(&m.Control)
+	c.Bool(&m.Heeds)
+	codec.Uint(c, &m.Recovered)
 }
 
 // Check checks the transition.

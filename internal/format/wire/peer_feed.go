@@ -62,9 +62,7 @@ type Feed struct {
 	Revoked  format.Hash       // on the last page, the digest of the revocations that the sender's node holds
 	Lanes    []format.Position // but for those that the receiver has said it reaches
 	Drained  []byte            // bit i%8 of byte i/8 says that the sender holds no run of Lanes[i], since all are consumed
-
-	Recovered uint64 // on the last page, as in a Standing
-	Nonce     uint64 // as asked
+	Nonce    uint64            // as asked
 }
 
 // AgreesToMerge stands in place of a ticket, which is odd, on a last page that covers every copy on the
@@ -81,12 +79,11 @@ func (m *Feed) Code(c *codec.Coder) {
 	c.Bool(&m.Last)
 	codec.Uint(c, &m.Kind)
 	codec.Uint(c, &m.Ticket)
-	revoked, recovered := m.Revoked != format.Hash{}, m.Recovered > 0
-	codeFlags(c, &revoked, &recovered)
+	revoked := m.Revoked != format.Hash{}
+	c.Bool(&revoked)
 	if revoked {
 		m.Revoked.Code(c)
 	}
-	codeFlaggedTime(c, recovered, &m.Recovered)
 	codec.List(c, &m.Lanes, maxLanes)
 	c.Bytes(&m.Drained, maxLanes/8+1)
 }

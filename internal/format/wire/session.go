@@ -72,10 +72,16 @@ func (m *Hello) Code(c *codec.Coder) {
 }
 
 // Welcome accepts a client, and comes before the node takes any of its requests. The client must check that the challenge names the operator it dialled.
-type Welcome struct{ Challenge format.Challenge }
+type Welcome struct {
+	Challenge format.Challenge
+	Time      uint64 // as in a Pong
+}
 
 // Code implements codec.Value.
-func (m *Welcome) Code(c *codec.Coder) { m.Challenge.Code(c) }
+func (m *Welcome) Code(c *codec.Coder) {
+	m.Challenge.Code(c)
+	codec.Uint(c, &m.Time)
+}
 
 // Follow asks for news of the network, which comes with ID 0. All the format.Handovers come at once,
 // and again after a new one, ahead of any reply that the new key has signed. With the id FollowGrants, Grants come too.
@@ -104,7 +110,7 @@ type Request struct {
 var requestBodies = codec.NewUnion(map[uint8]codec.Value{
 	1: &Ping{}, 2: &Send{}, 3: &Fetch{}, 4: &Claim{}, 5: &Submit{},
 	6: &ReadChain{}, 7: &ReadRoot{}, 8: &Lookup{}, 9: &Status{}, 10: &ReadKept{}, 11: &Follow{}, 12: &AskStanding{},
-	13: &Search{}, 14: &Await{}, 20: &Close{},
+	13: &Search{}, 14: &Await{}, 15: &AskStamp{}, 20: &Close{},
 })
 
 // Code implements codec.Value.
@@ -165,6 +171,7 @@ var replyBodies = codec.NewUnion(map[uint8]codec.Value{
 	1: &Welcome{}, 2: &Problem{}, 3: &Pong{}, 4: &Receipts{}, 5: &Page{}, 6: &Claimed{},
 	7: &format.Stretch{}, 8: &History{}, 9: &format.Root{}, 10: &Fate{}, 11: &Health{}, 12: &Redirect{},
 	13: &KeptPage{}, 14: &format.Handovers{}, 15: &Standing{}, 16: &Grant{}, 17: &Found{}, 18: &format.Challenge{},
+	19: &Stamped{},
 })
 
 // Code implements codec.Value.

@@ -6,9 +6,9 @@ import "strings"
 // Neither is format.Version, which is part of every hash and signature, and so cannot change.
 const (
 	// ClientVersion rises when a client must understand something new, on the wire or inside a note.
-	ClientVersion = 3
+	ClientVersion = 4
 	// PeerVersion rises with every release that changes a message between nodes, gossip included.
-	PeerVersion = 5
+	PeerVersion = 6
 )
 
 const upgradeNode = "its operator must upgrade it"

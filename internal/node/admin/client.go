@@ -97,6 +97,11 @@ func (c Client) Revoke(ctx context.Context, entry access.Revocation) (access.Spr
 	return decode[access.Spread](c.do(ctx, http.MethodPost, "/revoke", codec.Encode(&entry)))
 }
 
+// MarkRecovery is Revoke for the mark of a recovery, which it raises to the present.
+func (c Client) MarkRecovery(ctx context.Context) (access.Spread, error) {
+	return decode[access.Spread](c.do(ctx, http.MethodPost, "/mark-recovery", nil))
+}
+
 // Revoked reports whether a name is revoked. It fails unless a majority answers.
 func (c Client) Revoked(ctx context.Context, name access.Name) (bool, error) {
 	return decode[bool](c.do(ctx, http.MethodPost, "/revoked", codec.Encode(&name)))

@@ -77,9 +77,18 @@ func (s *Server) explain(hopeful bool) {
 
 // Revoke puts a revocation in force, and has the voters save it.
 func (s *Server) Revoke(ctx context.Context, r access.Revocation) (access.Spread, error) {
+	return s.spread(ctx, func(a *access.Access, done func(access.Spread)) error { return a.Revoke(r, done) })
+}
+
+// MarkRecovery raises the mark of the last recovery to the present, and has the voters save it.
+func (s *Server) MarkRecovery(ctx context.Context) (access.Spread, error) {
+	return s.spread(ctx, (*access.Access).MarkRecovery)
+}
+
+func (s *Server) spread(ctx context.Context, begin func(*access.Access, func(access.Spread)) error) (access.Spread, error) {
 	spread, refusal := make(chan access.Spread, 1), make(chan error, 1)
 	s.Loop.Post(func(core *protocol.Core) {
-		if err := core.Access().Revoke(r, func(got access.Spread) { spread <- got }); err != nil {
+		if err := begin(core.Access(), func(got access.Spread) { spread <- got }); err != nil {
 			refusal <- err
 		}
 	})

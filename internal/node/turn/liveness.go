@@ -17,6 +17,7 @@ const (
 // do not take a busy node for a frozen one, and make it worse by sending again.
 type liveness struct {
 	voting     atomic.Bool
+	began      atomic.Int64 // the network's time when the machine's clock read 0, in Unix milliseconds; 0 while unknown
 	sync, turn stopwatch
 	slowUntil  atomic.Int64 // the last sync that stalled the node is remembered until then
 }
@@ -37,7 +38,20 @@ func (p *liveness) pong(now time.Duration) *wire.Pong {
 	if p.sync.elapsed(now) > stuckSync || p.turn.elapsed(now) > stuckTurn {
 		return nil
 	}
-	return &wire.Pong{Voting: p.voting.Load()}
+	return &wire.Pong{Voting: p.voting.Load(), Time: p.networkTime(now)}
+}
+
+func (p *liveness) setNetworkTime(network uint64, now time.Duration) {
+	if network != 0 {
+		p.began.Store(int64(network) - now.Milliseconds())
+	}
+}
+
+func (p *liveness) networkTime(now time.Duration) uint64 {
+	if began := p.began.Load(); began != 0 {
+		return uint64(began + now.Milliseconds())
+	}
+	return 0
 }
 
 // A stopwatch shows other goroutines how long a step has been under way, and how much of the time such steps take.
@@ -70,6 +84,9 @@ func (s *stopwatch) elapsed(now time.Duration) time.Duration {
 
 // Pong returns the answer to a client's ping, or nil if the ping must wait for a turn.
 func (t *Turns) Pong() *wire.Pong { return t.liveness.pong(t.machine.Now()) }
+
+// NetworkTime is what a Pong tells.
+func (t *Turns) NetworkTime() uint64 { return t.liveness.networkTime(t.machine.Now()) }
 
 // Voting reports whether the node was caught up in all its shards at the last turn.
 func (t *Turns) Voting() bool { return t.liveness.voting.Load() }

@@ -10,6 +10,7 @@
 //
 // The majorities of 1 and 3, or 4, share a voter, whichever shard the node finds, so it needs no more peers than a write does.
 // Handovers obey 2 and 3 by themselves, since every link carries them ahead of its mail.
+// So does the mark of a recovery, which every envelope carries. This package only passes it to idle nodes, and confirms it.
 package access
 
 import (
@@ -40,7 +41,7 @@ func Found(h *host.Host) { (&Access{h: h}).saveHandovers() }
 // Open loads the store into an empty list, and teaches the network the stored handovers.
 func Open(h *host.Host, list *List) (*Access, error) {
 	a := &Access{List: list, h: h, copies: map[wire.NodeID]*copyOf{}}
-	h.Bars = list.bars
+	h.Bars, h.OnMark = list.bars, a.spreadSoon
 	var handovers format.Handovers
 	h.Disk.Load(host.HandoversKey(), &handovers)
 	if err := h.Net.Adopt(handovers...); err != nil {

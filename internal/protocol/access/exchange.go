@@ -44,7 +44,8 @@ type question struct {
 	Gives   []Revocation
 	Digest  format.Hash // of the asker's list
 	Has     cursor
-	AskBack bool // if the lists differ
+	Mark    wire.RecoveryMark // which an envelope that waits for no disk lacks
+	AskBack bool              // if the lists differ
 }
 
 func (q *question) Code(c *codec.Coder) {
@@ -52,6 +53,7 @@ func (q *question) Code(c *codec.Coder) {
 	codec.List(c, &q.Gives, pageSize)
 	q.Digest.Code(c)
 	q.Has.Code(c)
+	q.Mark.Code(c)
 	c.Bool(&q.AskBack)
 }
 
@@ -63,6 +65,7 @@ type answer struct {
 	Through cursor
 	Last    bool // the asker now has the whole list
 	Digest  format.Hash
+	Mark    wire.RecoveryMark
 	Votes   []vote // with the last page of a poll
 }
 
@@ -73,6 +76,7 @@ func (m *answer) Code(c *codec.Coder) {
 	m.Through.Code(c)
 	c.Bool(&m.Last)
 	m.Digest.Code(c)
+	m.Mark.Code(c)
 	codec.List(c, &m.Votes, format.MaxShards)
 }
 
@@ -107,6 +111,7 @@ func (a *Access) copyOf(node wire.NodeID) *copyOf {
 // ask vouches for nothing, so a disk that hangs keeps no revocation from spreading.
 func (a *Access) ask(to wire.NodeID, q question) {
 	q.Session, q.To, q.At, q.Digest, q.Has = a.h.Session, to, a.h.Now, a.h.Revoked, a.copyOf(to).has
+	q.Mark = a.h.Mark()
 	a.h.SendUnsynced(to, &wire.Notice{Topic: wire.TopicAskRevoked, Data: codec.Encode(&q)})
 }
 
@@ -156,7 +161,8 @@ func (a *Access) OnNotice(from wire.NodeID, notice *wire.Notice) {
 }
 
 func (a *Access) onQuestion(from wire.NodeID, q *question) {
-	m := answer{ticket: q.ticket, Took: a.add(q.Gives) == nil}
+	a.h.LearnMark(q.Mark)
+	m := answer{ticket: q.ticket, Took: a.add(q.Gives) == nil, Mark: a.h.Mark()}
 	var rest []Revocation
 	if q.Digest != a.h.Revoked {
 		rest = a.entries
@@ -194,7 +200,7 @@ func (a *Access) onAnswer(from wire.NodeID, m *answer) {
 		if m.At >= theirs.differed || m.Digest == theirs.told { // the list may grow faster than answers come
 			a.h.SetKnowsMore(from, false)
 		}
-		a.noteAgreement(m.To, m.Digest)
+		a.noteAgreement(m.To, holding{m.Digest, m.Mark})
 		if p != nil && m.Took {
 			a.count(p, from, m.Votes)
 		}

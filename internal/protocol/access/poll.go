@@ -1,6 +1,7 @@
 package access
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -143,7 +144,7 @@ func (l Learning) Cancel() {
 	l.access.finish(l.poll)
 }
 
-// A Spread is how far a revocation has got.
+// A Spread is how far a revocation, or a mark, has got.
 type Spread struct {
 	Unconfirmed []int `json:"unconfirmed"` // the operators that have not said that a voter of theirs has saved it
 	Partial     []int `json:"partial"`     // the others, if that is so in some shards
@@ -152,17 +153,33 @@ type Spread struct {
 
 // Revoke puts a revocation in force, and calls done once every voter has saved it, or a few seconds have passed.
 func (a *Access) Revoke(r Revocation, done func(Spread)) error {
-	p := &poll{question: question{Gives: []Revocation{r}}, wants: func(format.Shard) bool { return true }}
-	if err := a.add(p.Gives); err != nil {
+	gives := []Revocation{r}
+	if err := a.add(gives); err != nil {
 		return err
 	}
+	a.confirm(gives, done)
+	return nil
+}
+
+// MarkRecovery is Revoke for the administrator's word that the network has gone on from old disks, unnoticed.
+func (a *Access) MarkRecovery(done func(Spread)) error {
+	if _, agreed := a.h.NetworkTime(); !agreed || a.unsure { // it may not know the last mark either
+		return errors.New("this node has not heard from a majority of the operators since it started")
+	}
+	a.h.MarkRecovery()
+	a.confirm(nil, done)
+	return nil
+}
+
+// confirm has every voter save some revocations, and this node's mark.
+func (a *Access) confirm(gives []Revocation, done func(Spread)) {
+	p := &poll{question: question{Gives: gives}, wants: func(format.Shard) bool { return true }}
 	p.enough = func() bool {
 		return !slices.ContainsFunc(p.tallies, func(t tally) bool { return t.voters() != wire.AllOperators(a.h.Net) })
 	}
 	p.done = func() { done(a.spreadOf(p)) }
 	a.start(p)
 	a.h.After(confirmAfter, func() { a.finish(p) })
-	return nil
 }
 
 func (a *Access) spreadOf(p *poll) Spread {

@@ -13,10 +13,18 @@ const longestPause = 2 * time.Second // between offers to a neighbour that does 
 // spreading tells the nodes that are already serving. It stops once the neighbours agree, and no rule rests on it.
 type spreading struct {
 	neighbours []wire.NodeID
-	agreed     map[wire.NodeID]format.Hash
+	agreed     map[wire.NodeID]holding
 	offered    int    // entries, which have gone out once
 	bout       uint64 // a later one ends the timers of this
 }
+
+// A holding is what a node has saved of all that is spread.
+type holding struct {
+	revoked format.Hash
+	mark    wire.RecoveryMark
+}
+
+func (a *Access) holding() holding { return holding{a.h.Revoked, a.h.Mark()} }
 
 // SetNeighbours names the nodes that this one passes revocations on to. Passed on from any node, they must reach all.
 func (a *Access) SetNeighbours(nodes []wire.NodeID) {
@@ -40,7 +48,7 @@ func (a *Access) WithPartners(nodes []wire.NodeID) []wire.NodeID {
 }
 
 func (a *Access) spreadSoon() {
-	if len(a.entries) > 0 {
+	if a.holding() != (holding{}) {
 		a.bout++
 		a.offerAfter(0, a.bout)
 	}
@@ -59,7 +67,7 @@ func (a *Access) offer() (differ bool) {
 	fresh := a.entries[max(a.offered, len(a.entries)-pageSize):]
 	a.offered = len(a.entries)
 	for _, node := range a.neighbours {
-		if a.agreed[node] != a.h.Revoked {
+		if a.agreed[node] != a.holding() {
 			a.ask(node, question{Gives: fresh, AskBack: true})
 			differ = true
 		}
@@ -67,9 +75,9 @@ func (a *Access) offer() (differ bool) {
 	return differ
 }
 
-func (a *Access) noteAgreement(node wire.NodeID, digest format.Hash) {
+func (a *Access) noteAgreement(node wire.NodeID, theirs holding) {
 	if a.agreed == nil {
-		a.agreed = map[wire.NodeID]format.Hash{}
+		a.agreed = map[wire.NodeID]holding{}
 	}
-	a.agreed[node] = digest
+	a.agreed[node] = theirs
 }

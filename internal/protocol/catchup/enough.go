@@ -67,7 +67,6 @@ func (u *CatchUp) vouch(r *shard, to wire.NodeID, page *wire.Feed) bool {
 	got := u.gather(r)
 	if got == agreed {
 		page.Ticket = wire.AgreesToMerge
-		u.noteRecovery(uint64(max(u.h.Clock(), 0))) // a node that stays current may read no feed that would tell it
 	}
 	return r.Current() || got != notYet
 }
@@ -152,8 +151,8 @@ func (u *CatchUp) caughtUp(r *shard) {
 			}
 		}
 		u.doubt(r, unproven)
-		if by == byConsent {
-			u.noteRecovery(uint64(max(u.h.Clock(), 0)))
+		if by == byConsent || u.agreesToMerge() {
+			u.h.MarkRecovery() // in the round that lets it vote, so every majority of the shard has a voter with the mark
 		}
 	}
 	u.vote(r)

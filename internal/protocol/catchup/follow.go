@@ -52,7 +52,6 @@ type CatchUp struct {
 	lists       nodeLists
 	unvouched   Unvouched
 	unvouchedAt time.Duration
-	recovered   host.Count
 }
 
 // windows limit the questions that are out to one operator.
@@ -116,7 +115,6 @@ func New(h *host.Host, feeds *feed.Feeds, lanes *lane.Lanes, chains *chain.Chain
 		lists:    nodeLists{told: map[wire.NodeID]telling{}, given: map[wire.NodeID][]uint32{}},
 		windows:  slices.Repeat([]windows{{host.Window{Host: h, Size: 128}, host.Window{Host: h, Size: 256}}}, int(h.Operators())),
 	}
-	h.Disk.Load(host.RecoveredKey(), &u.recovered)
 	chains.Followed = func(s *host.Replica, operator uint8) wire.FeedMark { return u.mark(u.of(s), operator) }
 	h.AntiEntropy(u.gossip)
 	h.OnBehind(u.compare)
@@ -251,7 +249,6 @@ func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 		page.Last = page.Through.Seq == u.feeds.Head(s)
 		if page.Last {
 			page.Revoked = u.h.Revoked
-			page.Recovered = u.Recovered()
 			page.Kind, page.Lanes = s.Kind(), u.lanes.Beyond(s, from.Operator)
 			page.Drained = u.lanes.Drained(s, page.Lanes)
 			if u.h.Others(from.Operator) { // a sibling needs the plain epoch, to ask for the freeze
@@ -275,7 +272,6 @@ func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 func (u *CatchUp) OnFeed(from host.Source, m *wire.Feed) {
 	r := u.of(from.Shard)
 	reading := &r.peers[from.Operator]
-	u.noteRecovery(m.Recovered)
 	if r.gathering.awaits(from, m) {
 		reading = &r.gathering.reading
 	} else if m.After != u.readFrom(r, from.Operator) || m.Through.Epoch == 0 { // a copy that never had an epoch has nothing to hand over

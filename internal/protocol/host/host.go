@@ -27,6 +27,9 @@ type Host struct {
 	Session uint64        // names this start of the process
 	Now     time.Duration // since that start; only progress depends on it
 
+	// Wall is the machine's clock. If it is nil, Clock stands in.
+	Wall func() time.Time
+
 	Memory    int  // bytes that the node may use; 0 for no limit
 	OwnMemory int  // bytes that it plans with; 0 for plenty
 	Full      bool // its disk stores no more notes
@@ -34,6 +37,8 @@ type Host struct {
 	Revoked format.Hash // the digest of the revocations that it holds
 	// Bars reports whether those end a token.
 	Bars func(format.TokenID, format.Origin) bool
+
+	OnMark func() // runs when the Mark has risen
 
 	Tiers          Tiers
 	OnArchiveError func(error) // is told why any Errand failed
@@ -53,6 +58,8 @@ type Host struct {
 
 	key             format.Key
 	record          diskRecord
+	mark            wire.RecoveryMark
+	clocks          []heardClock // by operator
 	boot            wire.DiskStamp
 	lanes           LaneRecord
 	ahead           bool  // that record is durable, and says so
@@ -90,6 +97,7 @@ func New(net *format.Network, key format.Key, self wire.NodeID, disk kv.Map, ran
 		Session: random.Uint64() | 1, nonce: random.Uint64() >> 32,
 		shards:     make([]*Replica, net.Shards),
 		homes:      make([][]uint32, len(net.Operators)),
+		clocks:     make([]heardClock, len(net.Operators)),
 		met:        map[uint8][]uint32{},
 		stakes:     map[wire.NodeID]*stakes{},
 		hearsay:    map[format.Shard]hearsay{},

@@ -53,6 +53,7 @@ func (h *Host) address(l Letter) {
 	e.Session, e.Boot, e.Stamp = h.Session, h.boot, h.record.Stamp
 	e.Full, e.Lagging, e.Stopping = h.Full, h.LacksRuns(), h.Stopping
 	e.Clock, e.Echo, e.Unready = h.clock(), h.peer(l.To).clock, h.unready()
+	e.Time, e.Mark = h.wallTime(), h.mark
 	e.Credit = h.grant(h.peer(l.To))
 	if h.Revoked != (format.Hash{}) {
 		e.Revoked = new(h.Revoked)
@@ -64,6 +65,8 @@ func (h *Host) Hear(from wire.NodeID, e *wire.Envelope) bool {
 	if e.Session == 0 { // urgent mail says nothing of its sender
 		return true
 	}
+	h.LearnMark(e.Mark)
+	h.hearClock(from, e)
 	p := h.peer(from)
 	if e.Session != p.session && (h.rolledBack(from, p, e) || h.foundedAgain(from, e)) {
 		h.SendNode(from, &wire.Stale{Session: e.Session})

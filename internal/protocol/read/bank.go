@@ -26,3 +26,17 @@ func (rs *Reads) StandingWithBank(s *host.Replica, caller host.Caller, token for
 		})
 	})))
 }
+
+// StandingWithRole replies with a chain's standing, and whether it is a teller's. A member keeps its role, so only a chain that seems to be none needs a barrier.
+func (rs *Reads) StandingWithRole(s *host.Replica, caller host.Caller, token format.TokenID, name format.Address) {
+	reply := func() {
+		standing := rs.chains.Standing(name)
+		standing.Teller = standing.Account != format.Hash{} && rs.chains.Account(s, name).IsTeller(name)
+		rs.h.Reply(caller, standing)
+	}
+	if rs.chains.Standing(name).Account != (format.Hash{}) {
+		reply()
+		return
+	}
+	rs.chains.Barrier(s, name, rs.orDecline(s, caller, rs.metered(caller, token, reply)))
+}

@@ -39,7 +39,7 @@ var clients = []breakage{
 	broken("a key begins a chain with no claim", "TestALateRiderCannotBeginAChainWithWhatAWalletRefused", "false refusal",
 		edit{"clientcore/writer/presume.go", " || m.host.Head().Number == 0 && len(m.payments.byID) > 0", ""}),
 	broken("a wallet gives way to an earlier writer's clock", "TestARiderOutranksAnEarlierWriterWhoseClockWasAhead", "second is saved",
-		edit{"clientcore/writer/pipeline.go", "if m.claim.presumed { // the rival", "if false { // the rival"}),
+		edit{"clientcore/writer/pipeline.go", "if !m.claim.presumed && problem.Claim", "if problem.Claim"}),
 	broken("a wallet whose claim has ridden takes the chain back", "TestAClaimThatRodeFencesAndIsFenced", "it has stopped",
 		edit{"clientcore/writer/pipeline.go", "m.claim.presumed, m.claim.granted = false, true", ""}),
 	broken("an operator that is cut off is soon forgiven", "TestAWriterGetsPastTwoOperatorsThatAreCutOff", "first is saved",

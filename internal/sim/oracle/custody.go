@@ -47,7 +47,7 @@ func (c *Call) checkCustody(reply codec.Value) {
 	switch m := reply.(type) {
 	case *wire.Claimed:
 		_, served = c.body.(*wire.Claim)
-	case *wire.KeptPage:
+	case *wire.KeptPage, *wire.Stamped:
 		served = true
 	case *wire.History:
 		served = len(m.Changes) > 0 && m.Stretch.Certificate.Partition == c.key

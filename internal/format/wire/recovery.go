@@ -1,0 +1,23 @@
+package wire
+
+import "noterelay.example/noterelay/internal/format/codec"
+
+// A RecoveryMark says when the network last went on from too many old disks, and so may have lost confirmed writes.
+// Its times are the network's, in Unix milliseconds, or 0. Neither ever falls.
+type RecoveryMark struct {
+	Last uint64 // what readers are told
+	// Fence is what writers are told. It leaves out a recovery that an earlier release recorded:
+	// chains have been written since, and an upgrade must not stop their payers.
+	Fence uint64
+}
+
+// Code implements codec.Value.
+func (m *RecoveryMark) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Last)
+	codec.Uint(c, &m.Fence)
+}
+
+// Join returns the least mark that is behind neither.
+func (m RecoveryMark) Join(other RecoveryMark) RecoveryMark {
+	return RecoveryMark{Last: max(m.Last, other.Last), Fence: max(m.Fence, other.Fence)}
+}

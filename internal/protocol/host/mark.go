@@ -1,0 +1,41 @@
+package host
+
+import "noterelay.example/noterelay/internal/format/wire"
+
+// A recovery from too many old disks can keep a payment's note and lose the transition that made it, so payers and
+// wallets must learn of the last one, however much later they ask. Every envelope that vouches for anything carries
+// its sender's mark, and the receiver saves that before it acts on the mail. So whatever a majority answers, and
+// whatever a replica catches up from, brings the mark with it. journal/recovery-mark.md has the argument.
+
+func lastRecoveryKey() Key { return tableNode.Key(9) } // which earlier releases wrote too
+func fenceKey() Key        { return tableNode.Key(10) }
+
+// LoadMark reads the saved mark.
+func (h *Host) LoadMark() {
+	h.Disk.Load(lastRecoveryKey(), (*Count)(&h.mark.Last))
+	h.Disk.Load(fenceKey(), (*Count)(&h.mark.Fence))
+}
+
+// Mark returns the mark of the last recovery that this node knows.
+func (h *Host) Mark() wire.RecoveryMark { return h.mark }
+
+// MarkRecovery raises the mark to the present, and in any case past the last one.
+func (h *Host) MarkRecovery() {
+	now, _ := h.NetworkTime()
+	at := max(now, h.mark.Last+1)
+	h.LearnMark(wire.RecoveryMark{Last: at, Fence: at})
+}
+
+// LearnMark saves whatever is new in a mark.
+func (h *Host) LearnMark(told wire.RecoveryMark) {
+	joined := h.mark.Join(told)
+	if joined == h.mark {
+		return
+	}
+	h.mark = joined
+	h.Disk.Save(lastRecoveryKey(), new(Count(joined.Last)))
+	h.Disk.Save(fenceKey(), new(Count(joined.Fence)))
+	if h.OnMark != nil {
+		h.OnMark()
+	}
+}

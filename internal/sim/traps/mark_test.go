@@ -1,0 +1,118 @@
+package traps
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol"
+	"noterelay.example/noterelay/internal/protocol/access"
+	"noterelay.example/noterelay/internal/sim"
+	"noterelay.example/noterelay/internal/sim/scene"
+)
+
+// markRecovery is the administrator's command, and returns the mark once a majority has it.
+func (s stage) markRecovery(n *sim.Node) uint64 {
+	s.t.Helper()
+	s.Until("the node knows the time", func() bool { return n.Core.NetworkTime() != 0 })
+	var spread *access.Spread
+	n.Steer(func(core *protocol.Core) {
+		s.want(core.Access().MarkRecovery(func(got access.Spread) { spread = &got }) == nil, "the command is taken")
+	})
+	s.Until("the command ends", func() bool { return spread != nil })
+	s.want(spread.Safe, "a majority has saved the mark")
+	return n.Core.Mark().Fence
+}
+
+func (s stage) markOfClaim(n *sim.Node, w *sim.Writer) uint64 {
+	s.t.Helper()
+	w.Claim.Counter++
+	return scene.Reply[*wire.Claimed](s.Scene, w.Call(n, &wire.Claim{Claim: w.Claim})).Recovered
+}
+
+func TestEveryClaimAfterARecoveryTellsOfIt(t *testing.T) {
+	s, n := five(t)
+	s.Converge()
+	last := uint64(0)
+	for range 2 {
+		each(wipe, n[:3]...)
+		each(start, n[:3]...)
+		each(consent, n...)
+		s.untilVoting(n...)
+		marks := make([]uint64, len(n))
+		for i := range n {
+			marks[i] = s.markOfClaim(n[i], s.Writer())
+			s.want(marks[i] > last, "the claim tells of the recovery")
+		}
+		last = slices.Max(marks)
+		for _, node := range n {
+			node.WrongBy -= time.Hour // which must not hide the next one
+		}
+	}
+}
+
+func TestLostDisksThatAMajorityMakesUpForLeaveNoMark(t *testing.T) {
+	s, n := five(t)
+	each(wipe, n[:2]...)
+	each(start, n[:2]...)
+	each(consent, n[2]) // an administrator who is too hasty
+	s.untilVoting(n...)
+	for _, node := range n {
+		s.want(s.markOfClaim(node, s.Writer()) == 0, "nobody is stopped")
+	}
+}
+
+func TestANodeThatMissedAMarkLearnsItFromAnyMajority(t *testing.T) {
+	s, n := five(t)
+	each(crash, n[3], n[4])
+	mark := s.markRecovery(n[1])
+	each(crash, n[0], n[1], n[2])
+	each(start, n[2], n[3], n[4])
+	s.untilVoting(n[2:]...)
+	s.want(s.markOfClaim(n[4], s.Writer()) == mark, "the claim tells of the recovery")
+	standing := scene.Reply[*wire.Standing](s.Scene, s.Writer().Call(n[3], &wire.AskStanding{Fresh: true}))
+	s.want(standing.Recovered == mark, "so does a standing")
+}
+
+func TestAWriterThatRunsThroughARecoveryMustClaimAgain(t *testing.T) {
+	s, n := five(t)
+	w := s.Writer()
+	s.Claim(n[0], w)
+	first := &wire.Submit{Claim: w.Claim, Transition: w.Next(nil), Heeds: true}
+	scene.Reply[*format.Stretch](s.Scene, w.Call(n[0], first))
+	mark := s.markRecovery(n[1])
+
+	scene.Reply[*format.Stretch](s.Scene, w.Call(n[0], first)) // a repeat is answered as ever
+	next := &wire.Submit{Claim: w.Claim, Transition: w.Next(nil), Heeds: true}
+	problem, declined := s.Await(w.Call(n[0], next)).(*wire.Problem)
+	s.want(declined && problem.Reason == wire.Fenced, "a writer that knows no mark is declined")
+	s.want(s.markOfClaim(n[0], w) == mark, "the claim tells of the recovery")
+	scene.Reply[*format.Stretch](s.Scene, w.Call(n[0], &wire.Submit{Claim: w.Claim, Transition: next.Transition, Heeds: true, Recovered: mark}))
+}
+
+func TestTheNetworksTimeIsRightWhileThreeClocksAre(t *testing.T) {
+	for _, wrong := range [][2]time.Duration{{time.Hour, 48 * time.Hour}, {-time.Hour, -48 * time.Hour}, {time.Hour, -time.Hour}} {
+		s, n := five(t)
+		s.Run(5 * time.Second)
+		began, was := s.Now, n[4].Core.NetworkTime()
+		n[0].WrongBy, n[1].WrongBy = wrong[0], wrong[1]
+		s.Run(5 * time.Second)
+		for _, node := range n {
+			told := scene.Reply[*wire.Pong](s.Scene, s.Writer().Call(node, &wire.Ping{})).Time
+			off := time.Duration(told-was)*time.Millisecond - (s.Now - began)
+			s.want(was != 0 && off.Abs() < time.Second, "every node tells the right time")
+		}
+	}
+}
+
+func TestANodeTellsNoTimeBeforeItHasHeardAMajority(t *testing.T) {
+	s, n := five(t)
+	each(crash, n...)
+	each(start, n[0], n[1])
+	s.Run(5 * time.Second)
+	s.want(n[0].Core.NetworkTime() == 0, "two clocks are not believed")
+	n[2].Start()
+	s.Until("three are", func() bool { return n[0].Core.NetworkTime() != 0 })
+}
