@@ -52,8 +52,9 @@ const Standing = mapped(
     ...((flags & 32) > 0 && { blocked: true }),
     ...((flags & 512) > 0 && { teller: true }),
     ...((flags & 1024) > 0 && { begun: true }),
+    ...((flags & 2048) > 0 && { fences: true }),
   }),
-  ({ closed, bank, wasBank, blocked, teller, begun, ...standing }) => ({
+  ({ closed, bank, wasBank, blocked, teller, begun, fences, ...standing }) => ({
     ...standing,
     flags:
       Number(closed) +
@@ -62,7 +63,8 @@ const Standing = mapped(
       (blocked ? 32 : 0) +
       (standing.recovered ? 256 : 0) +
       (teller ? 512 : 0) +
-      (begun ? 1024 : 0),
+      (begun ? 1024 : 0) +
+      (fences ? 2048 : 0),
   }),
 );
 

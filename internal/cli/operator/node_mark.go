@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -10,7 +11,7 @@ import (
 )
 
 // afterRecovery is what people must do once confirmed writes may have been lost.
-const afterRecovery = "Every operator must repeat its latest 'noterelay token revoke' commands, since the lost writes may include those. " +
+const afterRecovery = "Every operator must repeat its latest 'token revoke' and 'gateway revoke' commands, since the lost writes may include those. " +
 	"Have each account's auditor run 'noterelay audit'."
 
 func nodeMarkRecoveryCommand(path *string) *cobra.Command {
@@ -27,14 +28,21 @@ in docs/runbook.md first.`,
 		Example: "  noterelay node mark-recovery --config node.toml",
 	}
 	return asAdmin(cmd, path, func(n *managedNode) error {
-		spread, err := n.MarkRecovery(cmd.Context())
-		if err != nil {
-			return fmt.Errorf("the recovery may not be marked: %w", err)
+		if err := n.markRecovery(cmd.Context()); err != nil {
+			return fmt.Errorf("%w. Repeat this once a majority votes", err)
 		}
-		if !spread.Safe {
-			return errors.New("this node has the mark and passes it on, but a majority has not confirmed it in every shard. " +
-				"Repeat this once a majority votes")
-		}
-		return command.Emit(cmd, spread, "A majority of the operators has saved the mark, and the rest will. "+afterRecovery)
+		return command.Emit(cmd, map[string]bool{"marked": true}, "A majority of the operators has saved the mark, and the rest will. "+afterRecovery)
 	})
+}
+
+// markRecovery fails unless the mark is safe.
+func (n *managedNode) markRecovery(ctx context.Context) error {
+	spread, err := n.MarkRecovery(ctx)
+	if err != nil {
+		return fmt.Errorf("the recovery may not be marked: %w", err)
+	}
+	if !spread.Safe {
+		return errors.New("a majority has not confirmed the recovery's mark in every shard")
+	}
+	return nil
 }

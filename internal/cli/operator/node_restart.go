@@ -159,8 +159,9 @@ its nodes, at the same time. It ends once all of them vote again.
 
 Whatever is on any node's disk survives. If a node is down, or has a store that it
 cannot read, the merge waits, and this names it. A write that only the lost disks
-held is gone, although it was confirmed. Read "Too many old disks" in
-docs/runbook.md first.`,
+held is gone, although it was confirmed. So this ends by marking the recovery, even
+if all operators voted already: every payer then stops until it has reconciled.
+Read "Too many old disks" in docs/runbook.md first.`,
 		Example: "  noterelay node recover --config node.toml",
 	}
 	timeout := cmd.Flags().Duration("timeout", time.Hour, "how long the agreement stands")
@@ -174,10 +175,12 @@ docs/runbook.md first.`,
 				state = "Waiting for this node: " + command.Printable(err.Error()) + "."
 			} else if err := n.own(view.Operator); err != nil {
 				return err
-			} else if absent := notVoting(view, -1); len(absent) == 0 {
-				return emitRecovered(cmd, view)
-			} else {
+			} else if absent := notVoting(view, -1); len(absent) > 0 {
 				state = "Not voting: " + strings.Join(absent, ", ") + "." + n.agree(cmd.Context())
+			} else if err := n.markRecovery(cmd.Context()); err != nil { // a merge is marked already, but restored disks may have needed none
+				state = "All operators vote, but " + command.Printable(err.Error()) + "."
+			} else {
+				return emitRecovered(cmd, view)
 			}
 			if state != shown {
 				shown = state

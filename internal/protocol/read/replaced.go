@@ -132,7 +132,7 @@ func (rs *Reads) ifStillCurrent(s *host.Replica, caller host.Caller, then func()
 // NameSigner answers an AskStanding for the key that acts for a chain.
 func (rs *Reads) NameSigner(s *host.Replica, caller host.Caller, token format.TokenID, chain format.Address) {
 	rs.chains.Barrier(s, chain, rs.orDecline(s, caller, rs.metered(caller, token, func() {
-		standing := &wire.Standing{Begun: rs.chains.Committed(chain) > 0, Recovered: rs.h.Mark().Last}
+		standing := (&wire.Standing{Begun: rs.chains.Committed(chain) > 0}).WithMark(rs.h.Mark())
 		if signer := rs.chains.Signer(s, chain); signer != (format.Address{}) {
 			standing.Signer = &signer
 		}

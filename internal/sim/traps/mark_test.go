@@ -73,7 +73,7 @@ func TestANodeThatMissedAMarkLearnsItFromAnyMajority(t *testing.T) {
 	s.untilVoting(n[2:]...)
 	s.want(s.markOfClaim(n[4], s.Writer()) == mark, "the claim tells of the recovery")
 	standing := scene.Reply[*wire.Standing](s.Scene, s.Writer().Call(n[3], &wire.AskStanding{Fresh: true}))
-	s.want(standing.Recovered == mark, "so does a standing")
+	s.want(standing.Recovered == mark && standing.Fences, "so does a standing")
 }
 
 func TestAWriterThatRunsThroughARecoveryMustClaimAgain(t *testing.T) {
