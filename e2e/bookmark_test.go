@@ -28,3 +28,18 @@ func TestALookWithReceiveHandlesNothing(t *testing.T) {
 	n.startDesk(key, "--state", "third") // the standby tells the operators its bookmark as it stops
 	sameNotes(t, receive())
 }
+
+func TestABankThatLosesItsFolderStillHasItsPayouts(t *testing.T) {
+	n := newNetwork(t)
+	receive := func(flags ...string) []note {
+		return objects[note](t, n.client("receive", append(flags, "--key", n.bankKey(), "--state", t.TempDir())...).exits(0).stdout)
+	}
+	n.fund(n.desk(0), 100)
+	payout := n.transfer("pay", n.desk(0), n.bankKey(), 40, "--memo", "account 1234")
+	eventually(t, "the payout waits", func() bool { return len(n.inbox(n.bankKey())) == 1 })
+	sameNotes(t, receive(), payout)
+	again := receive("--handled")
+	sameNotes(t, again, payout)
+	equal(t, "the memo", again[0].Memo, "account 1234")
+	sameNotes(t, receive())
+}

@@ -1,7 +1,7 @@
 // Makes one transition: it has the rules book each note and payment, keeps within a transition's limits, and signs.
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { encode, maxU64 } from "./codec.js";
+import { encode, fromText, maxU64 } from "./codec.js";
 import { HeldReturn, heldTable, slipFor } from "./earlier/notes.js";
 import { takeOutShares, type ReadPast } from "./earlier/recount.js";
 import { duesIn } from "./earlier/shares.js";
@@ -68,6 +68,7 @@ export class Draft {
   readonly #books: Books;
   readonly #consumed: Waiting[] = [];
   readonly #entries: Entry[] = [];
+  readonly #uncredited = new Map<string, NonNullable<StateChange["uncredited"]>[number]>();
   #entryBytes = 0;
   #released = 0;
   #payout: Omit<Payout, "note"> | undefined;
@@ -134,12 +135,21 @@ export class Draft {
     if (!verdict) return { ...describe(network, note), discarded: unanswered };
     this.#consumed.push(waiting);
     const incoming = { ...describe(network, note), ...this.#conclude(note, verdict, note.place) };
+    if (this.head.keep && incoming.discarded) this.#listUncredited(incoming.discarded, incoming.returned ?? false);
     if (incoming.declines) this.#edits.set(records.declined(note.from, hexToBytes(incoming.declines)), Uint8Array.of(1));
     const advised = advisedEntry(network, note);
     if (advised) this.#enter(advised);
     else if (verdict.outcome === "suspended") this.#enter({ ...entryOf(incoming), kind: "suspended" });
     else if (incoming.amount > 0n && !incoming.treasury) this.#enter(entryOf(incoming));
     return isBookkeeping(network, note) ? undefined : incoming;
+  }
+
+  /** Records the verdict on the last note, or a bank's next machine would take that kept note for money. */
+  #listUncredited(reason: string, returned: boolean): void {
+    const name = `${returned} ${reason}`;
+    const group = this.#uncredited.get(name) ?? { reason: fromText(reason).subarray(0, 200), returned, places: [] };
+    group.places.push(BigInt(this.#consumed.length - 1));
+    this.#uncredited.set(name, group);
   }
 
   /** Reports whether it took the note that it was last given. */
@@ -254,8 +264,9 @@ export class Draft {
     const change = {
       balances: this.#books.balances,
       payouts: this.#payout ? [{ ...this.#payout, note: outputs[0]?.id ?? zeroHash }] : [],
-      edits: this.head.registered || this.#payout || edits.length > 0 ? edits : undefined,
+      edits: this.head.registered || this.#payout || edits.length + this.#uncredited.size > 0 ? edits : undefined,
       movements: encodeMovements({ time: Date.now(), entries: this.#entries }),
+      uncredited: [...this.#uncredited.values()],
     };
     const consumed = this.#consumed.map(({ id }) => id);
     const made = nextTransition(network, key, this.head, change, { consumed, sources: sourcesOf(this.#consumed), outputs }, last, lowDisks);

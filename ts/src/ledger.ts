@@ -56,7 +56,7 @@ const Payouts = list(Payout, 1024);
 const Edit = struct({ key: bytes(128), value: bytes(2 ** 20) });
 export type Edit = Of<typeof Edit>;
 
-// Only a desk lists the notes that it did not credit.
+// Only a desk, or a chain that has its notes kept, lists those that it did not credit.
 const Uncredited = struct({ reason: bytes(200), returned: bool, places: list(u64, 8192) });
 const RegisterPart = struct({ payouts: Payouts, edits: list(Edit, 2 ** 20), uncredited: list(Uncredited, 8192) });
 const RecordPart = struct({ registered: bool, movements: bytes(2 ** 20) });
@@ -70,6 +70,8 @@ export interface StateChange {
   edits: Edit[] | undefined;
   /** The encoded record of what it moved. Earlier releases wrote none. */
   movements?: Uint8Array | undefined;
+  /** Only written. It needs the register. */
+  uncredited?: Of<typeof Uncredited>[];
 }
 
 const Plaintext = mapped(
@@ -82,8 +84,8 @@ const Plaintext = mapped(
     return { balances, payouts: register?.payouts ?? alone ?? [], edits, movements: record?.movements };
   },
   // A wallet's payout always comes with the register's part.
-  ({ balances, payouts, edits, movements }) => {
-    const register = (edits ?? movements) && { payouts, edits: edits ?? [], uncredited: [] };
+  ({ balances, payouts, edits, movements, uncredited = [] }) => {
+    const register = (edits ?? movements) && { payouts, edits: edits ?? [], uncredited };
     return { balances, alone: register && [], register, record: movements && { registered: edits !== undefined, movements } };
   },
 );
@@ -91,6 +93,7 @@ const Plaintext = mapped(
 // A change may begin with a part that operators can read.
 const publicPrefix = fromText("noterelay/public");
 const WithPublicPart = struct({ prefix: fixed(16), fields: list(struct({ tag: u8, value: bytes(256) }), 16), encrypted: rest });
+const keepTag = 1;
 const snapshotTag = 7;
 
 function split(change: Uint8Array): Omit<Of<typeof WithPublicPart>, "prefix"> {
@@ -103,9 +106,10 @@ function snapshotOf(change: Uint8Array): bigint {
   return field ? decode(u64, field.value) : 0n;
 }
 
-function withSnapshot(snapshot: bigint, encrypted: Uint8Array): Uint8Array {
-  const fields = [{ tag: snapshotTag, value: encode(u64, snapshot) }];
-  return snapshot > 0n ? encode(WithPublicPart, { prefix: publicPrefix, fields, encrypted }) : encrypted;
+function withPublicPart(keep: Uint8Array | undefined, snapshot: bigint, encrypted: Uint8Array): Uint8Array {
+  const fields = keep ? [{ tag: keepTag, value: keep }] : [];
+  if (snapshot > 0n) fields.push({ tag: snapshotTag, value: encode(u64, snapshot) });
+  return fields.length > 0 ? encode(WithPublicPart, { prefix: publicPrefix, fields, encrypted }) : encrypted;
 }
 
 /** Adds to a balance in place, and reports whether there was room. */
@@ -169,12 +173,14 @@ export function headOf(net: Network, key: Key, steps: Step[]): Head {
   if (!last) return emptyHead();
   const { header, change } = last;
   const state = replay(net, key, steps);
+  const keep = split(change).fields.find(({ tag }) => tag === keepTag);
   return {
     number: header.number,
     hash: hashOf(net, header),
     bound: !equalBytes(header.account, zeroHash),
     snapshot: snapshotOf(change),
     checkpoint: header.checkpoint,
+    ...(keep && { keep: keep.value }),
     ...state,
   };
 }
@@ -192,6 +198,8 @@ export interface Head {
   snapshot: bigint;
   /** The last transition that has all the balances. */
   checkpoint: bigint;
+  /** Which consumed notes a bank has operators keep. The next transition repeats it, or they would delete its unhandled payouts. */
+  keep?: Uint8Array;
 }
 
 export const emptyHead = (): Head => ({
@@ -231,7 +239,8 @@ export function nextTransition(
   const whole = !small || head.number === 0n;
   const stated = whole ? state.balances : new Map([...state.balances].filter(([asset, amount]) => head.balances.get(asset) !== amount));
   const salt = randomBytes(saltBytes);
-  const change = withSnapshot(
+  const change = withPublicPart(
+    head.keep,
     snapshot,
     concatBytes(salt, cipher(net, key, salt).encrypt(encode(Plaintext, { ...state, balances: stated }))),
   );
@@ -256,6 +265,7 @@ export function nextTransition(
       bound: false,
       snapshot,
       checkpoint: header.checkpoint,
+      ...(head.keep && { keep: head.keep }),
     },
   };
 }

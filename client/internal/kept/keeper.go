@@ -1,4 +1,4 @@
-// Package kept decides which consumed notes a desk asks operators to keep for its standby. It has no I/O.
+// Package kept decides which consumed notes a desk or a bank asks operators to keep for its next machine. It has no I/O.
 package kept
 
 import (
@@ -55,6 +55,13 @@ func (k *Keeper) IsOn() bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return k.on
+}
+
+// TurnOn has the chain keep the notes of the transitions that are not committed yet, and of all later ones.
+func (k *Keeper) TurnOn() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.on = true
 }
 
 // TurnOff has the chain keep no more.

@@ -120,7 +120,7 @@ func (d drafting) End() (*writer.Transition, error) {
 	if carries {
 		p.Signed.Binding = d.draft.Account
 	}
-	keep := w.askToKeep()
+	keep := w.askToKeep(d.draft)
 	p.StatesKeep = keep != nil
 	p.Signed.Change = format.Public{
 		Keep: keep, Junk: w.leaveOutJunk(p), Custody: api.ExtrasOf(p.Event).Custody, Roster: api.ExtrasOf(p.Event).Roster, Leaving: p.Leaving, Final: p.Final, Snapshot: snapshot,

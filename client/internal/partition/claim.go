@@ -61,7 +61,7 @@ func (w *Writer) peek(c *writer.CatchUp) (enough bool) {
 		return err == nil && page.Head == 0
 	}
 	e := wallets.HeadOfSnapshot(w.Client, w.Key, page)
-	if e == nil {
+	if e == nil || api.ExtrasOf(e).Keep != nil { // a bank's unhandled notes are read under a claim
 		return false
 	}
 	first, head := page.Stretch.Headers[0].Number, &e.Header

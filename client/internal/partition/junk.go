@@ -78,7 +78,8 @@ func (w *Writer) leaveOutJunk(p *folder.Pending) (junk format.Junk) {
 		return junk
 	}
 	load := weighKept(p.Event, p.Signed.Sources, p.Sizes, &junk)
-	if held := w.Unhandled(); held.Bytes+w.pendingLoad().Weight+load.Weight > held.Limit/junkShare {
+	marksFit := len(p.Received) <= format.MaxJunkMarks // a bank's first payout may come among more
+	if held := w.Unhandled(); marksFit && held.Bytes+w.pendingLoad().Weight+load.Weight > held.Limit/junkShare {
 		for i := range p.Received {
 			if isJunk(&p.Received[i]) {
 				junk.Mark(i)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/booking"
 	"noterelay.example/noterelay/client/internal/folder"
 	"noterelay.example/noterelay/client/internal/kept"
 	"noterelay.example/noterelay/client/internal/layout"
@@ -111,10 +112,23 @@ func (w *Writer) untilBookmark(now time.Time) time.Duration {
 }
 
 // askToKeep returns what the next transition asks of operators, or nil, and has that stored with it.
-func (w *Writer) askToKeep() *format.Keep {
+func (w *Writer) askToKeep(d *booking.Draft) *format.Keep {
+	if w.options.KeepPayouts && d.Account == nil && hasPayout(d.Event.Received) {
+		w.keeper.TurnOn()
+	}
 	keep := w.keeper.Ask()
 	if keep != nil {
 		w.Unstored = append(w.Unstored, layout.PutNumber(layout.KeptKey, keep.After))
 	}
 	return keep
+}
+
+// hasPayout reports whether a chain with no account has credited a treasury's payment. A wallet gets only advices of those.
+func hasPayout(booked []api.Incoming) bool {
+	for i := range booked {
+		if n := &booked[i]; n.Kind == api.KindTransfer && n.Amount > 0 && n.Discarded == "" && api.ByDesk(n) {
+			return true
+		}
+	}
+	return false
 }

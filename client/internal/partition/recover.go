@@ -100,7 +100,10 @@ func restoreVerdicts(e *api.Event, uncredited []ledger.Uncredited, junk *format.
 	for place := 0; len(notes) < len(e.Received); place++ {
 		if !junk.Has(place) {
 			note := &e.Received[len(notes)]
-			note.Discarded, notes[uint64(place)] = "", note
+			notes[uint64(place)] = note
+			if note.Advice == nil { // an advice says itself whether money came in
+				note.Discarded = ""
+			}
 		}
 	}
 	for _, group := range uncredited {
@@ -117,7 +120,9 @@ func restoreVerdicts(e *api.Event, uncredited []ledger.Uncredited, junk *format.
 		if note.PassedOn() && note.Returns == nil {
 			note.Memo = nil // as in the first writer's event
 		}
-		note.Advice = nil // a desk has no account at a teller
+		if e.Account != (format.Hash{}) { // a desk has no account at a teller
+			note.Advice = nil
+		}
 		api.Booked(note)
 	}
 	return nil

@@ -38,7 +38,7 @@ func (w *Writer) sign(p *folder.Pending, tip *api.Event, account *format.Account
 	for key, value := range api.ExtrasOf(p.Event).Edits {
 		change.Edits = append(change.Edits, ledger.Edit{Key: key, Value: value})
 	}
-	if account != nil && !account.IsTeller(t.Partition) {
+	if p.StatesKeep || account != nil && !account.IsTeller(t.Partition) {
 		change.Uncredited = uncredited(p.Event)
 	}
 	api.ExtrasOf(p.Event).Registered = api.ExtrasOf(tip).Registered || w.Book.Register.Used() || len(change.Edits)+len(change.Uncredited)+len(change.Payouts) > 0

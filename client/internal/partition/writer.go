@@ -96,6 +96,9 @@ type WriterOptions struct {
 	// It is off by default, since it costs operators a second write of each note and needs a bookmark.
 	// Turn it on unless a note is safe once OnCommit has seen it. See journal/unhandled-notes.md.
 	KeepUnhandled bool
+	// KeepPayouts is KeepUnhandled for a bank, or for a key that may be one. It begins with the transition
+	// in which a chain with no account credits a treasury's payout, so it changes nothing for a wallet or a desk.
+	KeepPayouts bool
 	// MaxUnhandled bounds what is kept, in bytes. Past it further notes wait in the mailbox until the
 	// bookmark moves, and Receive returns ErrUnhandled. 0 means DefaultMaxUnhandled.
 	MaxUnhandled uint64

@@ -70,7 +70,7 @@ func Explain(err error) error {
 const damagedAdvice = `Move that folder aside, put a backup in its place if you have one, and repeat the command with the same --id.
 Balances and ids are kept by the operators, so nothing is paid twice. Only the folder had its statement and its list of notes in doubt.`
 
-const UnhandledAdvice = "Have the desk's software move its bookmark. If 'receive' is all the software that you have, give it --handled."
+const UnhandledAdvice = "Have the desk's or the bank's software move its bookmark. If 'receive' is all the software that you have, give it --handled."
 
 // SaysRefused reports whether a command that ends with err would exit as for a refusal.
 func SaysRefused(err error) bool {

@@ -175,12 +175,15 @@ chain, from which 'statement' lists them on any machine.
 This only looks: it keeps its own place, and leaves the bookmark of a desk's software
 where it is, unless --handled is given. It prints no note that the bookmark has passed.
 
+A bank has a bookmark too. Operators keep its payouts until that has passed them, so
+another machine prints them again. Recognise a repeat by its note's id.
+
 ` + session.CreditHelp + `
 If a desk names nobody and such a direct note waits, this consumes nothing, and exits with 2.`,
 		Example: "  noterelay receive --key net/desks/0.key --follow",
 	}
 	follow := cmd.Flags().Bool("follow", false, "keep consuming notes as they arrive, until interrupted")
-	cmd.Flags().Bool(handledFlag, false, "move the desk's bookmark past the printed notes, so that operators stop keeping them")
+	cmd.Flags().Bool(handledFlag, false, "move a desk's or a bank's bookmark past the printed notes, so that operators stop keeping them")
 	account := session.AddBindingFlag(cmd)
 	session.AddTakeOverFlag(cmd)
 	session.AddCreditFlag(cmd)

@@ -59,7 +59,7 @@ func (s *Session) OpenToConsume(accountFile string, stated *StatedPolicy) (*clie
 		return nil, err
 	}
 	writer, err := s.OpenPartition(accountFile, func(options *client.WriterOptions) error {
-		options.ChoosePolicy = stated.Choose
+		options.ChoosePolicy, options.KeepPayouts = stated.Choose, true
 		return nil
 	})
 	if err != nil {

@@ -50,7 +50,7 @@ type Change struct {
 	Edits    []Edit // to the register
 	// Registered says that the chain has a register. Without one, a lone chain's earlier changes need not be read.
 	Registered bool
-	// Uncredited lets a desk's standby tell what became of the notes that operators kept. It needs Registered.
+	// Uncredited lets a desk's or a bank's next machine tell what became of the notes that operators kept. It needs Registered.
 	Uncredited []Uncredited
 	// Movements is an encoded movement.Record, which few readers need. It is nil in a change of an earlier release.
 	Movements []byte
