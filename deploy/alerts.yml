@@ -88,7 +88,7 @@ groups:
         annotations: {summary: "The archive of {{ $labels.instance }} lacks history. It counts as a lost disk until that is back."}
 
       - alert: NoterelayCopyNotWhole
-        expr: noterelay_copy_whole == 0 unless noterelay_archive_owed_chains > 0
+        expr: noterelay_copy_lacking == 1 unless noterelay_archive_owed_chains > 0
         for: 30m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} cannot show that it holds all history, so it counts as a lost disk. node ready says why."}

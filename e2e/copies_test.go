@@ -77,7 +77,7 @@ func TestAGuardLooksAtTheArchivesBeforeItCountsOnThem(t *testing.T) {
 	n := newNetwork(t)
 	for _, operator := range []int{3, 4} {
 		owner := filepath.Join(filepath.Dir(n.nodeConfig(operator, 0)), "data", "archive", "OWNER")
-		eventually(t, "the node has checked its archive", func() bool { return n.library().Status(t.Context()).Operators[operator].Copy == outlook.Whole })
+		eventually(t, "the node has checked its archive", func() bool { return n.library().Status(t.Context()).Operators[operator].Copy == outlook.Unchecked })
 		try.OK(t, os.WriteFile(owner, []byte("another"), 0o600))
 	}
 	n.run("node", "may-restart", "--config", n.nodeConfig(2, 0)).exits(1)

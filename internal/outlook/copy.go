@@ -6,16 +6,17 @@ import (
 )
 
 // A Copy says whether an operator, or one node, holds all that was saved. A voter may not: it fetches its past afterwards.
-// Any but a Whole one counts as a lost disk.
+// Before a disk is given up, any but a Whole one counts as lost.
 type Copy string
 
 // The kinds of copy.
 const (
-	Whole   Copy = "whole"
-	Unknown Copy = "unknown" // it did not answer
-	Ailing  Copy = "ailing"  // history is owed, or an archive fails or is unchecked
-	Partial Copy = "partial" // in some shard, no node answers that votes with a majority
-	Behind  Copy = "behind"  // a node lacks some of what it missed, has no room to store notes, or is stopping
+	Whole     Copy = "whole"     // it was checked after the question
+	Unchecked Copy = "unchecked" // it knows of no lack, but would not notice a short cut or a lost pack
+	Unknown   Copy = "unknown"   // it did not answer
+	Ailing    Copy = "ailing"    // history is owed, or an archive fails or awaits a check
+	Partial   Copy = "partial"   // in some shard, no node answers that votes with a majority
+	Behind    Copy = "behind"    // a node lacks some of what it missed, has no room to store notes, or is stopping
 )
 
 // CopyOf judges by its own word an operator, or a node of it, that should hold so many shards. Its health is nil if it did not answer.
@@ -26,11 +27,33 @@ func CopyOf(net *format.Network, operator int, h *wire.Health, shards int) Copy 
 	case h.ArchiveAiling:
 		return Ailing
 	case wholeShards(net, operator, h).Len() >= shards:
-		return Whole
+		return Unchecked
 	case Of(net, h.Stance).Majority.Len() < shards:
 		return Partial
 	}
 	return Behind
+}
+
+// Checked returns what a copy is if the health that it was judged by covers a check.
+func (c Copy) Checked() Copy {
+	if c == Unchecked {
+		return Whole
+	}
+	return c
+}
+
+// Checked returns the network as a guard judges it, whose question has had each operator's copy checked.
+func (n Network) Checked() Network {
+	n.checked = true
+	return n
+}
+
+func (n Network) copyOf(operator int) Copy {
+	judged := CopyOf(n.net, operator, n.health[operator], n.net.Shards)
+	if n.checked {
+		return judged.Checked()
+	}
+	return judged
 }
 
 func wholeShards(net *format.Network, operator int, h *wire.Health) wire.ShardSet {

@@ -14,6 +14,13 @@ func TestADiskThatStoresNoNotesIsNoWholeCopy(t *testing.T) {
 	}
 }
 
+func TestNoCopyIsWholeByItsOwnWord(t *testing.T) {
+	network, _ := scene{}.judge()
+	if got := network.Operator(0).Copy; got != outlook.Unchecked {
+		t.Errorf("it is %s", got)
+	}
+}
+
 func TestOnlyAnOperatorThatKnowsItHasAllCountsAsACopy(t *testing.T) {
 	_, net := scene{}.judge()
 	for want, s := range map[outlook.Copy]scene{
@@ -30,7 +37,7 @@ func TestOnlyAnOperatorThatKnowsItHasAllCountsAsACopy(t *testing.T) {
 		if want == outlook.Ailing {
 			health[3].ArchiveAiling, health[4].ArchiveAiling = true, true
 		}
-		network, all := outlook.Gather(net, health), wire.ShardSet{}.Others(net)
+		network, all := outlook.Gather(net, health).Checked(), wire.ShardSet{}.Others(net)
 		if got := network.Operator(4).Copy; got != want {
 			t.Errorf("a copy that is %s passes for %s", want, got)
 		}

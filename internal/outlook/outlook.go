@@ -58,11 +58,12 @@ type Network struct {
 	net     *format.Network
 	stances []*wire.Stance
 	health  []*wire.Health
+	checked bool
 }
 
 // Gather takes each operator's health, which is nil if it did not answer.
 func Gather(net *format.Network, health []*wire.Health) Network {
-	n := Network{net, make([]*wire.Stance, len(health)), health}
+	n := Network{net: net, stances: make([]*wire.Stance, len(health)), health: health}
 	for operator, h := range health {
 		if h != nil {
 			n.stances[operator] = h.Stance
@@ -85,7 +86,7 @@ func (n Network) Operator(operator int) Standing {
 	s := n.stances[operator]
 	a := Of(n.net, s)
 	return Standing{Writable: a.Majority.Len(), NoRoom: a.Majority.Len() - a.Notes.Len(), DiskHung: s != nil && s.Hung.Len() > 0,
-		Unsteady: s != nil && s.Shaky.Len() > 0, Copy: CopyOf(n.net, operator, n.health[operator], n.net.Shards)}
+		Unsteady: s != nil && s.Shaky.Len() > 0, Copy: n.copyOf(operator)}
 }
 
 // Refusals judges the network as it is. A client may use any operator.
@@ -112,7 +113,7 @@ func (n Network) Without(leaver int, shards wire.ShardSet) Network {
 		}
 		firm[operator] = within(s.From(operator), out.Others(n.net), out.Others(n.net))
 	}
-	rest := Network{n.net, make([]*wire.Stance, len(n.stances)), make([]*wire.Health, len(n.stances))}
+	rest := Gather(n.net, make([]*wire.Health, len(n.stances)))
 	for operator, s := range n.stances {
 		if s == nil {
 			continue

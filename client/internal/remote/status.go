@@ -32,7 +32,7 @@ type OperatorStatus struct {
 	NoRoom    int          // the shards in which it has a majority, and declines new notes for its own disk or for the others'
 	DiskHung  bool         // a disk of its own does not answer
 	Unsteady  bool         // it votes, but lacks some of what it missed, or is stopping
-	Copy      outlook.Copy // whether it holds all that was saved
+	Copy      outlook.Copy // whether it holds all that was saved, by its own word
 	Health    wire.Health
 	RoundTrip time.Duration
 	Err       error // why it did not answer

@@ -75,7 +75,7 @@ recovery key, so every desk and every host of tellers runs this once. It writes 
 // settledStatus gives voters that have just started a moment to fetch what they missed, and to check their archives.
 func settledStatus(s *session.Session) client.Status {
 	const patience = 3 * time.Second
-	settling := func(o client.OperatorStatus) bool { return o.Voting && o.Copy != outlook.Whole }
+	settling := func(o client.OperatorStatus) bool { return o.Voting && o.Copy != outlook.Unchecked }
 	for began := time.Now(); ; {
 		status := s.Status(s.Cmd.Context())
 		if !slices.ContainsFunc(status.Operators, settling) || time.Since(began) > patience || !pause.For(s.Cmd.Context(), patience/10) {
@@ -110,7 +110,8 @@ func emitFindings(cmd *cobra.Command, checked []string, findings []checkup.Findi
 	if len(findings) == 0 {
 		text.WriteString(" They are fit to go live.")
 	}
-	text.WriteString("\nNot checked: other desks and tellers, and what shares a volume with a counter or an archive.")
+	text.WriteString("\nNot checked: other desks and tellers, what shares a volume with a counter or an archive, and whether\n" +
+		"each operator's copy is whole, which 'noterelay node ready' checks there.")
 	if err := command.Emit(cmd, map[string]any{"fit": len(findings) == 0, "checked": checked, "findings": findings}, text.String()); err != nil || len(findings) == 0 {
 		return err
 	}

@@ -17,8 +17,6 @@ import (
 	"noterelay.example/noterelay/internal/node/loop"
 	"noterelay.example/noterelay/internal/node/meter"
 	"noterelay.example/noterelay/internal/node/web"
-	"noterelay.example/noterelay/internal/outlook"
-	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/access"
 	"noterelay.example/noterelay/internal/protocol/tier"
@@ -129,26 +127,6 @@ func (n *Node) serveHolding(r *http.Request) (any, error) {
 		holding.Owes, holding.Unchecked = f.Owed+f.Gone > 0, f.Unchecked
 	}
 	return holding, nil
-}
-
-// judgeCopy gives the operator's nodes a moment to look at their archives, and to compare with their peers.
-// It also reports whether the copy lacks only a comparison that is getting on.
-func (n *Node) judgeCopy(ctx context.Context, asked time.Time) (judged outlook.Copy, advancing bool) {
-	ctx, cancel := context.WithTimeout(ctx, majorityPatience)
-	defer cancel()
-	judge := func(h *wire.Health) outlook.Copy {
-		return outlook.CopyOf(n.Network, int(n.Self.Operator), h, n.Network.Shards)
-	}
-	judged = outlook.Unknown
-	for going := n.Loop.Do(ctx, func(*protocol.Core) {}); going; going = pause.For(ctx, majorityPatience/100) {
-		r := n.operatorReport(n.life, wish{guards: true, asked: asked})
-		judged, advancing = judge(r.guarded()), r.advancing && judge(&r.Health) == outlook.Whole
-		looking := judged == outlook.Ailing && r.storage.owed == 0 && !r.storage.failing
-		if comparing := judged != judge(&r.Health); !looking && !comparing {
-			break
-		}
-	}
-	return judged, advancing
 }
 
 func (n *Node) serveRetire(r *http.Request) (any, error) {

@@ -33,7 +33,7 @@ func (n *Node) view(w wish) (*web.View, outlook.Network) {
 			operator.Deepest, operator.DiskFull, operator.Saved = report.Deepest, report.DiskFull, report.traffic.Saved()
 			operator.Paid, operator.Estimate, operator.WaitsFor = report.traffic.Paid(), report.Estimate, report.waitsFor
 			operator.Standing, operator.Storage = network.Operator(i), report.storage.forView()
-			operator.Comparing = w.guards && report.uncompared.Len() > 0
+			operator.Comparing = w.guards && report.checking()
 			operator.Advancing = w.guards && report.advancing
 			total.Add(&report.traffic)
 		}

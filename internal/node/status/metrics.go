@@ -3,6 +3,7 @@ package status
 import (
 	"context"
 	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -59,7 +60,12 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("archive_bytes", "The size of this node's packs.", float64(stored.archived), nil)
 	gauge("archive_owed_chains", "Chains of which the archive has lost some history, and has yet to get it back.", float64(stored.owed), nil)
 	gauge("archive_failing", "Whether the last check or write of the archive failed.", flag(stored.failing), nil)
-	gauge("copy_whole", "Whether this node is caught up, and has checked that it holds all its shards' history.", flag(outlook.CopyOf(s.Network, int(s.Self.Operator), &s.Health, s.wanted) == outlook.Whole), nil)
+	gauge("copy_lacking", "Whether this node is behind, or may lack history, by its own word. Only a check shows that it is whole.",
+		flag(s.judge(&s.Health, s.wanted) != outlook.Unchecked), nil)
+	if checked := s.checked.Load(); checked != nil {
+		gauge("copy_check_age_seconds", "Since a check, as by 'node ready', last found this node's copy whole. Absent if none has since its start.",
+			time.Since(*checked).Seconds(), nil)
+	}
 	if stored.hoursLeft != noEnd {
 		gauge("disk_days_left", "Until the data folder's disk is low, at the last day's rate. Absent if it is not filling.", float64(stored.hoursLeft)/24, nil)
 	}

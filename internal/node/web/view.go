@@ -81,7 +81,7 @@ type Operator struct {
 	outlook.Standing
 	Storage
 
-	Comparing bool `json:"comparing,omitempty"` // with its peers, since a guard has asked
+	Comparing bool `json:"comparing,omitempty"` // with its peers or its archive, since a guard has asked
 	Advancing bool `json:"advancing,omitempty"` // in that comparison
 }
 

@@ -4,17 +4,18 @@
 // a node checks its packs, archives what is new, and drops from the store what it had archived a window before.
 // What it finds missing, or a chain has skipped, is owed, and is fetched again. It does one of these at a time.
 //
-//	tier.go   what is next, and the list of packs
-//	pass.go   archiving and dropping
-//	check.go  finding packs that are gone, and the history that is owed for them
-//	glance.go noticing between checks that all of it is gone
-//	mend.go   getting that back
-//	holes.go  stepping over what nobody gives
-//	share.go  finding it in the archive that a sibling shares
-//	survey.go finding it in the packs that an earlier store wrote
-//	reuse.go  taking those over
-//	skim.go   reading it for its ids, while there is no room for it
-//	refill.go getting hot history back into the store, beside all that
+//	tier.go      what is next, and the list of packs
+//	pass.go      archiving and dropping
+//	check.go     finding packs that are gone, and the history that is owed for them
+//	glance.go    noticing between checks that all of it is gone
+//	inventory.go looking for every pack, when a guard asks
+//	mend.go      getting that history back
+//	holes.go     stepping over what nobody gives
+//	share.go     finding it in the archive that a sibling shares
+//	survey.go    finding it in the packs that an earlier store wrote
+//	reuse.go     taking those over
+//	skim.go      reading it for its ids, while there is no room for it
+//	refill.go    getting hot history back into the store, beside all that
 package tier
 
 import (
@@ -61,6 +62,7 @@ type Keeper struct {
 	unwritten error // why the last pack could not be stored, while that is still to do
 
 	glance     glance
+	inventory  inventory
 	verifyFrom host.Key
 	suspects   map[pack.ID]suspect
 	examineAt  time.Duration // them again

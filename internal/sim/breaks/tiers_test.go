@@ -53,6 +53,8 @@ var tiers = []breakage{
 		edit{"protocol/catchup/resume.go", "u.compareAgain(r)", ""}),
 	broken("a voter counts as a whole copy", "TestOperatorsThatGiveUpDisksAsSoonAsTheToolsAllowLoseNothing", "can read all history",
 		edit{"outlook/copy.go", " || h.ArchiveAiling {", " {"}),
+	broken("a guard lists no packs", "TestGuardsCountNoArchiveThatLacksAnyOnePack", "lacks a pack does not count",
+		edit{"protocol/tier/inventory.go", "len(packs) == 0 && folder > 0", "folder > 0"}),
 	broken("a durable counter needs no running peer's notes", "TestAMachineRestoredWithItsCounterMergesAllThatRunningPeersHold", "without",
 		edit{"protocol/catchup/counter.go", "!u.hasAllInReach(r) || ", ""}),
 	broken("an heir vouches for a failing archive", "TestASourceKeepsItsCopyWhileItsHeirsArchiveFails", "vouches only",

@@ -14,9 +14,14 @@ import (
 	"noterelay.example/noterelay/internal/sim"
 )
 
-// mayGiveUp asks for a while as the guards do, which have the archives looked at and the replicas compared.
+// mayGiveUp is countsCopies once the nodes have had time to settle.
 func (s stage) mayGiveUp(operator int) bool {
-	s.Run(6 * time.Second) // so that no earlier look at an archive counts
+	s.Run(6 * time.Second)
+	return s.countsCopies(operator)
+}
+
+// countsCopies asks for a while as the guards do, which have the archives listed and the replicas compared.
+func (s stage) countsCopies(operator int) bool {
 	asked := s.Now
 	return s.says(func() bool {
 		health := make([]*wire.Health, s.Operators)
@@ -24,13 +29,44 @@ func (s stage) mayGiveUp(operator int) bool {
 			n.Steer(func(core *protocol.Core) {
 				h := cmp.Or(health[n.ID.Operator], &wire.Health{Stance: new(wire.Stance)})
 				h.Stance = h.Stance.With(core.Stance()).With(&wire.Stance{Shaky: core.Uncompared(s.Now - asked)})
-				h.ArchiveAiling = !core.GlanceAtArchive() || !core.Archive().Whole() || h.ArchiveAiling
+				unlisted, _ := core.Unlisted(s.Now - asked)
+				h.ArchiveAiling = unlisted || !core.Archive().Whole() || h.ArchiveAiling
 				health[n.ID.Operator] = h
 			})
 		}
 		s.Run(10 * time.Millisecond)
 		return outlook.Gather(s.Net, health).Scarce(operator, wire.ShardSet{}.Others(s.Net)) == 0
 	}, 2*time.Second)
+}
+
+func TestGuardsCountNoArchiveThatLacksAnyOnePack(t *testing.T) {
+	p, n := withPast(t, sim.Config{})
+	p.want(len(n[0].Archive.Files.Packs()) > 2, "the history is in several packs")
+	for turn := range len(n[0].Archive.Files.Packs()) {
+		p.want(p.mayGiveUp(4), "whole archives count")
+		for _, node := range n[:2] {
+			packs := node.Archive.Files.Packs()
+			delete(node.Archive.Files, packs[turn%len(packs)])
+			node.Archive.Full = true // so that it is not mended meanwhile
+		}
+		p.want(!p.countsCopies(4), "an archive that lacks a pack does not count")
+		n[0].Archive.Full, n[1].Archive.Full = false, false
+		p.Run(ages)
+	}
+}
+
+func TestAskersWhoKeepComingHoldUpNoListingOfASlowArchive(t *testing.T) {
+	p, n := withPast(t, sim.Config{})
+	n[0].Archive.Delay = time.Second
+	asked, unlisted := p.Now, true
+	p.Until("the first asker has its answer", func() bool {
+		n[0].Steer(func(core *protocol.Core) {
+			core.Unlisted(0)
+			unlisted, _ = core.Unlisted(p.Now - asked)
+		})
+		return !unlisted
+	})
+	p.want(whole(n[0]), "the archive is whole")
 }
 
 // Each disk that goes may leave an archive that is empty and down, so that its node cannot know what it owes. Another node misses the latest write.

@@ -43,7 +43,7 @@ func (r *Report) Operators(network *client.Network, status client.Status) {
 		func(o client.OperatorStatus) bool { return o.Copy == outlook.Ailing })
 	each("operators", "Have each run 'noterelay node status', which says why.", "These operators are cut off from a majority, catching up or stopping",
 		func(o client.OperatorStatus) bool {
-			return o.Voting && !o.Health.DiskFull && o.Copy != outlook.Whole && o.Copy != outlook.Ailing
+			return o.Voting && !o.Health.DiskFull && o.Copy != outlook.Unchecked && o.Copy != outlook.Ailing
 		})
 }
 

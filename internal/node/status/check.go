@@ -1,0 +1,59 @@
+package status
+
+import (
+	"context"
+	"time"
+
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/outlook"
+	"noterelay.example/noterelay/internal/pause"
+	"noterelay.example/noterelay/internal/protocol"
+)
+
+// A node can miss a write or lose a pack, and not notice. So its copy is called whole only to a guard,
+// once it has compared its replicas with a majority and listed its archive, both after the guard asked.
+
+// check has that done, and adds to this node's report what is left of it.
+// The question's age is taken before the wait for the loop, whose clock may lag.
+func (n *Node) check(core *protocol.Core, r *report, asked time.Time, age time.Duration) {
+	r.uncompared = core.Uncompared(age)
+	r.unlisted, r.advancing = core.Unlisted(age)
+	r.advancing = r.advancing || r.uncompared.Len() > 0 && core.Advancing(age)
+	_, wanted := n.Cluster.Progress(core)
+	if last := n.checked.Load(); n.judge(r.guarded(), wanted) == outlook.Unchecked && (last == nil || asked.After(*last)) {
+		n.checked.Store(&asked)
+	}
+}
+
+// checking reports whether some of a guard's check is left.
+func (r *report) checking() bool { return r.uncompared.Len() > 0 || r.unlisted }
+
+// guarded is the health that a guard goes by. Reports are shared with other viewers, so they stay as they are.
+func (r *report) guarded() *wire.Health {
+	health := r.Health
+	health.Stance, health.ArchiveAiling = r.Stance.With(&wire.Stance{Shaky: r.uncompared}), r.ArchiveAiling || r.unlisted
+	return &health
+}
+
+// judge is for this operator, or a node of it, that should hold so many shards.
+func (n *Node) judge(h *wire.Health, shards int) outlook.Copy {
+	return outlook.CopyOf(n.Network, int(n.Self.Operator), h, shards)
+}
+
+// judgeCopy gives the operator's nodes a moment for their checks.
+// It also reports whether the copy lacks only a check that is getting on.
+func (n *Node) judgeCopy(ctx context.Context, asked time.Time) (judged outlook.Copy, advancing bool) {
+	ctx, cancel := context.WithTimeout(ctx, majorityPatience)
+	defer cancel()
+	judged = outlook.Unknown
+	for going := n.Loop.Do(ctx, func(*protocol.Core) {}); going; going = pause.For(ctx, majorityPatience/100) {
+		r := n.operatorReport(n.life, wish{guards: true, asked: asked})
+		byItsWord := n.judge(&r.Health, n.Network.Shards)
+		judged, advancing = n.judge(r.guarded(), n.Network.Shards).Checked(), r.advancing && byItsWord == outlook.Unchecked
+		looking := judged == outlook.Ailing && r.storage.owed == 0 && !r.storage.failing
+		if comparing := byItsWord == outlook.Unchecked && r.checking(); !looking && !comparing {
+			break
+		}
+	}
+	return judged, advancing
+}
