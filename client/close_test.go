@@ -52,6 +52,14 @@ func (a *audited) describe(v *client.Verdict) string {
 			words = append(words, name(member))
 		}
 	}
+	for _, doubt := range v.Doubts {
+		var members []string
+		for _, member := range doubt.Members {
+			members = append(members, name(member))
+		}
+		slices.Sort(members[1:]) // the leaver's creditors come by address
+		words = append(append(words, "doubts"), members...)
+	}
 	for _, w := range v.Waits {
 		words = append(words, "waits for", name(w.Member))
 	}
@@ -89,6 +97,32 @@ func (a *audited) closes(want string, options client.CloseOptions, desks ...clie
 	if offline := a.describe(try.Value(a.report.Verify(a.Network))); got != want || offline != want {
 		a.t.Fatalf("the close comes to %q, and its report to %q, want %q", got, offline, want)
 	}
+}
+
+// cannotTell goes on until all have answered, and requires that the books stay open.
+func (a *audited) cannotTell(want string, desks ...client.Key) {
+	a.t.Helper()
+	var got string
+	a.eventually("all answer", func() bool {
+		a.answer(desks...)
+		got = a.try(client.CloseOptions{})
+		return strings.Contains(got, "=")
+	})
+	if got != want || a.report != nil {
+		a.t.Fatalf("the close comes to %q, want %q and no report", got, want)
+	}
+}
+
+func TestALaterAuditorCannotTellOnceTheHeirIsRecovered(t *testing.T) {
+	a := newAudited(t, 3)
+	leaver := a.desks[2]
+	a.pay(leaver, usd(client.GenerateKey(), 40))
+	a.succeed(leaver, a.desks[1])
+	a.desks[1] = try.Value(a.client.Recover(t.Context(), recoveryOf(a.desks[1])))
+	a.auditor = client.GenerateKey()
+	a.amend(func(r *client.Roster) { r.Auditors = []client.Address{a.auditor.Address()} }, a.desks...)
+	a.cannotTell("doubts -1 1 2 3000 = 2960 + 40", a.desks...)
+	a.closes("3000 = 2960 + 40", client.CloseOptions{AcceptOpenings: true, Expect: map[string]string{"USD": "3000"}}, a.desks...)
 }
 
 func TestACloseCountsMoneyOnItsWayAndNothingAfterItsRoot(t *testing.T) {
@@ -157,7 +191,7 @@ func TestBooksCloseAfterDesksLeaveAndAreRecovered(t *testing.T) {
 
 	a.pay(lost, usd(payer, 300))
 	a.amend(func(r *client.Roster) { r.Left = append(r.Left, lost.Address()) }, heir, payer)
-	a.closes("reopened 4 1 4300 = 4260 + 40", client.CloseOptions{}, a.desks[:3]...)
+	a.cannotTell("doubts 4 1 4300 = 4260 + 40", a.desks[:3]...)
 	a.closes("4300 = 4260 + 40", client.CloseOptions{AcceptOpenings: true}, a.desks[:3]...)
 	a.closes("4300 = 4260 + 40", client.CloseOptions{}, a.desks[:3]...)
 }

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"noterelay.example/noterelay/client"
@@ -10,23 +9,6 @@ import (
 )
 
 // Each of these passes while its bug of docs/known-issues.md is there.
-
-func TestKnownALaterAuditorFaultsSoundBooksOnceTheHeirIsRecovered(t *testing.T) {
-	a := newAudited(t, 3)
-	a.pay(a.desks[2], usd(client.GenerateKey(), 40))
-	a.succeed(a.desks[2], a.desks[1])
-	a.desks[1] = try.Value(a.client.Recover(t.Context(), recoveryOf(a.desks[1])))
-	a.auditor = client.GenerateKey()
-	a.amend(func(r *client.Roster) { r.Auditors = []client.Address{a.auditor.Address()} }, a.desks...)
-	a.eventually("the close", func() bool {
-		a.answer(a.desks...)
-		a.try(client.CloseOptions{})
-		return a.report != nil
-	})
-	if got := a.describe(try.Value(a.report.Verify(a.Network))); !strings.HasPrefix(got, "reopened") {
-		t.Errorf("the close comes to %q, so the known issue may be gone", got)
-	}
-}
 
 func TestKnownAReplacedKeyDepositsAtAKeyThatCreditsAnyone(t *testing.T) {
 	tr, partner := newTreasury(newWorld(t), 1), client.GenerateKey()

@@ -19,7 +19,8 @@ func (c *Client) Audit(ctx context.Context, key Key, account *Account, since *Ro
 type CloseOptions = auditing.CloseOptions
 
 // CloseBooks has an auditor close an account's books at its latest root, or go on with a close that still waits.
-// The report is nil while the verdict waits for a member. False books are no error: the verdict has their Faults.
+// The report is nil while the verdict waits for a member, or for AcceptOpenings to end its Doubts.
+// False books are no error: the verdict has their Faults.
 func (c *Client) CloseBooks(ctx context.Context, auditor Key, account *Account, options CloseOptions) (*Verdict, *Report, error) {
 	return auditing.CloseBooks(ctx, c.conn, auditor, account, options)
 }

@@ -117,6 +117,12 @@ func (d *day) outcome(v *Verdict) string {
 			words = append(words, name(member))
 		}
 	}
+	for _, doubt := range v.Doubts {
+		words = append(words, "doubts")
+		for _, member := range doubt.Members {
+			words = append(words, name(member))
+		}
+	}
 	for _, w := range v.Waits {
 		words = append(words, "waits for", name(w.Member))
 	}
@@ -163,8 +169,8 @@ func TestFalseBooksAreFoundAndTrueOnesAreNot(t *testing.T) {
 		"a desk pays itself":        {func(d *day) { d.note(fx, money.ToMember, fx, 5) }, "900 = 700 + 200"},
 		"a net is with itself":      {lies(func(d *day, p *Position) { p.Nets[0].Party = d.at(fx) }), "malformed fx"},
 		"a payer is no member":      {func(d *day) { d.note(fx, money.FromMember, stranger, 5) }, "malformed fx"},
-		"a desk was abandoned":      {func(d *day) { delete(d.cuts, leaver) }, "reopened leaver fx"},
-		"it was an elder":           {func(d *day) { delete(d.cuts, leaver); d.openings.Free = []format.Address{d.at(leaver)} }, "reopened leaver fx"},
+		"a desk was abandoned":      {func(d *day) { delete(d.cuts, leaver) }, "doubts leaver fx"},
+		"it was an elder":           {func(d *day) { delete(d.cuts, leaver); d.openings.Free = []format.Address{d.at(leaver)} }, "doubts leaver fx"},
 		"that is accepted":          {func(d *day) { delete(d.cuts, leaver); d.openings.Free = []format.Address{{}} }, "900 = 700 + 200"},
 		"an opening is made up":     {opens, "reopened fx"},
 		"an opening is an elder's":  {func(d *day) { opens(d); d.openings.Free = []format.Address{d.at(fx)} }, "970 = 770 + 200"},
@@ -194,6 +200,20 @@ func TestFalseBooksAreFoundAndTrueOnesAreNot(t *testing.T) {
 				t.Errorf("wrong verdict: got %q, want %q", got, test.want)
 			}
 		})
+	}
+}
+
+func TestADoubtKeepsTheBooksOpenAndHidesNoFault(t *testing.T) {
+	d := newDay()
+	delete(d.cuts, leaver)
+	v := d.gather(t).Verdict()
+	v.Expect(map[string]string{"USD": "1"})
+	if v.IsClosed() || len(v.Faults) > 0 {
+		t.Errorf("with a doubt alone, the books are closed or wrong: %+v", v)
+	}
+	d.pay(fx, shop, 501)
+	if v := d.gather(t).Verdict(); !v.IsClosed() || d.outcome(v) != "overdrawn fx doubts leaver fx" {
+		t.Errorf("with a fault too, the verdict is %+v", v)
 	}
 }
 

@@ -1,6 +1,7 @@
 package books
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -114,13 +115,17 @@ func (j *judging) judgeOpenings() {
 }
 
 // blameOpening is given the members that say they have had money from an abandoned desk.
+// That is no fault of theirs: the desk may have left in good order, and only its last answer be out of reach.
 func (j *judging) blameOpening(member format.Address, creditors []format.Address) {
+	const cameBack = "the heirs %v have money that came back through an abandoned desk, which no close has accepted"
 	switch {
+	case member == format.Address{} && len(j.Abandoned) == 0:
+		j.fault(Reopened, "", creditors, cameBack, creditors)
 	case member == format.Address{}:
-		j.fault(Reopened, "", creditors, "the heirs %v have money that came back through an abandoned desk, which no close has accepted", creditors)
+		j.Doubts = append(j.Doubts, Doubt{append([]format.Address{}, creditors...), fmt.Sprintf(cameBack, creditors)})
 	case j.isAbandoned(member):
-		j.fault(Reopened, "", append([]format.Address{member}, creditors...),
-			"%s has left with no last answer, and no close has accepted what the others say has passed between it and them", j.name(member))
+		j.Doubts = append(j.Doubts, Doubt{append([]format.Address{member}, creditors...), j.name(member) +
+			" has left with no last answer, and no close has accepted what the others say has passed between it and them"})
 	default:
 		j.fault(Reopened, "", []format.Address{member}, "%s has an opening position that no close has accepted: its money has changed by no deposit or payment", j.name(member))
 	}

@@ -62,7 +62,7 @@ func (r *Report) Verify(net *format.Network) (*Verdict, error) {
 		return nil, err
 	}
 	verdict := g.Verdict()
-	if !verdict.IsClosed() {
+	if !verdict.IsAnswered() {
 		return nil, errors.New("the report lacks a member's full answer")
 	}
 	return verdict, nil

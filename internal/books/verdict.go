@@ -10,7 +10,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 )
 
-// A Verdict is what the answers to a call come to. The books are closed once it waits for nobody, and sound if it has no faults.
+// A Verdict is what the answers to a call come to. Books that it calls closed are sound if it has no faults.
 type Verdict struct {
 	Time    time.Time      `json:"time"`
 	Auditor format.Address `json:"auditor"`
@@ -23,6 +23,9 @@ type Verdict struct {
 	Totals []Total `json:"totals"` // by asset, once it waits for nobody
 	Faults []Fault `json:"faults"`
 	Waits  []Wait  `json:"waits_for"`
+	// Doubts has what no answer can confirm or refute, since a desk has left with no last one.
+	// Unless there is a fault too, the books stay open until the auditor accepts the openings.
+	Doubts []Doubt `json:"cannot_tell,omitempty"`
 	// Abandoned has the desks that have left with no last answer. Their deposits and payouts are in no total.
 	Abandoned []format.Address `json:"abandoned,omitempty"`
 	// Accepted has the members whose new opening positions this close takes on trust.
@@ -55,6 +58,12 @@ const (
 	Unexpected FaultKind = "unexpected" // the total is not the one that was expected
 )
 
+// A Doubt is money that only its members' word stands behind.
+type Doubt struct {
+	Members []format.Address `json:"members"`
+	Text    string           `json:"text"`
+}
+
 // A Wait is a member whose answer is lacking.
 type Wait struct {
 	Member format.Address `json:"member"`
@@ -64,8 +73,11 @@ type Wait struct {
 	Again bool `json:"-"`
 }
 
-// IsClosed reports whether the verdict is final.
-func (v *Verdict) IsClosed() bool { return len(v.Waits)+len(v.Unopened) == 0 }
+// IsAnswered reports whether the verdict needs no more answers.
+func (v *Verdict) IsAnswered() bool { return len(v.Waits)+len(v.Unopened) == 0 }
+
+// IsClosed reports whether the verdict is final: the books are sound, or they are wrong.
+func (v *Verdict) IsClosed() bool { return v.IsAnswered() && (len(v.Doubts) == 0 || len(v.Faults) > 0) }
 
 // Expect adds a fault for each total that is not the given one, in its shortest digits. Any other asset must total 0.
 func (v *Verdict) Expect(totals map[string]string) {
@@ -119,7 +131,7 @@ func (g *Gathering) Verdict() *Verdict {
 	j.matchLines()
 	j.findUnopened()
 	j.judgeSenders()
-	if j.IsClosed() {
+	if j.IsAnswered() {
 		j.judgeOpenings()
 		j.total()
 	}

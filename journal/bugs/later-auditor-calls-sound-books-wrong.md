@@ -11,4 +11,13 @@ The leaver cannot do it later, since it reads no later roster, and its key may b
 
 **Cost.** An heir learns its leaver's totals by party. At each close, a desk makes two reads for each desk that has left.
 
-**Still open** for a desk that left under `31ef0d4c`, or whose heir was recovered since. Nobody who stays can find that answer.
+## An answer that nobody can find
+
+That is so for a desk that left under `31ef0d4c`, or on full disks, or whose heir was recovered since. The close took it for abandoned, and called the books wrong.
+But a missing answer shows nothing either way. So the verdict has a doubt in place of the fault, and `close` exits with 4 until `--accept-openings`.
+
+- **The books stay open, with no report.** A closed report with a doubt would break the rule that a command which exits with 4 can be repeated, since its `--out` would exist. The auditor also accepts at the very root that it was shown.
+- **A fault still closes them,** so a doubt hides no forger. `--expect` waits for the acceptance, since a lost desk's money would otherwise count as a fault.
+- **Rejected:** posting the answer for the heir's recovery key too. It mends one of the three causes.
+
+**Tests.** `TestALaterAuditorCannotTellOnceTheHeirIsRecovered` and `TestADoubtKeepsTheBooksOpenAndHidesNoFault`.

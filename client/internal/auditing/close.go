@@ -47,7 +47,8 @@ func (r *closeRecord) Code(c *codec.Coder) {
 }
 
 // CloseBooks has an auditor close an account's books at its latest root, or go on with a close that still waits.
-// The report is nil while the verdict waits for a member. False books are no error: the verdict has their Faults.
+// The report is nil while the verdict waits for a member, or for AcceptOpenings to end its Doubts.
+// False books are no error: the verdict has their Faults.
 func CloseBooks(ctx context.Context, c *remote.Conn, auditor format.Key, account *format.Account, options CloseOptions) (*books.Verdict, *books.Report, error) {
 	account, err := c.Latest(ctx, auditor, account)
 	if err != nil {
@@ -87,7 +88,7 @@ type closing struct {
 	record        closeRecord
 }
 
-// gather asks until the verdict is closed, or the time is up. It makes a new call whenever the last cannot be closed.
+// gather asks until all have answered, or the time is up. It makes a new call whenever the last cannot be closed.
 func (k *closing) gather(ctx context.Context) (*books.Gathering, *books.Verdict, error) {
 	var roll *roll
 	var unopened []string
@@ -110,7 +111,7 @@ func (k *closing) gather(ctx context.Context) (*books.Gathering, *books.Verdict,
 			k.options.Progress(uint64(members-len(verdict.Waits)), uint64(members))
 		}
 		unopened = verdict.Unopened
-		if verdict.IsClosed() || len(unopened) == 0 && time.Now().After(deadline) {
+		if verdict.IsAnswered() || len(unopened) == 0 && time.Now().After(deadline) {
 			return roll.Gathering, verdict, nil
 		}
 		k.account, err = k.Latest(ctx, k.auditor, k.account)

@@ -27,7 +27,8 @@ owed. It counts money on its way, and shows no desk's balance. 'noterelay verify
 
 Running desks and tellers answer by themselves, and any other desk at its next 'receive'.
 If one has not answered in time, this names it and exits with 4. Repeat the command, on any
-machine, to go on at the same root.
+machine, to go on at the same root. It also exits with 4 if it cannot tell whether the books
+are right, since a desk has left with no last answer. Then go on with --accept-openings.
 
 It exits with 1, and names the member, if one paid what it did not have, or credited a sender
 that is no bank. A treasury with no banks only lists its senders. Deposits are each desk's own
@@ -106,6 +107,9 @@ func emitVerdict(cmd *cobra.Command, path, title string, v *client.Verdict) erro
 		role := map[bool]string{false: "desk", true: "teller"}[wait.Teller]
 		text += fmt.Sprintf("It waits for %s %v: %s.\n", role, wait.Member, command.Printable(wait.Why))
 	}
+	for _, doubt := range v.Doubts {
+		text += "It cannot tell whether the books are right: " + doubt.Text + ".\n"
+	}
 	failure := failureOf(v)
 	return errors.Join(failure, command.Emit(cmd, struct {
 		File   string `json:"file,omitempty"`
@@ -148,9 +152,12 @@ func failureOf(v *client.Verdict) (err error) {
 	}
 	switch {
 	case slices.ContainsFunc(v.Faults, func(f books.Fault) bool { return f.Kind == books.Reopened }):
-		return fmt.Errorf("the books are wrong:\n%w\nIf a carry-over, a settled suspense entry or an abandoned desk explains the total, close again with --accept-openings", err)
+		return fmt.Errorf("the books are wrong:\n%w\nIf a carry-over or a settled suspense entry explains the total, close again with --accept-openings", err)
 	case err != nil:
 		return fmt.Errorf("the books are wrong:\n%w", err)
+	case len(v.Doubts) > 0:
+		return command.ExitWith(command.StatusInDoubt, errors.New("the close cannot tell whether the books are right, since a desk has left with no last answer.\n"+
+			"If the banks' figures explain the totals, close the books with --accept-openings and --expect"))
 	case !v.IsClosed():
 		return command.ExitWith(command.StatusInDoubt, fmt.Errorf("the close waits for %d of %d members.\nHave each run, or 'noterelay receive' once, and repeat this command", len(v.Waits), v.Desks+v.Tellers))
 	}

@@ -1,0 +1,7 @@
+# Tests replaced with the rules for whole copies and closes
+
+| Test | It pinned | What guards its promise now |
+| --- | --- | --- |
+| `TestKnownALaterAuditorFaultsSoundBooksOnceTheHeirIsRecovered` | The bug | `TestALaterAuditorCannotTellOnceTheHeirIsRecovered` |
+| Two rows of `TestFalseBooksAreFoundAndTrueOnesAreNot`, and a step of `TestBooksCloseAfterDesksLeaveAndAreRecovered` | An abandoned desk is a fault. | The same cases, which now require a doubt that names the same members, and no report. `TestADoubtKeepsTheBooksOpenAndHidesNoFault`. |
+| A step each of `TestEachQuestionOfAGuardHasEveryOperatorCompareAgain` and `TestAGuardLooksAtTheArchivesBeforeItCountsOnThem` | A report that checks nothing says `whole`. | The same steps, with `unchecked`. |
