@@ -130,9 +130,9 @@ func TestLivePageShowsMembersTheLastClose(t *testing.T) {
 	n.transfer("pay", n.desk(0), n.wallet, 300)
 	phone, screen := phoneAt(t, n.liveLink("--key", n.desk(2))), newBrowser(t)
 	screen.open(n.liveLink())
-	phone.shows("#close", "have not been closed yet")
+	phone.shows("#close", "No close has been left")
 
-	n.closeWith(n.threeDesks()).exits(0)
+	n.closeWith(n.threeDesks(), "--expect", "USD=12500").exits(0)
 	for name, b := range map[string]*browser{"phone": phone, "screen": screen} {
 		b.shows("#outcome.good", "The books balance")
 		b.shows("#totals", "USD\nin total\n12,500\nheld by desks\n12,200\nowed to wallets\n300")

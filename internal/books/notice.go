@@ -4,62 +4,105 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/json"
-	"errors"
 	"slices"
+	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
-	"noterelay.example/noterelay/internal/format/keyed"
 )
 
-// A Link has the side chains over which an auditor and one member close an account's books. Only those two can work them out.
-type Link struct {
-	Calls, Answers, LastAnswers, Notices format.Key
-	// HandedOn has the last answers that an heir keeps. A desk that leaves has a Link for this with its heir in the auditor's place.
-	HandedOn format.Key
-	// NoticeSecret opens a Notice. So a node can be given the chain to read for its live page, and learn nothing.
-	NoticeSecret format.Hash
+// shown is how many items of each list a Summary has.
+const shown = 16
+
+// News is what the live page shows of one auditor's closes.
+type News struct {
+	*Summary          // of the last that has ended, or nil
+	Open     *Summary `json:"open,omitempty"` // a later one that has not
 }
 
-// NewLink is given the key of either of the two. The auditor names the member by its present signer, so that no replaced key can find the chains.
-func NewLink(net *format.Network, key format.Key, account format.Hash, auditor, member format.Address) (*Link, error) {
-	own, other := key.Signer(), auditor
-	if key.Address() == auditor {
-		own, other = key, member
+// A Summary is the start of a verdict, with all that qualifies it.
+type Summary struct {
+	Time   time.Time       `json:"time"`
+	Height uint64          `json:"height"`
+	Totals json.RawMessage `json:"totals"`
+	Faults []Fault         `json:"faults"`
+	Whole  bool            `json:"whole"` // neither list is cut
+	// Caveats is nil in the notice of an earlier release.
+	Caveats *Caveats `json:"caveats,omitempty"`
+}
+
+// Caveats are what a close has not shown.
+type Caveats struct {
+	Version    uint64           `json:"version"`  // of the account, whose later auditors may know better
+	Expected   bool             `json:"expected"` // its totals were compared with the banks' figures
+	Abandoned  int              `json:"abandoned"`
+	Accepted   int              `json:"accepted"`
+	CannotTell bool             `json:"cannot_tell"`
+	Waits      int              `json:"waits"`
+	WaitsFor   []format.Address `json:"waits_for"` // the first of those
+}
+
+// Add takes in a verdict on a call. One that has not ended leaves the last that has, so that it hides no fault.
+func (n *News) Add(call *Call, v *Verdict, expected bool) (err error) {
+	s := &Summary{Time: v.Time, Height: v.Height, Faults: firstOf(v.Faults), Whole: max(len(v.Totals), len(v.Faults)) <= shown}
+	s.Caveats = &Caveats{
+		Version: call.Account.Version(), Expected: expected, Abandoned: len(v.Abandoned), Accepted: len(v.Accepted),
+		CannotTell: len(v.Doubts) > 0, Waits: len(v.Waits), WaitsFor: []format.Address{},
 	}
-	pair, err := PairSecret(net, own, other)
-	shared := format.KeyFromSeed(net.Digest("close link", func(c *codec.Coder) {
-		pair.Code(c)
-		account.Code(c)
-		auditor.Code(c)
-	}))
-	chain := func(name string) format.Key { return keyed.SideKey(net, shared, name) }
-	return &Link{chain("calls"), chain("answers"), chain("last answers"), chain("notices"), chain("handed on"), chain("notice secret").Seed()}, err
+	for _, wait := range firstOf(v.Waits) {
+		s.Caveats.WaitsFor = append(s.Caveats.WaitsFor, wait.Member)
+	}
+	for i := range s.Faults {
+		s.Faults[i].Members = nil
+	}
+	totals := firstOf(v.Totals)
+	for i := range totals {
+		totals[i].Sources = nil
+	}
+	s.Totals, err = json.Marshal(totals)
+	if v.IsClosed() {
+		*n = News{Summary: s}
+	} else if n.Summary == nil || !n.Time.Equal(s.Time) { // another machine may just have ended this very close
+		n.Open = s
+	}
+	return err
 }
 
-// A Notice is the start of a verdict as JSON, behind its nonce, under AES-256-GCM.
+func firstOf[T any](list []T) []T { return slices.Clone(list[:min(len(list), shown)]) }
+
+// A Notice is News as JSON, behind its nonce, under AES-256-GCM.
 type Notice []byte
 
 // Code implements codec.Value.
 func (n *Notice) Code(c *codec.Coder) { c.Bytes((*[]byte)(n), 128<<10) }
 
-// Notice returns what the live page shows of a close.
-func (l *Link) Notice(v Verdict) (Notice, error) {
-	const shown = 16
-	whole := max(len(v.Totals), len(v.Faults)) <= shown
-	v.Totals, v.Faults = slices.Clone(v.Totals[:min(len(v.Totals), shown)]), v.Faults[:min(len(v.Faults), shown)]
-	v.Abandoned, v.Accepted = nil, nil
-	for i := range v.Totals {
-		v.Totals[i].Sources = nil
-	}
-	text, textErr := json.Marshal(struct {
-		Verdict
-		Whole bool `json:"whole"`
-	}{v, whole})
+func (l *Link) noticeBox() (cipher.AEAD, error) {
 	block, _ := aes.NewCipher(l.NoticeSecret[:]) // fails only for another length
-	box, err := cipher.NewGCMWithRandomNonce(block)
-	if err := errors.Join(textErr, err); err != nil {
+	return cipher.NewGCMWithRandomNonce(block)
+}
+
+// Seal encrypts news for the link's reader.
+func (l *Link) Seal(news *News) (Notice, error) {
+	text, err := json.Marshal(news)
+	if err != nil {
+		return nil, err
+	}
+	box, err := l.noticeBox()
+	if err != nil {
 		return nil, err
 	}
 	return box.Seal(nil, nil, text, nil), nil
+}
+
+// Open undoes Seal.
+func (l *Link) Open(notice Notice, news *News) error {
+	box, err := l.noticeBox()
+	if err != nil {
+		return err
+	}
+	text, err := box.Open(nil, nil, notice, nil)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, news)
 }

@@ -5,3 +5,4 @@
 | `TestKnownALaterAuditorFaultsSoundBooksOnceTheHeirIsRecovered` | The bug | `TestALaterAuditorCannotTellOnceTheHeirIsRecovered` |
 | Two rows of `TestFalseBooksAreFoundAndTrueOnesAreNot`, and a step of `TestBooksCloseAfterDesksLeaveAndAreRecovered` | An abandoned desk is a fault. | The same cases, which now require a doubt that names the same members, and no report. `TestADoubtKeepsTheBooksOpenAndHidesNoFault`. |
 | A step each of `TestEachQuestionOfAGuardHasEveryOperatorCompareAgain` and `TestAGuardLooksAtTheArchivesBeforeItCountsOnThem` | A report that checks nothing says `whole`. | The same steps, with `unchecked`. |
+| Two steps of `TestLivePageShowsMembersTheLastClose` | A close with no `--expect` is green, and a key with no notice is told that there has been no close. | The same test with `--expect`, and `TestLivePageShowsWhatACloseLeftUnchecked`. |

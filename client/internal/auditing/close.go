@@ -66,12 +66,15 @@ func CloseBooks(ctx context.Context, c *remote.Conn, auditor format.Key, account
 		k.record.waiting = nil
 	}
 	gathering, verdict, err := k.gather(ctx)
-	if err != nil || !verdict.IsClosed() {
-		return verdict, nil, err
+	if err != nil {
+		return nil, nil, err
 	}
 	verdict.Expect(options.Expect)
 	if err := k.giveNotice(ctx, verdict); err != nil {
 		return nil, nil, err
+	}
+	if !verdict.IsClosed() {
+		return verdict, nil, nil
 	}
 	if _, err := WritePost(ctx, c, k.side, &closeRecord{hasClosed: true, openings: books.Openings{Fixed: verdict.Fixed}}); err != nil {
 		return nil, nil, err
@@ -214,21 +217,6 @@ func (k *closing) openings(ctx context.Context) (books.Openings, error) {
 	})
 	openings.Free = slices.DeleteFunc(elders, func(a format.Address) bool { return a == format.Address{} })
 	return openings, err
-}
-
-// giveNotice leaves a verdict for each member's and auditor's live page. One that has spoilt its own chain goes without.
-func (k *closing) giveNotice(ctx context.Context, verdict *books.Verdict) error {
-	return api.ForEach(ctx, slices.Concat(k.record.waiting.Members(), k.account.Auditors), func(ctx context.Context, _ int, reader format.Address) error {
-		link, err := k.linkTo(ctx, reader)
-		if err != nil {
-			return api.OnlyIfPassing(ctx, err)
-		}
-		notice, err := link.Notice(*verdict)
-		if err == nil {
-			_, err = overwriteSide(ctx, k.Conn, link.Notices, &notice)
-		}
-		return api.OnlyIfPassing(ctx, err)
-	})
 }
 
 // linkTo returns the link to a member's present key.

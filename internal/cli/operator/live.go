@@ -73,18 +73,20 @@ func viewPass(s *session.Session, accountFile, keyFile string, token *format.Tok
 	if err := errors.Join(command.FlagError("account", accountErr), command.FlagError("key", keyErr)); err != nil {
 		return nil, err
 	}
-	if !account.Admits(key.Address()) { // it may have joined since
-		latest, err := s.Latest(s.Cmd.Context(), key, account)
-		if err != nil {
-			return nil, err
-		}
+	latest, err := s.Latest(s.Cmd.Context(), key, account) // for its present auditors, and since the key may have joined later
+	if err == nil {
 		account = latest
+	} else if !account.Admits(key.Address()) {
+		return nil, err
 	}
 	if !account.Admits(key.Address()) {
 		return nil, command.FlagError("key", fmt.Errorf("%s is not the key of a desk or an auditor of %s", keyFile, accountFile))
 	}
 	expires := time.Now().Add(life)
-	root, err := s.Root(s.Cmd.Context(), key, account)
+	var root *client.Root
+	if err == nil {
+		root, err = s.Root(s.Cmd.Context(), key, account)
+	}
 	if problem, declined := errors.AsType[*client.Problem](err); declined && problem.Reason == wire.Denied {
 		return nil, fmt.Errorf("the page could not show the root of %s: %w", accountFile, err)
 	}

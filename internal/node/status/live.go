@@ -73,6 +73,7 @@ func (n *Node) addRoot(r *http.Request, token *format.Token, view *web.View) err
 		return err
 	}
 	view.Root = &web.Root{Account: chain.Account.Name, Height: root.Height(), Hash: root.Tree(n.Network).Root()}
+	view.Root.Version, view.Root.Auditors = roster.Version, append([]format.Address{}, roster.Auditors...)
 	leaves := slices.Clone(root.Leaves)
 	for i, added := range roster.Joined { // a root leaves out the last of them until they join
 		if len(chain.Account.Founded().Partitions)+i >= len(root.Leaves) {

@@ -16,6 +16,8 @@ const (
 	closesHeader = "Noterelay-Closes"
 	// maxNotices keeps a link short, and a view cheap.
 	maxNotices = 8
+	// auditorLetters of each auditor's address are in a link, so that the page can tell when it lacks one.
+	auditorLetters = 14
 )
 
 // ShowCloses has the pass's links show the last close of the account's first auditors. It returns p.
@@ -23,7 +25,8 @@ func (p *Pass) ShowCloses(net *format.Network, key format.Key, account *format.A
 	for _, auditor := range account.Auditors {
 		link, err := books.NewLink(net, key, account.ID(net), auditor, key.Address())
 		if seed := link.Notices.Seed(); err == nil && len(p.closes) < maxNotices {
-			p.closes = append(p.closes, base64.RawURLEncoding.EncodeToString(seed[:])+"."+base64.RawURLEncoding.EncodeToString(link.NoticeSecret[:]))
+			encode := base64.RawURLEncoding.EncodeToString
+			p.closes = append(p.closes, encode(seed[:])+"."+encode(link.NoticeSecret[:])+"."+auditor.String()[:auditorLetters])
 		}
 	}
 	return p

@@ -110,6 +110,9 @@ type Root struct {
 	Hash    format.Hash `json:"hash"`
 	Numbers []uint64    `json:"numbers"` // each partition's last transition under it
 	Desks   []Desk      `json:"desks"`   // in the same order
+
+	Version  uint64           `json:"version"` // of the account's members
+	Auditors []format.Address `json:"auditors"`
 }
 
 // A Desk is a partition of the viewer's account.

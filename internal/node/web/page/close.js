@@ -1,10 +1,10 @@
 // Shows the last close of the books. The node passes its notice on encrypted, and only the link has the secret.
-import { $, list, say } from "./draw.js";
+import { $, list, nameOf, say } from "./draw.js";
 
 const bytes = (base64) => Uint8Array.from(atob(base64.replaceAll("-", "+").replaceAll("_", "/")), (letter) => letter.charCodeAt(0));
 
-// The link has a chain and a secret for each auditor.
-const auditors = () => (sessionStorage.closes ? sessionStorage.closes.split(",").map((pair) => pair.split(".")) : []);
+// The link has a chain, a secret and the start of the address of each auditor.
+const auditors = () => (sessionStorage.closes ? sessionStorage.closes.split(",").map((parts) => parts.split(".")) : []);
 
 export const noticeChains = () => auditors().map(([chain]) => chain).join(",");
 
@@ -13,27 +13,67 @@ async function open(notice, secret) {
   return JSON.parse(new TextDecoder().decode(await crypto.subtle.decrypt({ name: "AES-GCM", iv: sealed.slice(0, 12) }, key, sealed.slice(12))));
 }
 
-// readClose returns the latest close in a view, and whether each auditor's could be read.
+const latest = (closes) => closes.filter((close) => close?.time).sort((a, b) => new Date(b.time) - new Date(a.time))[0];
+
+// readClose returns a view's last close that has ended, any later one that has not, and whether each auditor's could be read.
 export async function readClose(view) {
   const opened = await Promise.allSettled(auditors().map(async ([, secret], i) => view.closes[i] && open(view.closes[i], secret)));
-  const closes = opened.map(({ value }) => value).filter(Boolean).sort((a, b) => new Date(b.time) - new Date(a.time));
-  return { last: closes[0], sure: opened.every(({ status }) => status === "fulfilled") };
+  if (!view.root || opened.some(({ status }) => status !== "fulfilled")) return { sure: false };
+  const last = latest(opened.map(({ value }) => value));
+  const begun = latest([last, ...opened.map(({ value }) => value?.open)]);
+  return { sure: true, last, begun: begun === last ? undefined : begun, root: view.root };
 }
 
-function outcome({ last, sure }) {
+const when = (close) => new Date(close.time).toLocaleString("en", { dateStyle: "medium", timeStyle: "long" });
+const counted = (count, one, many) => `${count} ${count === 1 ? one : many}`;
+
+// unchecked lists what a close that has ended does not show.
+function unchecked({ caveats }, root) {
+  if (!caveats) return ["An earlier release made this close, and did not say what it left unchecked."];
+  const { expected, abandoned, accepted, version } = caveats;
+  return [
+    !expected && "No bank's figure was checked, so deposits and payouts are each member's own word.",
+    abandoned > 0 && `${counted(abandoned, "desk has", "desks have")} left with no last answer. Deposits and payouts there are not counted.`,
+    accepted > 0 && `This close took ${counted(accepted, "opening position", "opening positions")} on trust.`,
+    version < root.version && "The treasury's members have changed since this close.",
+  ];
+}
+
+function unended(close, name) {
+  const { waits, waits_for: first, cannot_tell: cannotTell } = close.caveats;
+  const members = first.map(name).join(", ") + (waits > first.length ? ` and ${waits - first.length} more` : "");
+  const why = cannotTell ? "It cannot tell whether the books are right, since a desk has left with no last answer." : `It waits for ${members}.`;
+  return `The close of ${when(close)} has not ended. ${why}`;
+}
+
+function caveatsOf({ sure, last, begun, root }, name) {
+  if (!sure) return [];
+  const covered = (address) => auditors().some(([, , start]) => start && address.startsWith(start));
+  return [
+    !root.auditors.every(covered) && "This link does not cover every auditor, so it may miss a later close. 'noterelay live' makes a new one, for the first eight.",
+    begun && unended(begun, name),
+    ...(last ? unchecked(last, root) : []),
+  ].filter(Boolean);
+}
+
+// outcome is green only for the latest close, and only if that has left nothing unchecked.
+function outcome(sure, close, caveats) {
   if (!sure) return ["warn", "The last close cannot be read just now."];
-  if (!last) return ["", "The books have not been closed yet."];
-  const when = new Date(last.time).toLocaleString("en", { dateStyle: "medium", timeStyle: "long" });
-  const [tone, finding] = last.faults.length > 0 ? ["bad", "The books are wrong"] : ["good", "The books balance"];
-  return [tone, `${finding}, as of ${when}, at height ${last.height.toLocaleString("en")}.`];
+  if (!close) return [caveats.length > 0 ? "warn" : "", "No close has been left for this key. One from before it joined, or by an auditor that has gone, is not shown."];
+  const asOf = `as of ${when(close)}, at height ${close.height.toLocaleString("en")}.`;
+  if (close.faults.length > 0) return ["bad", `The books are wrong, ${asOf}`];
+  return caveats.length > 0 ? ["warn", `The books add up, with reservations, ${asOf}`] : ["good", `The books balance, ${asOf}`];
 }
 
 // drawClose takes the desks' names by address.
 export function drawClose(close, names) {
-  $("#close").hidden = auditors().length === 0;
-  const [tone, text] = outcome(close), { totals = [], faults = [], whole = true } = (close.sure && close.last) || {};
+  $("#close").hidden = auditors().length === 0 && !(close.root?.auditors.length > 0);
+  const shown = close.begun?.faults.length > 0 ? close.begun : close.last; // a fault is certain before all have answered
+  const caveats = caveatsOf({ ...close, last: shown === close.last ? shown : undefined }, (address) => nameOf(close.root, address, names));
+  const [tone, text] = outcome(close.sure, shown, caveats), { totals = [], faults = [], whole = true } = shown ?? {};
   $("#outcome").className = `state ${tone}`;
   say($("#outcome"), text);
+  list($("#caveats"), "#fault", caveats, say);
   list($("#faults"), "#fault", faults, (row, fault) => {
     say(row, fault.text.replace(/nr[a-z2-7]{64}/g, (address) => (names.has(address) ? `${names.get(address)} (${address})` : address)));
   });

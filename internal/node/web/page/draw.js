@@ -133,6 +133,11 @@ function deskOf(root, place, names) {
   return { left, teller, name: names.get(address) ?? unnamed };
 }
 
+export const nameOf = (root, address, names) => {
+  const place = root.desks.findIndex((desk) => desk.address === address);
+  return place < 0 ? address : deskOf(root, place, names).name;
+};
+
 function drawMailboxes(view, names) {
   const why = uncounted(view);
   if (!why) known.mailboxes = view;

@@ -6,7 +6,7 @@ import { SPAN } from "./plot.js";
 const EVERY = 1000, PATIENCE = 5000;
 const OLD = 2500; // a view of this age is no longer shown as current
 // Only these are ever sent. Anything else could be a secret key that was pasted by mistake.
-const TOKEN = /^nr(token|view)1\.[\w-]+$/, PASS = /^[\w-]+$/, CLOSES = /^([\w-]{43}\.[\w-]{43},?)+$/;
+const TOKEN = /^nr(token|view)1\.[\w-]+$/, PASS = /^[\w-]+$/, CLOSES = /^([\w-]{43}\.[\w-]{43}(\.\w+)?,?)+$/;
 
 let samples = []; // the last minute's views, each with its time
 let viewer = null; // the access that they were read with
@@ -16,7 +16,7 @@ let failure = null; // why the last request brought no view
 
 // A link's ticket and pass move to this tab's storage, out of the address bar and any screenshot.
 function takeLink(address) {
-  const link = new URLSearchParams(address.split("#")[1]);
+  const link = new URLSearchParams(address.split("#")[1]?.replace(/[^\w-]+$/, "")); // less any end of a sentence
   if (!link.has("token")) return false;
   sessionStorage.token = link.get("token").match(TOKEN)?.[0] ?? "";
   sessionStorage.pass = link.get("pass")?.match(PASS)?.[0] ?? "";
