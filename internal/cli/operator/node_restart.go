@@ -67,6 +67,9 @@ func withoutSeat(seat int) func(*web.Without) absence {
 	return func(w *web.Without) absence { return absence{w.Operators[seat], w.OperatorsScarce[seat]} }
 }
 
+// withoutAll is never safe, so it has steadyView wait for every operator's check.
+func withoutAll(*web.Without) absence { return absence{scarce: 1} }
+
 // steadyView is view, but while a stop would be refused it gives operators that have just started some time to fetch what they missed, and to check their archives.
 // A comparison that is getting on uses up none of that time.
 func (n *managedNode) steadyView(ctx context.Context, stop func(*web.Without) absence) (web.View, error) {
@@ -155,7 +158,8 @@ func nodeRecoverCommand(path *string) *cobra.Command {
 		Short: "Agree to merge all disks, after too many operators have lost or restored theirs",
 		Long: `Agree to merge all the disks there are, after more than a minority of operators have
 lost or restored theirs. Nothing happens until every operator runs this, on each of
-its nodes, at the same time. It ends once all of them vote again.
+its nodes, at the same time. It ends once all of them vote again, and names those
+whose copies are not yet whole.
 
 Whatever is on any node's disk survives. If a node is down, or has a store that it
 cannot read, the merge waits, and this names it. A write that only the lost disks
@@ -180,7 +184,7 @@ Read "Too many old disks" in docs/runbook.md first.`,
 			} else if err := n.markRecovery(cmd.Context()); err != nil { // a merge is marked already, but restored disks may have needed none
 				state = "All operators vote, but " + command.Printable(err.Error()) + "."
 			} else {
-				return emitRecovered(cmd, view)
+				return n.emitRecovered(cmd, view)
 			}
 			if state != shown {
 				shown = state
@@ -193,8 +197,12 @@ Read "Too many old disks" in docs/runbook.md first.`,
 	})
 }
 
-func emitRecovered(cmd *cobra.Command, view web.View) error {
-	text, names := "All operators vote.", lacking(view, -1)
+// emitRecovered has the copies checked first. If that fails, the view in which all vote calls none whole.
+func (n *managedNode) emitRecovered(cmd *cobra.Command, view web.View) error {
+	if checked, err := n.steadyView(cmd.Context(), withoutAll); err == nil {
+		view = checked
+	}
+	text, names := "All operators vote.", operatorsThat(view, -1, func(o web.Operator) bool { return o.Copy != outlook.Whole })
 	if len(names) > 0 {
 		text += " These still count as lost disks, until 'noterelay node ready' passes there: " + strings.Join(names, ", ") + "."
 	}
