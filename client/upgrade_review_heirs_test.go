@@ -12,6 +12,9 @@ import (
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
+// The marks of a review by the sixth release, and by this one.
+var ownReview, bothReviews = []byte{1}, []byte{2}
+
 // setReviewed leaves a chain converted, with this mark of a review or with none.
 func (l *lateJoin) setReviewed(desk client.Key, mark []byte) {
 	l.extendAsEarlier(desk, func(_ *format.Transition, change *ledger.Change) {
@@ -35,7 +38,7 @@ func (l *lateJoin) entriesOfLate(desk client.Key, balance, suspense uint64) []cl
 func TestAnHeirAsksAboutWhatItsLeaverNeverEntered(t *testing.T) {
 	l := newLateJoin(t, tagged)
 	l.join()
-	l.setReviewed(l.payer, []byte{1}) // so it leaves with no entry, as under the fifth release
+	l.setReviewed(l.payer, bothReviews) // so it leaves with no entry, as under the fifth release
 	l.list(l.payer)
 	l.succeed(l.payer, l.late)
 	entries := l.review(l.late, deposit-400, 0)
@@ -44,54 +47,32 @@ func TestAnHeirAsksAboutWhatItsLeaverNeverEntered(t *testing.T) {
 	}
 }
 
-func TestAnHeirDoesNotEnterAgainWhatItsLeaverEntered(t *testing.T) {
-	for name, unsettled := range map[string]uint64{"settled": 0, "handed over": 400} {
-		t.Run(name, func(t *testing.T) {
+// A leaver that settled its entry and one that dismissed it leave the same estate.
+func TestAnHeirAsksAboutWhatItsLeaverDecided(t *testing.T) {
+	for to, balance := range map[client.Destination]uint64{client.ToBalance: deposit, client.Dismissed: deposit - 400} {
+		t.Run(string(to), func(t *testing.T) {
 			l := newLateJoin(t, tagged)
 			l.convert(l.payer, l.folder)
 			l.join()
-			if unsettled == 0 {
-				try.OK(t, l.settle(l.payer, l.expectBooks(l.payer, deposit-400, 0, 400)[0], client.Decision{To: client.ToBalance}))
-			}
+			try.OK(t, l.settle(l.payer, l.expectBooks(l.payer, deposit-400, 0, 400)[0], client.Decision{To: to}))
 			l.list(l.payer)
 			l.succeed(l.payer, l.late)
-			for _, entry := range l.review(l.late, deposit-unsettled, unsettled) {
-				if entry.Amount == 0 {
-					t.Errorf("the heir has the entry %+v", entry)
-				}
+			if entries := l.review(l.late, balance, 0); len(entries) != 1 || entries[0].Amount != 0 || entries[0].Count != 1 {
+				t.Errorf("the heir has the entries %+v", entries)
 			}
 		})
 	}
 }
 
-func TestABequestAnswersWhatItsHeirHasAskedAlready(t *testing.T) {
+func TestAnHeirAsksAboutADeskThatLeftAfterItsEarlierReview(t *testing.T) {
 	l := newLateJoin(t, tagged)
-	heir := l.desks[0]
-	l.convert(l.payer, l.folder)
 	l.join()
-	try.OK(t, l.settle(l.payer, l.expectBooks(l.payer, deposit-400, 0, 400)[0], client.Decision{To: client.ToBalance}))
-	payer := l.open(l.client, l.payer, client.WriterOptions{})
-	try.Value(payer.Pay(t.Context(), "", usd(l.late, deposit)))
-	try.OK(t, payer.Close(), l.leave(l.payer, l.desks...))
-	l.setReviewed(heir, nil)
-	l.receive(heir, 1)
-	if entries := l.entriesOfLate(heir, deposit, 0); len(entries) > 0 {
-		t.Errorf("the heir has the entries %+v", entries)
-	}
-}
-
-func TestKnownTheHeirOfTwoEldersIsAskedAboutASettledEntry(t *testing.T) {
-	l, second := newLateJoin(t, tagged), client.GenerateKey()
-	l.account = l.amend(func(r *client.Roster) { r.Joined = append(r.Joined, second.Address()) }, l.desks...)
-	l.joinAsElder(second, l.account)
-	l.convert(l.payer, l.folder)
-	l.join()
-	try.OK(t, l.settle(l.payer, l.expectBooks(l.payer, deposit-400, 0, 400)[0], client.Decision{To: client.ToBalance}))
+	l.setReviewed(l.payer, bothReviews)
 	l.list(l.payer)
-	l.list(second)
-	l.succeed(l.payer, second)
-	l.succeed(second, l.late)
-	if entries := l.review(l.late, deposit, 0); len(entries) != 1 || entries[0].Amount != 0 {
+	l.succeed(l.payer, l.late)
+	l.setReviewed(l.late, ownReview)
+	l.convert(l.late, t.TempDir())
+	if entries := l.entriesOfLate(l.late, deposit-400, 0); len(entries) != 1 || entries[0].Desk != l.payer.Address() {
 		t.Errorf("the heir has the entries %+v", entries)
 	}
 }
@@ -118,7 +99,7 @@ func TestTheHeirOfTwoEldersAsksAboutWhatOneMayNotHaveEntered(t *testing.T) {
 			} else {
 				l.payAsEarlier(tagged, l.folder, l.payer, l.late, 300, client.Route{})
 				settleAll(l.payer, l.folder, 700)
-				l.setReviewed(second, []byte{1})
+				l.setReviewed(second, bothReviews)
 				balance -= 300
 			}
 			l.join()
@@ -130,5 +111,28 @@ func TestTheHeirOfTwoEldersAsksAboutWhatOneMayNotHaveEntered(t *testing.T) {
 				t.Errorf("the heir has the entries %+v", entries)
 			}
 		})
+	}
+}
+
+func TestAnHeirIsNotAskedAgainWhatItAnsweredAfterAnEarlierReview(t *testing.T) {
+	l := newLateJoin(t, tagged)
+	l.join()
+	l.setReviewed(l.payer, bothReviews)
+	l.list(l.payer)
+	l.succeed(l.payer, l.late)
+	asked := upgrade.Entry{Cause: upgrade.NoDebt, Party: l.late.Address(), Count: 1, Desk: l.payer.Address()}
+	l.setReviewed(l.late, nil)
+	l.extendAsEarlier(l.late, func(_ *format.Transition, change *ledger.Change) {
+		change.Edits = []ledger.Edit{{Key: upgrade.SuspensePrefix + "asked", Value: codec.Encode(&asked)}, {Key: upgrade.ReviewedKey, Value: ownReview}}
+	})
+	id := try.Value(upgrade.ReadEntry(codec.Encode(&asked))).ID
+	l.extendAsEarlier(l.late, func(_ *format.Transition, change *ledger.Change) {
+		answer := client.Decision{To: client.Dismissed}
+		change.Edits = []ledger.Edit{{Key: upgrade.SuspensePrefix + "asked"}, {Key: upgrade.SettledKey(id), Value: codec.Encode(&answer)}}
+	})
+	l.convert(l.late, t.TempDir())
+	l.convert(l.late, t.TempDir())
+	if entries := l.entriesOfLate(l.late, deposit-400, 0); len(entries) > 0 {
+		t.Errorf("the heir has the entries %+v", entries)
 	}
 }

@@ -193,7 +193,11 @@ func (d *Draft) inheritEarlier(note *Note) Verdict {
 	if note.Bounce != nil {
 		stamp = &note.Bounce.Paid
 	}
-	verdict := d.inherit(stamp, &slip.Estate{Keys: earlier.Keys})
+	estate := &slip.Estate{Keys: earlier.Keys}
+	for _, left := range earlier.Keys { // those releases paid nothing out of suspense
+		estate.Records = append(estate.Records, AllSettledRecord(left.Desk))
+	}
+	verdict := d.inherit(stamp, estate)
 	for _, debt := range slices.Concat(earlier.Debts, earlier.PaidOut) {
 		if verdict.Outcome == Credited {
 			d.add(debt.Key, amount(debt.Sum))

@@ -17,6 +17,11 @@ var EstateTables = []string{ledger.OutputKeyPrefix, ledger.OwedPrefix, ledger.Pa
 // CopiedTables are those that the heir gets a copy of, since a return may reach either desk.
 var CopiedTables = []string{SettledTable}
 
+// AllSettledRecord is in an heir's register once that has the record of every payment which a leaver made out of suspense.
+func AllSettledRecord(leaver format.Address) ledger.Edit {
+	return ledger.Edit{Key: SettledTable + string(leaver[:]), Value: leaver[:len(slip.Wallet{})]}
+}
+
 // maxHandedRecord is more than any true record takes. A thief's longer ones must not make the note too long.
 const maxHandedRecord = 512
 
@@ -53,6 +58,7 @@ func (d *Draft) sendEstate(heir format.Address, fill func(*slip.Estate)) Verdict
 			return because(Refused, slip.Misrouted)
 		}
 		estate := &slip.Estate{Keys: []ledger.LeftKey{{Desk: d.facts.Self, Key: d.facts.OutputKey}}}
+		estate.Records = []ledger.Edit{AllSettledRecord(d.facts.Self)} // the copies of those come before any other part
 		fill(estate)
 		d.send(heir, estate)
 		return Verdict{Outcome: Paid}

@@ -36,17 +36,6 @@ func TestKnownARefundOfTheFifthReleaseStillCountsOnceItIsBack(t *testing.T) {
 	refund(2, Refused)
 }
 
-func TestKnownTheHeirOfTheFifthReleaseKeepsWhatWasPaidOutOfSuspense(t *testing.T) {
-	leaver, heir, key := newChain(desk), newChain(shop), SuspenseKey(slip.WalletOf(bank), "USD")
-	leaver.do(t, Suspended, func(d *Draft) Verdict { return d.suspend(slip.WalletOf(bank), "USD", amount{Lo: 400}, slip.None) })
-	paid := only[*slip.Transfer](t, leaver.do(t, Paid, func(d *Draft) Verdict { return d.Settle(key, Settlement{To: alice, Ref: refAt(1), Amount: 400}) }))
-	heir.Answers[Need{Question: EstateIn, Desk: desk}] = Answer{} // with no copy of that payment's record
-	heir.book(t, Credited, returnOf(paid, desk, teller))
-	if got := heir.balances.Of("USD"); !got.Equals64(400) {
-		t.Errorf("the heir has %v", got)
-	}
-}
-
 func TestKnownAPaymentOnItsWayToAnUpgradedTellerHasArrived(t *testing.T) {
 	c := newChain(teller)
 	c.book(t, Credited, wages(bob, "USD", 5))

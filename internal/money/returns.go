@@ -125,6 +125,11 @@ func (d *Draft) ownerOf(r *slip.Return) (owner slip.Wallet, settled bool) {
 	return slip.WalletOf(r.Payer), false
 }
 
+// isUnproved reports a leaver's payment that may have come out of suspense, since its estate did not say which had.
+func (d *Draft) isUnproved(r *slip.Return) bool {
+	return r.Payer == r.By && r.By != d.facts.Self && d.get(AllSettledRecord(r.By).Key) == nil
+}
+
 // undoPayment credits money that has come back to the books that it was taken from.
 func (d *Draft) undoPayment(r *slip.Return) Verdict {
 	f, payer, sum := d.facts, slip.WalletOf(r.Payer), amountOf(&r.Payment)
@@ -140,6 +145,8 @@ func (d *Draft) undoPayment(r *slip.Return) Verdict {
 	case f.Account == nil:
 		sum = d.lessShortfall(r.Asset, sum)
 		credited = d.credit(r.Asset, sum, ledger.MaxAssets)
+	case d.isUnproved(r):
+		return d.suspend(payer, r.Asset, sum, slip.Unproved)
 	case r.Payer == r.By, f.inRoster(r.Payer) && d.isElder(r.Payer): // a debt to an elder would be void
 		credited = d.credit(r.Asset, sum, ledger.MaxAssets)
 	default: // a desk passed it on for a wallet, and must sweep it again

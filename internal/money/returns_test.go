@@ -113,3 +113,21 @@ func TestAnHeirSuspendsWhatItsLeaverHadPaidOutOfSuspense(t *testing.T) {
 		t.Errorf("the bank has %v in suspense", got)
 	}
 }
+
+func TestAnHeirSuspendsALeaversPaymentUnlessItsEstateListedThoseOutOfSuspense(t *testing.T) {
+	for listed, want := range map[bool]Outcome{true: Credited, false: Suspended} {
+		leaver, heir := newChain(desk), newChain(shop)
+		leaver.balances = ledger.Balances{{Asset: "USD", Amount: amount{Lo: 400}}}
+		paid := only[*slip.Transfer](t, leaver.do(t, Paid, func(d *Draft) Verdict { return d.Pay(Payment{To: alice, Asset: "USD", Amount: 400}) }))
+		estate := only[*slip.Estate](t, leaver.do(t, Paid, func(d *Draft) Verdict { return d.HandOver(shop, nil) }))
+		if !listed { // as the fifth release sent it
+			estate.Records = nil
+		}
+		heir.book(t, Credited, from(desk, estate))
+		heir.Answers[Need{Question: EstateIn, Desk: desk}] = Answer{}
+		heir.book(t, want, returnOf(paid, desk, teller))
+		if kept := heir.sum(SuspenseKey(slip.WalletOf(desk), "USD")); (kept == ledger.Sum{}) != listed || heir.balances.Of("USD").IsZero() == listed {
+			t.Errorf("the heir has %v, and %v in suspense", heir.balances, kept)
+		}
+	}
+}

@@ -82,7 +82,7 @@ func (w *Writer) survey(ctx context.Context, account *format.Account, head uint6
 		}
 	}
 	asked, reviews := false, w.mustReview()
-	if reviews && len(s.Departed) == 0 && !w.hadToSweep() {
+	if reviews && len(s.Departed) == 0 && (!w.hadToSweep() || w.chainRecord(upgrade.ReviewedKey) != nil) {
 		return s.Review(w.chainRecord), err
 	}
 	ask := func(needed bool) (err error) {
@@ -100,11 +100,7 @@ func (w *Writer) survey(ctx context.Context, account *format.Account, head uint6
 			plan = s.Review(w.chainRecord)
 		}
 		if s.Conversion.Number > 0 {
-			s.DropEntered(&plan, t.Edits)
-			if w.mayHaveInherited(&plan) {
-				return nil
-			}
-			return errReviewed
+			return w.followReview(&plan, t.Edits)
 		}
 		t.Used = func(id string) bool {
 			key := api.PayoutKey(net, id)
@@ -199,14 +195,14 @@ func lacksProof(refusal string) bool {
 }
 
 // departedToHere returns the desks that have left, and whose last heir this one is.
-func (w *Writer) departedToHere(account *format.Account) (desks []upgrade.Leaver, _ error) {
+func (w *Writer) departedToHere(account *format.Account) (desks []format.Address, _ error) {
 	for _, desk := range account.Roster().Left {
 		line, err := w.standings().HeirsOf(w.Life, w.Client, desk)
 		if err != nil {
 			return nil, err
 		}
-		if i := slices.Index(line.Heirs, w.Key.Address()); line.Yes && i >= 0 {
-			desks = append(desks, upgrade.Leaver{Desk: desk, Via: append([]format.Address{desk}, line.Heirs...)[i]})
+		if line.Yes && slices.Contains(line.Heirs, w.Key.Address()) {
+			desks = append(desks, desk)
 		}
 	}
 	return desks, nil
@@ -216,9 +212,9 @@ func (w *Writer) departedToHere(account *format.Account) (desks []upgrade.Leaver
 func (w *Writer) reviewConversion() error {
 	c := &w.duties.conversion
 	version, err := w.recorded(upgrade.VersionKey)
-	goal, goalErr := w.recorded(c.plan.Goal())
-	c.due, c.step = goal == nil && !c.plan.FoundNothing() && !w.options.Opaque && w.account.Load() != nil, 0
-	err = cmp.Or(err, goalErr, w.reviewMoves())
+	review, reviewErr := w.recorded(upgrade.ReviewedKey)
+	c.due, c.step = !c.plan.IsMade(version, review) && !c.plan.FoundNothing() && !w.options.Opaque && w.account.Load() != nil, 0
+	err = cmp.Or(err, reviewErr, w.reviewMoves())
 	if err != nil || remote.WasRecovered(w.Key) { // a thief could have stopped it for good
 		return err
 	}

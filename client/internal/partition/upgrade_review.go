@@ -1,23 +1,22 @@
 package partition
 
 import (
+	"bytes"
 	"errors"
-	"slices"
 	"strings"
 
 	"noterelay.example/noterelay/client/internal/booking"
 	"noterelay.example/noterelay/client/internal/upgrade"
 	"noterelay.example/noterelay/client/internal/wallets"
-	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/money"
 )
 
 // errReviewed ends the reading for a review, once the rest of the chain cannot change it.
 var errReviewed = errors.New("the review is complete")
 
-// mustReview reports a chain that the fifth release converted.
+// mustReview reports a chain that the fifth or the sixth release converted.
 func (w *Writer) mustReview() bool {
-	return w.chainRecord(upgrade.VersionKey) != nil && w.chainRecord(upgrade.ReviewedKey) == nil
+	return w.chainRecord(upgrade.VersionKey) != nil && !upgrade.IsReviewed(w.chainRecord(upgrade.ReviewedKey))
 }
 
 // hadToSweep reports a desk that may have had earlier money.
@@ -25,9 +24,16 @@ func (w *Writer) hadToSweep() bool {
 	return w.chainHas(money.SweepTable) || w.chainRecord(upgrade.UnsweptKey) != nil
 }
 
-// mayHaveInherited reports whether an estate may yet show that an entry of a review is made already.
-func (w *Writer) mayHaveInherited(review *upgrade.Plan) bool {
-	return slices.ContainsFunc(review.Asks(w.Key.Address()), func(party format.Address) bool { return w.chainHas(upgrade.EnteredPrefix(party)) })
+// followReview takes a transition from the conversion on. It returns errReviewed unless an earlier review is still to come, and may have put the same questions.
+func (w *Writer) followReview(review *upgrade.Plan, edits map[string][]byte) error {
+	switch earlier := w.chainRecord(upgrade.ReviewedKey); {
+	case earlier == nil, !review.AsksAboutLeavers(w.Key.Address()):
+	case bytes.Equal(edits[upgrade.ReviewedKey], earlier):
+		review.DropAsked(edits, w.chainRecord)
+	default:
+		return nil
+	}
+	return errReviewed
 }
 
 // chainRecord returns a record as the chain has it, without the pipeline's edits, which may yet be dropped.
@@ -43,7 +49,7 @@ func (w *Writer) chainHas(prefix string) bool {
 
 // markReviewed records a review that found nothing, which is worth no transition of its own.
 func (c *conversion) markReviewed(d *booking.Draft) {
-	if c.plan.FoundNothing() && d.Get(upgrade.ReviewedKey) == nil {
+	if c.plan.FoundNothing() && !upgrade.IsReviewed(d.Get(upgrade.ReviewedKey)) {
 		c.plan.Make(d, 0)
 	}
 }

@@ -60,7 +60,6 @@ func (c Chain) Book(d *money.Draft, facts *money.Facts, note *money.Note) money.
 	}
 	verdict := d.Book(note)
 	if estate, is := note.Slip.(*slip.Estate); is && moved(verdict) {
-		removeEntered(d, facts.Account, estate)
 		for _, record := range estate.Records {
 			if strings.HasPrefix(record.Key, SuspensePrefix) {
 				Adopt(d, record.Value)

@@ -61,18 +61,20 @@ type Survey struct {
 	Newcomers []format.Address
 	Joined    []format.Address // those of them that have
 	// Departed lists the desks that have left to this one. They may have done so unconverted.
-	Departed []Leaver
+	Departed []format.Address
 	// Conversion is the transition that converted the chain. Only a Review needs it.
 	Conversion Transition
 
 	records  records
-	written  records            // the sums that conversions write, as the chain has them
 	open     map[string]payment // by the key that is set once one has come back
 	dropped  map[string]Entry   // likewise
 	carried  map[purse]bool     // has each payee of the first release, and whether its debt is carried over
 	policy   ledger.Policy
 	removed  *ledger.Removed
 	allBanks []string // the unknownKey of each bank that an earlier release may have paid
+
+	counted     []format.Address // those of Departed that an unfinished conversion has counted
+	handedEarly []ledger.Edit    // the money.AllSettledRecord of those that handed over before the conversion
 
 	handed, summed, accounted bool
 }
@@ -104,7 +106,7 @@ func (s *Survey) Add(t Transition) {
 		s.records, s.open, s.dropped, s.carried = records{}, map[string]payment{}, map[string]Entry{}, map[purse]bool{}
 	}
 	s.followEdits(t.Edits)
-	s.followSums(t.Edits)
+	s.followLeavers(t.Edits)
 	s.followCarries(&t)
 	for _, r := range t.Dropped {
 		s.addDropped(r)
@@ -276,8 +278,11 @@ func (s *Survey) Plan() Plan {
 		s.records[s.allBanks[i]] = encodeSum(uint128.From64(1))
 	}
 	for _, departed := range s.Departed {
-		s.paidUnknown(departed.Desk, 1)
-		plan.suspense = append(plan.suspense, s.mayHavePaid(departed.Desk)...)
+		s.paidUnknown(departed, 1)
+		plan.suspense = append(plan.suspense, s.mayHavePaid(departed)...)
+	}
+	for _, record := range s.handedEarly {
+		s.records[record.Key] = record.Value
 	}
 	plan.suspense = slices.DeleteFunc(plan.suspense, s.isRuledOut)
 	for _, e := range plan.suspense { // such money can use up a newer debt, whose payment may then come back
@@ -339,14 +344,14 @@ func (p *Plan) Make(b Books, step int) (last bool) {
 		b.Set(UnsweptKey, []byte{1})
 	}
 	b.Set(VersionKey, encodeSum(uint128.From64(version)))
-	b.Set(ReviewedKey, []byte{1})
+	b.Set(ReviewedKey, reviewed)
 	return true
 }
 
-// Goal returns the key of a record that is present once the plan is made.
-func (p *Plan) Goal() string {
+// IsMade reports whether a register with these records under VersionKey and ReviewedKey has had the plan.
+func (p *Plan) IsMade(version, review []byte) bool {
 	if p != nil && p.reviews {
-		return ReviewedKey
+		return IsReviewed(review)
 	}
-	return VersionKey
+	return version != nil
 }

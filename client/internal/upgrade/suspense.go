@@ -56,7 +56,8 @@ var explanations = map[Cause]string{
 		"Dismiss this only if a desk has exchanged that money, or it was settled before.",
 	Unreadable: "A payment of an earlier release came back from a desk that has left. Only the state folder that paid it has its amount.",
 	Bank:       "The desk owed this to a key that is now a bank, and no record says whether that has settled it outside. If it has, dismiss this. Otherwise settle it to the bank, as to a wallet.",
-	Unplaced:   "This money could be neither credited nor sent back: its owner has left with no heir or holds too many assets, or only a bank says whose it is.",
+	Unplaced: "This money could be neither credited nor sent back: its owner has left with no heir or holds too many assets, or only a bank says whose it is. " +
+		"If the owner is a desk that left under the fifth or the sixth release, that desk paid it, perhaps out of suspense. Its statement says whose money it was.",
 	Disputed: "A bank or a listed sender that was removed has returned this payout, and its key may be a thief's. If the payout was settled outside, dismiss this. Otherwise settle it to its owner. " +
 		"Or its owner is another treasury's desk, which an earlier release paid. If that desk credited the money, dismiss this. Otherwise settle it to the desk that paid.",
 	Overflow: "More returns came than the list takes from one party, or from strangers. The desk's statement has each.",
