@@ -116,13 +116,13 @@ func (a *audited) cannotTell(want string, desks ...client.Key) {
 func TestALaterAuditorCannotTellOnceTheHeirIsRecovered(t *testing.T) {
 	a := newAudited(t, 3)
 	leaver := a.desks[2]
-	a.pay(leaver, usd(client.GenerateKey(), 40))
+	a.pay(leaver, usd(a.desks[0], 40))
 	a.succeed(leaver, a.desks[1])
 	a.desks[1] = try.Value(a.client.Recover(t.Context(), recoveryOf(a.desks[1])))
 	a.auditor = client.GenerateKey()
 	a.amend(func(r *client.Roster) { r.Auditors = []client.Address{a.auditor.Address()} }, a.desks...)
-	a.cannotTell("doubts -1 1 2 3000 = 2960 + 40", a.desks...)
-	a.closes("3000 = 2960 + 40", client.CloseOptions{AcceptOpenings: true, Expect: map[string]string{"USD": "3000"}}, a.desks...)
+	a.cannotTell("doubts -1 0 1 3000 = 3000 + 0", a.desks...)
+	a.closes("3000 = 3000 + 0", client.CloseOptions{AcceptOpenings: true, Expect: map[string]string{"USD": "3000"}}, a.desks...)
 }
 
 func TestACloseCountsMoneyOnItsWayAndNothingAfterItsRoot(t *testing.T) {
