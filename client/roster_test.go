@@ -185,3 +185,19 @@ func TestALaterMemberCanRepeatAChange(t *testing.T) {
 	tr.amend(func(r *client.Roster) { r.Joined = []client.Address{later.Address()} }, tr.desks[:2]...)
 	try.Value(tr.client.Amend(ctx, later, p, approvals))
 }
+
+func TestADeskRefusesNoPayeeByAnOldRoster(t *testing.T) {
+	tr := newBareTreasury(newWorld(t), 2)
+	desk, bank := tr.open(tr.client, tr.desks[0], client.WriterOptions{}), client.GenerateKey()
+	pay := func(id string, to client.Key) client.Result { return result(desk.Pay(t.Context(), id, usd(to, 1))) }
+	tr.nameBank(bank)
+	tr.amend(func(r *client.Roster) { r.RemoveBank(bank.Address()) }, tr.desks...)
+	expect(t, pay("a", bank), client.Refused, slip.FormerBank)
+	tr.nameBank(bank)
+	expect(t, pay("b", bank), client.Saved)
+
+	expect(t, pay("c", client.GenerateKey()), client.Refused, client.ErrNoTellers)
+	tr.amend(func(r *client.Roster) { r.AddTellers(client.GenerateKey().Address()) }, tr.desks...)
+	expect(t, pay("d", client.GenerateKey()), client.Saved)
+	try.OK(t, desk.Close())
+}

@@ -53,7 +53,11 @@ func (d *Draft) PayBatch(batch []api.Outgoing, informed bool) (money.Verdict, er
 		if !informed && !d.Opaque && PaysBank(d.Account, batch) {
 			return money.Verdict{Outcome: money.Waits, Need: RosterRead}
 		}
-		return d.payBy(d.Draft, payments...)
+		verdict := d.payBy(d.Draft, payments...)
+		if !informed && verdict.Outcome == money.Refused && amendable(verdict.Reason) { // a refusal would close the id for good
+			return money.Verdict{Outcome: money.Waits, Need: RosterRead}
+		}
+		return verdict
 	})
 	if verdict.Outcome == money.Refused {
 		return verdict, d.whyRefused(payments, verdict.Reason)

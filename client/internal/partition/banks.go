@@ -17,7 +17,7 @@ import (
 )
 
 // Money enters and leaves a treasury at the banks that its roster names. A desk reads the roster after it has fetched money from
-// outside, before it judges that, and before it pays a bank.
+// outside, before it judges that, and before it pays a bank or refuses a payee for what the roster lacks.
 // A teller cannot afford to for each order. So whoever changes the banks then sends it a note,
 // which it fetches no later than the orders that follow, and it reads the roster for that. Until it has, no note from or to a bank is judged.
 
@@ -61,7 +61,7 @@ func (w *Writer) meetBanks(ctx context.Context, notes []api.Incoming, silent *re
 	}
 }
 
-// informQueued begins a read of the roster for the payments to banks that have none. An earlier read may be
+// informQueued begins a read of the roster for the payments that may need one, and have none. An earlier read may be
 // too old for them, and they must not wait for its end, so reads overlap. It runs in the loop.
 func (w *Writer) informQueued(account *format.Account) {
 	if w.Core.Now.Before(w.asking.rosterDue) {
@@ -69,7 +69,7 @@ func (w *Writer) informQueued(account *format.Account) {
 	}
 	var asked []*writer.Payment
 	for _, p := range w.Core.Queued() {
-		if r := &p.Roster; !r.Read && !r.Reading && booking.PaysBank(account, p.Content.([]api.Outgoing)) {
+		if r := &p.Roster; !r.Read && !r.Reading && booking.MayAwaitRoster(account, p.Content.([]api.Outgoing)) {
 			r.Since, r.Reading, asked = cmp.Or(r.Since, w.Core.Now), true, append(asked, p)
 		}
 	}
