@@ -4,6 +4,7 @@ import (
 	"lukechampine.com/uint128"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/slip"
@@ -59,7 +60,7 @@ func (d *Draft) Book(note *Note) Verdict {
 }
 
 // clip cuts a text to what a slip.Why holds.
-func clip[T string | []byte](text T) T { return text[:min(len(text), ledger.MaxReason)] }
+func clip[T string | []byte](text T) T { return codec.Clip(text, ledger.MaxReason) }
 
 func (d *Draft) book(note *Note) Verdict {
 	if q, asks := note.Slip.(*slip.Question); asks { // which moves nothing, so a desk signs it with its first key

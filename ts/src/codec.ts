@@ -129,6 +129,19 @@ const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
 export const fromText = (value: string): Uint8Array => encoder.encode(value);
 /** Bytes that are not UTF-8 become U+FFFD. */
 export const toText = (value: Uint8Array): string => decoder.decode(value);
+
+/** Drops the part of a letter in which a cut has ended a text. Bytes that were no text stay as they are. */
+export function wholeLetters(cut: Uint8Array): Uint8Array {
+  try {
+    return fromText(new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(cut, { stream: true }));
+  } catch {
+    return cut;
+  }
+}
+
+/** Returns at most so many bytes of a text, and cuts no letter. */
+export const clip = (value: Uint8Array, limit: number): Uint8Array => (value.length > limit ? wholeLetters(value.slice(0, limit)) : value);
+
 export const text = (limit: number) => mapped(bytes(limit), toText, fromText);
 
 export function list<T>(item: Codec<T>, limit: number): Codec<T[]> {

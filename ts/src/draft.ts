@@ -1,7 +1,7 @@
 // Makes one transition: it has the rules book each note and payment, keeps within a transition's limits, and signs.
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { encode, fromText, maxU64 } from "./codec.js";
+import { clip, encode, fromText, maxU64 } from "./codec.js";
 import { HeldReturn, heldTable, slipFor } from "./earlier/notes.js";
 import { takeOutShares, type ReadPast } from "./earlier/recount.js";
 import { duesIn } from "./earlier/shares.js";
@@ -147,7 +147,7 @@ export class Draft {
   /** Records the verdict on the last note, or a bank's next machine would take that kept note for money. */
   #listUncredited(reason: string, returned: boolean): void {
     const name = `${returned} ${reason}`;
-    const group = this.#uncredited.get(name) ?? { reason: fromText(reason).subarray(0, 200), returned, places: [] };
+    const group = this.#uncredited.get(name) ?? { reason: clip(fromText(reason), 200), returned, places: [] };
     group.places.push(BigInt(this.#consumed.length - 1));
     this.#uncredited.set(name, group);
   }

@@ -1,6 +1,6 @@
 // The record that a transition keeps of the money that it moved. It does no I/O. docs/internals/encoding.md has its bytes.
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { bytes, decode, encode, fixed, list, mapped, struct, text, u16, u32, u64, u8, type Codec, type Of } from "./codec.js";
+import { bytes, decode, encode, fixed, list, mapped, struct, text, u16, u32, u64, u8, wholeLetters, type Codec, type Of } from "./codec.js";
 import { check } from "./errors.js";
 import { Address } from "./format.js";
 import { formatAddress, parseAddress } from "./keys.js";
@@ -193,7 +193,8 @@ export function decodeMovements(record: Uint8Array, desks: Uint8Array[] = []): M
     const asset = assets[row.asset];
     check(asset !== undefined, "malformed", dangling);
     id = row.fields & has.lastID ? id : row.id;
-    const { fields, ref, advised, reason, memo } = row;
+    const { fields, ref, advised, reason } = row;
+    const memo = row.memo && fields & has.cut ? wholeLetters(row.memo) : row.memo;
     const marks = { direct: (fields & has.direct) > 0, memoUnproved: (fields & has.unproved) > 0, memoCut: (fields & has.cut) > 0 };
     const treasury = advised?.treasury ? bytesToHex(parseAddress(partyOf(advised.treasury))) : "";
     const advice = { treasury, entry: advised?.entry, time: Number(advised?.time ?? 0), reason, memo };

@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { clip, fromText, toText } from "../src/codec.js";
+import { decodeMovements, encodeMovements } from "../src/movements.js";
 import { anyone, desk, Ledger, plainFrom } from "./ledger.js";
 
 for (const [lowDisks, limit] of [
@@ -22,3 +24,11 @@ for (const [lowDisks, limit] of [
     }
   });
 }
+
+test("a memo that was cut inside a letter is still text", () => {
+  const entry = { kind: "received", party: "", asset: "USD", amount: 1n, memo: fromText("a" + "ä".repeat(4096)) } as const;
+  const [read] = decodeMovements(encodeMovements({ time: 1, entries: [entry] })).entries;
+  assert.deepEqual([read?.memo, read?.memoCut], [entry.memo.slice(0, 4095), true]);
+  assert.equal(toText(clip(fromText("a😀"), 4)), "a");
+  assert.deepEqual(clip(Uint8Array.of(255, 98, 99, 195, 164), 4), Uint8Array.of(255, 98, 99, 195));
+});

@@ -232,6 +232,9 @@ func Decode(data []byte, desks []format.Address) (*Record, error) {
 			Treasury: format.Hash(party(r.treasury)), Entry: r.entry, Reason: r.reason,
 			Memo: r.memo, MemoUnproved: r.fields&isUnproved != 0, MemoCut: r.fields&isCut != 0,
 		}
+		if m.MemoCut {
+			m.Memo = codec.WholeLetters(m.Memo)
+		}
 		if r.fields&hasPlace != 0 {
 			m.Place = &r.place
 		}

@@ -98,6 +98,14 @@ func TestNoMovementPassesMaxBytes(t *testing.T) {
 	}
 }
 
+func TestAMemoThatWasCutInsideALetterIsStillText(t *testing.T) {
+	long := Movement{Kind: Received, Asset: "USD", Amount: 1, Memo: "a" + strings.Repeat("ä", MaxMemo)}
+	read, err := Decode((&Record{Time: now, Movements: []Movement{long}}).Encode(desks), desks)
+	if err != nil || read.Movements[0].Memo != long.Memo[:MaxMemo-1] || !read.Movements[0].MemoCut {
+		t.Errorf("got %+v, %v", read, err)
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	for shape := range shapes {
 		f.Add(recordOf(shape, 3).Encode(desks))

@@ -1,7 +1,7 @@
 // Notes never expire, so outputs from before there were tellers go on arriving. Each is read as the slip that says the same.
 // But a desk's payment made a debt, unless it was a payout. That debt is the money, so the payment is never credited.
 import { equalBytes } from "@noble/curves/utils.js";
-import { bytes, struct, text, toText, u64, type Of } from "../codec.js";
+import { bytes, clip, struct, text, toText, u64, type Of } from "../codec.js";
 import { Address, isOfAccount, type Stamp } from "../format.js";
 import type { AskStanding } from "../heirs.js";
 import { parseAddress, usable } from "../keys.js";
@@ -67,7 +67,7 @@ export async function slipFor(self: Uint8Array, held: Of<typeof HeldReturn>, sta
   const { to, asset, amount, memo, route } = held;
   const { returns } = route;
   if (!returns || route.passTo || amount === 0n || !validAsset(asset, amount) || !usable(to)) return undefined;
-  const said = { reason: reasons.turnedDown, words: memo.slice(0, maxWords) };
+  const said = { reason: reasons.turnedDown, words: clip(memo, maxWords) };
   if (returns.number === 0n) return { type: "declined", note: returns.note, asset, amount, why: said } as const;
   const payer = await standing(returns.partition);
   if (isOfAccount(payer) && !route.payout) return undefined;

@@ -1,7 +1,7 @@
 // A lone key's half of the rules in docs/internals/tellers.md. The booking vectors hold it to internal/money.
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { bool, encode, fromText, struct, u64, type Of } from "../codec.js";
+import { bool, clip, encode, fromText, struct, u64, type Of } from "../codec.js";
 import { carriedIn, noteUncredited, shortfallKey } from "../earlier/carry.js";
 import { meaningOf } from "../earlier/notes.js";
 import { lowerOwn, strikeDues } from "../earlier/shares.js";
@@ -173,7 +173,7 @@ export class Books {
   /** Credits the key's own balance, or returns why not. */
   #accept(note: Arrival, asset: string, amount: bigint): Why | undefined {
     const [named, { refusal }] = [this.believes(note), note];
-    if (refusal) return { ...refusal, words: refusal.words.subarray(0, maxWords) };
+    if (refusal) return { ...refusal, words: clip(refusal.words, maxWords) };
     if (!named && !this.facts.policy()?.anyone) return why(reasons.untrusted);
     const crowded = !named && this.balances.size >= maxOpenAssets && !this.balances.has(asset);
     return !crowded && credit(this.balances, asset, amount) ? undefined : why(reasons.manyAssets);
