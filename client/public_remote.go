@@ -67,6 +67,11 @@ func (c *Client) IsLeaving(ctx context.Context, desk Address) (bool, error) {
 	return c.conn.IsLeaving(ctx, desk)
 }
 
+// IsTeller reports whether an address is that of a teller which has joined its treasury.
+func (c *Client) IsTeller(ctx context.Context, address Address) (bool, error) {
+	return c.conn.IsTeller(ctx, address)
+}
+
 // EarlyPolicy returns what SetEarlyPolicy last stored, or nil. It stands in while key's chain records no policy.
 func (c *Client) EarlyPolicy(ctx context.Context, key Key) (*Policy, error) {
 	return c.conn.EarlyPolicy(ctx, key)

@@ -3,11 +3,24 @@ package e2e
 import (
 	"path/filepath"
 	"testing"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-func TestReceiveLeavesATellerAlone(t *testing.T) {
+func TestNoCommandThatTradesFencesATeller(t *testing.T) {
 	n := newNetwork(t)
-	n.client("receive", "--key", n.tellerKeys()[0]).exits(2, "teller run")
+	teller, to := n.tellerKeys()[0], n.address(n.wallet)
+	c, address := n.clientVia(0, patience), try.Value(client.ParseAddress(n.address(teller)))
+	eventually(t, "the teller has joined", func() bool { return try.Value(c.IsTeller(t.Context(), address)) })
+	for _, network := range []string{n.networkFile(), n.distrustful()} {
+		for _, args := range [][]string{
+			{"receive"}, {"pay", "--to", to, "--amount", "1", "--asset", "USD"},
+			{"recall", "--id", "a"}, {"refund", "--reference", "a", "--id", "a"},
+		} {
+			n.client(args[0], append(args[1:], "--key", teller, "--network", network)...).exits(2, "teller run")
+		}
+	}
 }
 
 func TestAResumedCloseSaysThatItsTotalsAreOld(t *testing.T) {

@@ -14,6 +14,12 @@ func (c *Conn) Standing(ctx context.Context, chain format.Address, fresh bool) (
 	return standing, err
 }
 
+// IsTeller reports whether an address is that of a teller which has joined its treasury.
+func (c *Conn) IsTeller(ctx context.Context, chain format.Address) (bool, error) {
+	standing, _, err := link.Do[*wire.Standing](ctx, c.Pool, link.Call{Body: &wire.AskStanding{Mailbox: chain, Teller: true}}, nil)
+	return err == nil && standing.Teller, err
+}
+
 // HasLeft reports whether an address is that of a desk which has left its account, so that its chain is closed.
 func (c *Conn) HasLeft(ctx context.Context, desk format.Address) (bool, error) {
 	standing, err := c.Standing(ctx, desk, true)

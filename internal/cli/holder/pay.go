@@ -70,7 +70,7 @@ func payAsWriter(s *session.Session, o *order, accountFile string) (client.Resul
 	case unspared != nil: // a desk may run elsewhere, and only the operators can answer a repeat
 		return client.Result{}, idUnchecked(unspared)
 	}
-	writer, err := s.OpenPartition(accountFile, func(options *client.WriterOptions) error {
+	writer, err := s.OpenToTrade(accountFile, func(options *client.WriterOptions) error {
 		options.PrivateIDs = o.drawn // a drawn id is not printed if it is refused
 		return nil
 	})

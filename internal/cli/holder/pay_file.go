@@ -76,7 +76,7 @@ func payRows(s *session.Session, file io.Reader, run string) (deskd.Payout, erro
 	if err := spareBeforeIDs(s); err != nil {
 		return deskd.Payout{}, err
 	}
-	writer, err := s.OpenPartition("")
+	writer, err := s.OpenToTrade("")
 	if err != nil {
 		return deskd.Payout{}, command.BeforeRepeat(err)
 	}

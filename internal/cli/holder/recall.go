@@ -63,7 +63,7 @@ func recall(s *session.Session, id string) (client.Result, error) {
 	if err != nil {
 		return client.Result{}, notAttempted{err}
 	}
-	writer, err := s.OpenPartition("")
+	writer, err := s.OpenToTrade("")
 	if err != nil {
 		return client.Result{}, notAttempted{err}
 	}

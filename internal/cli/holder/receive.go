@@ -189,11 +189,6 @@ If a desk names nobody and such a direct note waits, this consumes nothing, and 
 	session.AddCreditFlag(cmd)
 	session.AddEarlierStateFlag(cmd)
 	return session.AsKeyHolder(cmd, "the recipient", func(s *session.Session) error {
-		for _, tellers := range s.Network().Tellers {
-			if slices.Contains(tellers, s.Key.Address()) { // this would fence its host
-				return command.FlagError("key", errors.New("this is a teller's key, and only 'noterelay teller run' takes its notes"))
-			}
-		}
 		stated, err := s.ReadStatedPolicy()
 		if err != nil {
 			return err

@@ -31,7 +31,7 @@ func asTill(cmd *cobra.Command, run func(s *session.Session, till deskd.Till, re
 		} else if desk != nil {
 			return run(s, desk, *reference)
 		}
-		writer, err := s.OpenPartition("")
+		writer, err := s.OpenToTrade("")
 		if err != nil && cmd.Flags().Changed("id") {
 			return command.BeforeRepeat(err)
 		} else if err != nil {
@@ -166,7 +166,7 @@ func payRequest(s *session.Session, link string) error {
 	if err != nil {
 		return command.FlagError("request", err)
 	}
-	writer, err := s.OpenPartition("")
+	writer, err := s.OpenToTrade("")
 	if err != nil {
 		return command.BeforeRepeat(err)
 	}

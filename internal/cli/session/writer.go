@@ -53,12 +53,12 @@ func (s *Session) OpenPartition(accountFile string, adjust ...func(*client.Write
 	return s.writer, err
 }
 
-// OpenToConsume is OpenPartition for a command that consumes notes, and has the flag --take-over.
+// OpenToConsume is OpenToTrade for a command that consumes notes, and has the flag --take-over.
 func (s *Session) OpenToConsume(accountFile string, stated *StatedPolicy) (*client.Writer, error) {
 	if err := s.SpareRunningDesk(); err != nil {
 		return nil, err
 	}
-	writer, err := s.OpenPartition(accountFile, func(options *client.WriterOptions) error {
+	writer, err := s.OpenToTrade(accountFile, func(options *client.WriterOptions) error {
 		options.ChoosePolicy, options.KeepPayouts = stated.Choose, true
 		return nil
 	})
