@@ -45,7 +45,7 @@ func (s *Store) advance(now time.Time) {
 	switch f := s.frozen; {
 	case f == nil && s.logged > 0 && (s.full() || now.Sub(s.started) >= s.limits.age):
 		s.frozen = &frozenLayer{
-			layer: s.active, mark: mark{Salt: s.log.salt, Through: s.sealed},
+			layer: s.active, mark: mark{Salt: s.log.salt, Through: s.sealed, Writer: s.log.writer},
 			since: now, cooling: true, absorbed: make(chan struct{}),
 		}
 		s.active, s.logged, s.started = newLayer(), 0, now

@@ -57,7 +57,7 @@ func TestFlippedBitInTheLog(t *testing.T) {
 	for _, round := range []int{1, 5, damageRounds - 1, damageRounds} {
 		for _, at := range []int{0, crcAt, roundAt, lengthAt, lengthAt + 6, headerSize + 3} {
 			fs, s, h, starts := logged(t)
-			fileData(t, fs, s.log.path(1))[starts[round-1]+at] ^= 0x10
+			fileData(t, fs, s.log.path(s.log.liveFiles()[0].logName))[starts[round-1]+at] ^= 0x10
 			wantDamaged(t, "Scrub", s.Scrub(context.Background()))
 			wantDamaged(t, "Sync", s.Seal().Sync())
 			wantDamaged(t, "Close", s.Close())

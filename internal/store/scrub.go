@@ -50,7 +50,7 @@ func (s *Store) scrubLog(p pacer) error {
 		retired := func() bool {
 			return !slices.ContainsFunc(s.log.liveFiles(), func(live logFile) bool { return live.first == f.first })
 		}
-		err := s.log.read(f.first, func(r *frameReader) error {
+		err := s.log.read(f.logName, func(r *frameReader) error {
 			for r.round <= f.last && !retired() {
 				writes, err := r.next()
 				if err := errors.Join(err, p.wait(len(writes))); err != nil {
@@ -62,7 +62,7 @@ func (s *Store) scrubLog(p pacer) error {
 		switch {
 		case err == nil || retired():
 		case errors.Is(err, errNoFrame) || errors.Is(err, os.ErrNotExist):
-			return damaged("%s: %w", s.log.path(f.first), err)
+			return damaged("%s: %w", s.log.path(f.logName), err)
 		default:
 			return err
 		}

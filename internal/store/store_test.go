@@ -170,7 +170,7 @@ func TestKeyDeletedWhileCoolingSkipsTheTables(t *testing.T) {
 	try.OK(t, s.Close())
 
 	// Without the round that deleted it, the tables are a state that never existed.
-	try.OK(t, fs.Remove(s.log.path(2)))
+	try.OK(t, fs.Remove(s.log.path(s.log.liveFiles()[0].logName)))
 	if _, err := open(fs, testDir, still); !errors.Is(err, ErrDamaged) {
 		t.Errorf("got %v, want ErrDamaged", err)
 	}

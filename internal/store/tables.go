@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -34,6 +35,7 @@ type mark struct {
 	Salt    salt
 	Through uint64 // the tables hold the rounds up to this one,
 	Needs   uint64 // except for keys that the rounds up to this one delete
+	Writer  tag    // of the round Through
 }
 
 // tables is the Pebble database. It has no log of its own, and changes only by
@@ -106,7 +108,8 @@ func (t *tables) readMark() (m mark, err error) {
 	} else if err != nil {
 		return m, err
 	}
-	_, err = binary.Decode(value, binary.BigEndian, &m)
+	var noWriter [8]byte // formats 1 to 5 end before it
+	_, err = binary.Decode(slices.Concat(value, noWriter[:]), binary.BigEndian, &m)
 	if err != nil {
 		err = damaged("checkpoint: %w", err)
 	}
