@@ -1,6 +1,6 @@
 # Money that one wallet paid another under the first release stays owed to the first
 
-This is not fixed, and no rule at the desks can fix it.
+No rule at the desks can find the right debts. But they can see the doubt, so a carry-over now refuses until a person has ended it.
 
 **Found by.** A model that tested the upgrade from the first release.
 
@@ -18,5 +18,10 @@ could be told to credit all of those. The desk's folder and chain are the same i
   trace of his claim. It would also drop a payment of Alice's that is still on its way back, whose return settles that debt.
 - Passing the debt on to Bob at Alice's word. Bob has credited the money already, and the desk has credited Bob's, so each would count it twice.
 
-The carry-over keeps the choice that loses nobody's money. An unaltered wallet does not spend the surplus, since it has no balance for it. A treasury that knows of such a payment
-can lower Alice's entry under `paid` in its tally before it carries over.
+**Fix.** In all four histories Bob has put in more than he was paid, and the tallies show that. So `desk carry-over` records nothing while a key that is no bank has such a surplus,
+in an asset that another key would be owed. It names the key and the amount. A person moves the amount under `paid`, names the bank, or lists it as `deposited`.
+Money that came in before its sender was paid counts as surplus too, since a later payment to Bob would otherwise hide it.
+
+**Tests.** `TestNothingIsCarriedOverWhileAKeysSurplusIsUnexplained`, and `TestACarryOverWaitsUntilEachSurplusIsExplained` on the first release's stored data.
+
+**Cost.** A treasury that credited strangers under the first release has one more question to answer for each. If Bob still holds Alice's money, nothing shows that, and the total is right.

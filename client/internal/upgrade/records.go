@@ -5,7 +5,7 @@
 //	notes.go     books the notes to which old records matter
 //	judge.go     decides from those records what becomes of a return that the ordinary rules refuse
 //	suspense.go  the list of what cannot be proved; settle.go takes an entry off it, and unplaced.go adds the rules' own suspense
-//	tally.go     the first release's balances, which desks sum up together; carry.go records them
+//	tally.go     the first release's balances, which desks sum up together; surplus.go checks the sums, and carry.go records them
 //
 // docs/upgrading.md explains the rules, and journal/old-money.md why they are so.
 package upgrade

@@ -30,6 +30,8 @@ type Tally struct {
 	Credited []Debt         `json:"credited,omitzero"` // on the sender's word alone, in any release
 	// Early is the part of Credited that this desk had not paid the wallet by then.
 	Early []Debt `json:"early,omitempty"`
+	// Deposited is what a person has found to be a key's own money from outside, which no wallet had paid it.
+	Deposited []Debt `json:"deposited,omitempty"`
 	// Unspendable is the part of Paid that the wallet has not collected, or has returned.
 	Unspendable []Debt `json:"unspendable,omitempty"`
 	// Consumed is the rest of Paid, with the notes that paid it.
@@ -133,6 +135,7 @@ func (t *Tally) spent(paidByAll sums) sums {
 // desks, past ones too, since a wallet may have spent its money at any. What a desk credited counts first against that
 // desk's own payments, and then against the others' in the account's order. So all desks reach the same shares.
 // What the wallet cannot have spent stays with the desk that paid it, where its return goes. A share that is carried over stands.
+// It is ErrSurplus while the tallies may count some money twice.
 func Unspent(account *format.Account, desk format.Address, tallies ...*Tally) ([]Debt, error) {
 	tallies, err := inOrder(account, tallies)
 	if err != nil {
@@ -151,6 +154,9 @@ func Unspent(account *format.Account, desk format.Address, tallies ...*Tally) ([
 				of.add(share.Wallet, share.Asset, share.Amount)
 			}
 		}
+	}
+	if err := checkSurplus(account, tallies, paidByAll); err != nil {
+		return nil, err
 	}
 	for _, tally := range tallies {
 		own := sumsOf(tally.Paid)

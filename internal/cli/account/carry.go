@@ -104,7 +104,10 @@ once the desk has moved it to the wallet's teller. No desk's balance changes.
 
 Give the file from 'desk tally' of every desk of the account, also of those that have left,
 and give every desk the same files. Stop the desk first. Each wallet's sum is recorded once,
-so it is safe to repeat this with those files.`,
+so it is safe to repeat this with those files.
+
+It records nothing while a key that is no bank has put in more than the desks paid it,
+since that may be another wallet's money. It names the key, and says how to correct the files.`,
 		Example: "  noterelay desk carry-over --key fx.key --account treasury.toml *.tally",
 		Args:    cobra.MinimumNArgs(1),
 	}
