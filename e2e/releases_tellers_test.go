@@ -103,8 +103,7 @@ func (c *cooperative) opensWhole() {
 	c.atTill("refund", "lamp", "--id", "refund-1", "--amount", "30").exits(0)
 	c.awaitFate(shop, "refund-1", "arrived")
 	for _, state := range []string{".local/state/noterelay", "standby"} {
-		sale := object[struct{ Amount, Refunded string }](c.atTill("sale", "lamp", "--state", state).exits(0))
-		equal(t, "the sale and its refunds", sale.Amount+" "+sale.Refunded, "80 30")
+		c.atTill("sale", "lamp", "--state", state).exits(0).prints(`"amount":"80","refunded":"30","refunded_at_most":true`)
 	}
 	c.startTransfer("pay", "carol.key", shop, 1).wait().exits(3, "frozen")
 	c.sub("teller", "control", "--key", c.tellers(), "--wallet", c.address("carol.key"), "--thaw").exits(0)

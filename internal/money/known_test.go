@@ -21,21 +21,6 @@ func TestKnownAPassedOnPaymentToALostKeyCannotBeRecalled(t *testing.T) {
 	}
 }
 
-func TestKnownARefundOfTheFifthReleaseStillCountsOnceItIsBack(t *testing.T) {
-	c := newChain(shop)
-	c.book(t, Credited, paymentOfRequest(c.SignerKey))
-	refund := func(ref int, want Outcome) []Output {
-		return c.do(t, want, func(d *Draft) Verdict {
-			return d.Pay(Payment{To: alice, Ref: refAt(ref), Asset: "USD", Amount: 80, Refunds: "order"})
-		})
-	}
-	made := only[*slip.Transfer](t, refund(1, Paid))
-	record, _ := refundKeys(made.Ref)
-	delete(c.records, record) // which that release did not write
-	c.book(t, Credited, returnOf(made, shop, teller))
-	refund(2, Refused)
-}
-
 func TestKnownAPaymentOnItsWayToAnUpgradedTellerHasArrived(t *testing.T) {
 	c := newChain(teller)
 	c.book(t, Credited, wages(bob, "USD", 5))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/slip"
@@ -130,4 +131,31 @@ func TestAnHeirSuspendsALeaversPaymentUnlessItsEstateListedThoseOutOfSuspense(t 
 			t.Errorf("the heir has %v, and %v in suspense", heir.balances, kept)
 		}
 	}
+}
+
+func TestASaleGivesAnEarlierReleasesRefundsAsAnUpperBound(t *testing.T) {
+	c := newChain(shop)
+	c.book(t, Credited, paymentOfRequest(c.SignerKey))
+	refund := func(ref int, amount uint64) *slip.Transfer {
+		return only[*slip.Transfer](t, c.do(t, Paid, func(d *Draft) Verdict {
+			return d.Pay(Payment{To: alice, Ref: refAt(ref), Asset: "USD", Amount: amount, Refunds: "order"})
+		}))
+	}
+	expect := func(refunded uint64, atMost bool) {
+		t.Helper()
+		if sale, _ := c.draft().Sale("order"); sale.Refunded != refunded || sale.AtMost != atMost {
+			t.Errorf("the sale is %+v", sale)
+		}
+	}
+	old := refund(1, 50)
+	expect(50, false)
+	record, _ := refundKeys(old.Ref)
+	delete(c.records, record) // as the fifth release left it
+	c.records[nameOf("order").key(1)] = codec.Encode(&ledger.Sum{Lo: 50})
+	c.book(t, Credited, returnOf(old, shop, teller))
+	expect(50, true)
+	later := refund(2, 10)
+	expect(60, true)
+	c.book(t, Credited, returnOf(later, shop, teller))
+	expect(50, true)
 }

@@ -25,6 +25,8 @@ type Sale struct {
 	Amount   uint64
 	Refunded uint64
 	Refunds  int
+	// AtMost says that Refunded may count a refund which has come back. The fifth release could not tell, and the sixth did not mark its totals.
+	AtMost bool
 }
 
 // Code implements codec.Value. It leaves out the refunds.
@@ -45,6 +47,19 @@ func nameOf(reference string) saleName {
 
 // key holds a Sale, or from 1 on its total after so many refunds, and returns of those.
 func (n saleName) key(totals int) string { return SaleTable + string(append(n[:], byte(totals))) }
+
+// A refundTotal is what is refunded of a sale.
+type refundTotal struct {
+	sum   ledger.Sum
+	exact bool // earlier releases' totals end before this
+}
+
+func (t *refundTotal) Code(c *codec.Coder) {
+	t.sum.Code(c)
+	if t.exact || c.More() {
+		c.Bool(&t.exact)
+	}
+}
 
 // A refund says which sale a payment was counted for.
 type refund struct {
@@ -99,16 +114,17 @@ type tallied struct {
 func (d *Draft) sale(name saleName) (sale tallied, paid bool) {
 	sale.Sale, paid = load[Sale](d, name.key(0))
 	for paid && sale.totals < 2*MaxRefunds {
-		total, found := load[ledger.Sum](d, name.key(sale.totals+1))
+		next, found := load[refundTotal](d, name.key(sale.totals+1))
 		if !found {
 			break
 		}
-		if total.Lo < sale.Refunded {
+		if next.sum.Lo < sale.Refunded {
 			sale.Refunds--
 		} else {
 			sale.Refunds, sale.made = sale.Refunds+1, sale.made+1
 		}
-		sale.Refunded, sale.totals = min(total.Lo, sale.Amount), sale.totals+1
+		sale.Refunded, sale.totals = min(next.sum.Lo, sale.Amount), sale.totals+1
+		sale.AtMost = !next.exact && sale.Refunded > 0
 	}
 	return sale, paid
 }
@@ -129,7 +145,7 @@ func (d *Draft) countRefund(p *Payment) slip.Reason {
 	}
 	made, _ := refundKeys(p.Ref)
 	d.put(made, &refund{nameOf(p.Refunds), p.Amount})
-	d.put(nameOf(p.Refunds).key(sale.totals+1), &ledger.Sum{Lo: sale.Refunded + p.Amount})
+	d.put(nameOf(p.Refunds).key(sale.totals+1), &refundTotal{ledger.Sum{Lo: sale.Refunded + p.Amount}, !sale.AtMost})
 	return slip.None
 }
 
@@ -145,6 +161,6 @@ func (d *Draft) undoRefund(r *slip.Return) {
 	}
 	if sale, _ := d.sale(counted.sale); sale.Payer == r.Payee && sale.Asset == r.Asset && sale.Refunded >= r.Amount {
 		d.set(back, []byte{1})
-		d.put(counted.sale.key(sale.totals+1), &ledger.Sum{Lo: sale.Refunded - r.Amount})
+		d.put(counted.sale.key(sale.totals+1), &refundTotal{ledger.Sum{Lo: sale.Refunded - r.Amount}, !sale.AtMost})
 	}
 }

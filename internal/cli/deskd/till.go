@@ -45,6 +45,8 @@ type Sale struct {
 	Asset     string         `json:"asset,omitempty"`
 	Amount    uint64         `json:"amount,string"`
 	Refunded  uint64         `json:"refunded,string"`
+	// AtMost says that Refunded may count an earlier release's refund which has come back.
+	AtMost bool `json:"refunded_at_most,omitempty"`
 	// AskAlso has, if it is not paid, the desks whose heir this one is. A sale of theirs may have the same reference.
 	AskAlso []client.Address `json:"ask_also,omitempty"`
 }
@@ -135,7 +137,7 @@ func (t LocalTill) Sale(ctx context.Context, reference string) (Sale, error) {
 		leavers, err := t.Writer.InheritedFrom()
 		return Sale{Reference: reference, AskAlso: leavers}, err
 	}
-	return Sale{reference, true, sale.Payer, sale.Ref, sale.Asset, sale.Amount, sale.Refunded, nil}, err
+	return Sale{reference, true, sale.Payer, sale.Ref, sale.Asset, sale.Amount, sale.Refunded, sale.AtMost, nil}, err
 }
 
 // Refund implements Till.
