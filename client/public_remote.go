@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"time"
 
 	"noterelay.example/noterelay/client/internal/remote"
 )
@@ -39,6 +40,12 @@ func Load(networkFile, tokenFile string, options Options) (*Client, error) {
 // Network returns the client's network.
 func (c *Client) Network() *Network {
 	return c.conn.Network()
+}
+
+// Now returns the network's time, which dates all rows and deadlines. It asks an operator only if it must.
+func (c *Client) Now(ctx context.Context) (time.Time, error) {
+	err := c.conn.AwaitTime(ctx)
+	return c.conn.Now(), err
 }
 
 // Connect dials now, and a spare operator too, so that the first call does not wait. It is optional.

@@ -101,13 +101,13 @@ func (s *stage) answer(operator int, body codec.Value) (reply codec.Value, delay
 			return s.certify(m.Transition.Partition, m.Transition.Header), delay
 		}
 	case *wire.Hello:
-		return &wire.Welcome{Challenge: format.Challenge{Operator: uint8(operator)}}, delay
+		return &wire.Welcome{Challenge: format.Challenge{Operator: uint8(operator)}, Time: uint64(time.Now().UnixMilli())}, delay
 	case *wire.Follow:
 		return nil, 0
 	case *wire.Search:
 		return &wire.Found{Held: true}, delay
 	case *wire.Ping:
-		return &wire.Pong{Voting: true}, delay
+		return &wire.Pong{Voting: true, Time: uint64(time.Now().UnixMilli())}, delay
 	}
 	return s.script(operator, body), delay
 }

@@ -19,7 +19,7 @@ import (
 
 func TestAdvicesThatAreSealedAheadEndUpInTheirPlaces(t *testing.T) {
 	net, teller, payee := try.Value(format.NewNetwork("n", 1, []format.Operator{{}})), GenerateKey(), GenerateKey()
-	w := &partition.Writer{Client: &remote.Conn{Net: net, Now: time.Now}, Key: teller, Wallet: wallets.Wallet{Seals: api.LazyOpener(net, teller)}}
+	w := &partition.Writer{Client: &remote.Conn{Net: net, FakeNow: time.Now}, Key: teller, Wallet: wallets.Wallet{Seals: api.LazyOpener(net, teller)}}
 	transfer := api.WithUnsealed(api.Outgoing{Via: payee.Address()}, api.Unsealed{Slip: &slip.Transfer{Payment: slip.Payment{Payer: teller.Address(), Payee: payee.Address()}}})
 	for _, paidLater := range [][]Outgoing{nil, {transfer}} {
 		p := &folder.Pending{Event: new(Event), Signed: &format.Transition{Header: Header{Account: Hash{1}, Partition: teller.Address(), Number: 7}}}

@@ -130,6 +130,7 @@ func replies() []vector {
 		&wire.Fate{Consumed: true}, &wire.Health{Nodes: 1, Shards: 1024, Lag: 2, Deepest: 3, RootAge: 400, DiskFull: true},
 		&format.Challenge{Operator: 200, Nonce: format.Hash{1}},
 		&wire.Standing{Account: treasury.ID(home), Teller: true, Begun: true, Fences: true, Recovered: 1_700_000_000_000},
+		&wire.Clock{Time: 1_800_000_000_000},
 		&wire.Stamped{Number: 300, Cursor: wire.Cursor{Session: 1, Next: 2, End: 3}, More: true},
 	} {
 		vectors = append(vectors, good(nameOf(body), encode(&wire.Replies{{ID: 1, Body: body}}), nil))

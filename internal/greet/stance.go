@@ -30,7 +30,7 @@ func Speaker(ctx context.Context, network *format.Network, address string, opera
 		}
 		for _, reply := range replies {
 			if problem, declined := reply.Body.(*wire.Problem); declined {
-				return nil, wire.Advise(problem)
+				return nil, problem
 			} else if health, ok := reply.Body.(*wire.Health); ok && health.Stance != nil {
 				return &health.Stance.Speaker, nil
 			}

@@ -1,3 +1,4 @@
+import type { Clock } from "./clock.js";
 import { decode, encode, type Of } from "./codec.js";
 import { check, messageOf, Rejected } from "./errors.js";
 import { classOf, queued, room, type Class } from "./flow.js";
@@ -61,6 +62,7 @@ export class Connection {
     private readonly login: Login,
     operator: number,
     url: string,
+    private readonly clock: Clock,
   ) {
     const socket = (this.#socket = login.dial(`${url}${url.includes("?") ? "&" : "?"}challenge`));
     socket.binaryType = "arraybuffer";
@@ -75,11 +77,7 @@ export class Connection {
 
   async #greet({ network, token, key }: Login, operator: number): Promise<void> {
     const reply = await this.#promptly(this.#replyTo(0n));
-    if (reply.type === "problem") {
-      // A node of version 1 names no next step.
-      const advice = reply.detail.startsWith("this node speaks version 1 of the protocol") ? ": its operator must upgrade it" : "";
-      throw new Unwelcome({ ...reply, detail: reply.detail + advice });
-    }
+    if (reply.type === "problem") throw new Unwelcome(reply);
     // Signing another operator's challenge would let this one log in there.
     check(
       (reply.type === "challenge" || reply.type === "welcome") && reply.challenge.operator === operator,
@@ -204,6 +202,7 @@ export class Connection {
       return this.close(new Rejected("bad_reply", "the node sent a malformed frame, or a handover that does not hold"));
     }
     for (const { id, body } of replies) {
+      if ("time" in body) this.clock.hear(body.time);
       if (body.type === "grant") {
         this.grant = body;
         continue;

@@ -43,6 +43,8 @@ const unanswered = "the operators have not yet said what it takes to judge it, s
 export interface Terms extends Wishes {
   network: Network;
   key: Key;
+  /** The network's, which dates the transition. */
+  time: number;
   standing: AskStanding;
   past?: ReadPast;
   /** The addresses, in hexadecimal, whose mailboxes have no room for a return. */
@@ -252,11 +254,11 @@ export class Draft {
 
   /** Seals the outputs, and returns the signed transition with its change and the head that it makes. */
   async sign(): Promise<{ transition: Transition; change: StateChange; next: Head }> {
-    const { network, key, lowDisks = false } = this.terms;
+    const { network, key, time, lowDisks = false } = this.terms;
     const number = this.head.number + 1n;
     const outputs: Note[] = [];
     for (const [index, { to, slip }] of this.#books.outputs.entries()) {
-      outputs.push(await sealSlip(network, key, to, slip, { account: zeroHash, partition: key.address, number, index }));
+      outputs.push(await sealSlip(network, key, to, slip, { account: zeroHash, partition: key.address, number, index }, time));
     }
     const postpone = lowDisks || this.#bulk > maxBulkBesideSnapshot;
     const { last, repeated } = draftSnapshot(this.register, this.#edits, number, this.#consumed.length, postpone);
@@ -265,7 +267,7 @@ export class Draft {
       balances: this.#books.balances,
       payouts: this.#payout ? [{ ...this.#payout, note: outputs[0]?.id ?? zeroHash }] : [],
       edits: this.head.registered || this.#payout || edits.length + this.#uncredited.size > 0 ? edits : undefined,
-      movements: encodeMovements({ time: Date.now(), entries: this.#entries }),
+      movements: encodeMovements({ time, entries: this.#entries }),
       uncredited: [...this.#uncredited.values()],
     };
     const consumed = this.#consumed.map(({ id }) => id);

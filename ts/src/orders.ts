@@ -185,7 +185,13 @@ export class Orders {
     if (!teller) return { outcome: "in_doubt", reason: otherTreasury, obstacle: "other_treasury" };
     const terms = { payee: order.to, ref, asset: order.asset, amount: order.amount };
     const enclosure = await enclose(network, key, { ...terms, payer: key.address }, order.memo);
-    const deadline = BigInt(Math.min(Date.now() + lifeMs, expiryIn(ref)));
+    let now: number;
+    try {
+      now = await this.pool.time();
+    } catch (error) {
+      return failed(error, !own);
+    }
+    const deadline = BigInt(Math.min(now + lifeMs, expiryIn(ref)));
     const slip = { type: "order", ...terms, deadline: spent ? 0n : deadline, enclosure, guard } as const;
 
     const noteID = noteIDOf(bytesToHex(ref));

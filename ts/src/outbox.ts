@@ -108,10 +108,10 @@ export class Outbox {
     check(seen === undefined || (typeof seen === "bigint" && seen >= 0n), "bad_payment", "`seen` is a transition's number, as a bigint");
     check(!(direct && payment.amount > 0n && key.forDesk), "desk_key", deskSends);
     const memo = new Uint8Array(payment.memo ?? []);
-    const terms = { time: Date.now(), direct, to, asset: payment.asset, amount: payment.amount, memo, ...unproved };
+    const terms = { time: this.pool.now(), direct, to, asset: payment.asset, amount: payment.amount, memo, ...unproved };
     const own = given === undefined;
     // A payment's drawn id changes if its source turns out to be an account. Until then nobody is given it.
-    const drawPayID = () => idOf(network, key, { treasury: zeroHash, ref: newRef() }, termsOf(network, orderOf(terms)));
+    const drawPayID = () => idOf(network, key, { treasury: zeroHash, ref: newRef(terms.time) }, termsOf(network, orderOf(terms)));
     const id = own ? (direct ? boundID(network, key, orderOf(terms)) : drawPayID()) : await this.#asSpeltBefore(given);
     check(
       direct ? !isPayID(id) && !namesSource(id) : drawnAt(id) === undefined,

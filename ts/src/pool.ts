@@ -1,7 +1,10 @@
 import { bytesToNumberLE } from "@noble/curves/utils.js";
+import { Clock } from "./clock.js";
 import { Connection, type Login } from "./connection.js";
+import { check } from "./errors.js";
 import { noticeableMs, outdone, queued, type Class } from "./flow.js";
 import { HeadStarts } from "./headstart.js";
+import { ask } from "./request.js";
 import { memoryStore, type Store } from "./store.js";
 import { Problem, Reason } from "./wire.js";
 
@@ -37,6 +40,7 @@ export class Link {
     private readonly login: Login,
     readonly operator: number,
     private readonly headStarts: HeadStarts,
+    private readonly clock: Clock,
   ) {}
 
   /** Returns a connection to a node that has just been heard from. */
@@ -48,7 +52,7 @@ export class Link {
       this.dialledAt = performance.now();
       const url = web[this.#dials++ % web.length];
       if (url === undefined) throw new Error("the network lists no web URL for it that is wss:// or on loopback");
-      this.#connection = new Connection(this.login, this.operator, url);
+      this.#connection = new Connection(this.login, this.operator, url, this.clock);
       this.#connection.ready.then(
         () => this.headStarts.connected(this.operator, performance.now() - this.dialledAt),
         () => undefined, // the wait below hears of it
@@ -155,6 +159,7 @@ export class Link {
 export class Pool {
   closed = false;
   readonly links: Link[];
+  readonly #clock = new Clock();
   #favourite: number;
   #hedges = maxHedges;
 
@@ -164,9 +169,21 @@ export class Pool {
     store: Store = memoryStore(),
   ) {
     const headStarts = new HeadStarts(store);
-    this.links = login.network.operators.map((_, operator) => new Link(login, operator, headStarts));
+    this.links = login.network.operators.map((_, operator) => new Link(login, operator, headStarts, this.#clock));
     // As in Go, a key always begins at one operator, which then writes its chain without opening a new term.
     this.#favourite = Number(bytesToNumberLE(login.key.address.subarray(4, 6))) % this.links.length;
+  }
+
+  /** Returns the network's time, in Unix milliseconds. It asks nobody, so it may be a guess. */
+  now(): number {
+    return this.#clock.now();
+  }
+
+  /** Returns the network's time for sure, or throws an Unanswered. It asks a node only if it must. */
+  async time(): Promise<number> {
+    if (!this.#clock.sure)
+      await ask(this, { type: "ping" }, "pong", ({ time }) => check(time > 0n, "bad_reply", "it has heard no majority"));
+    return this.now();
   }
 
   /** Those that have failed a request least come first, so that it tries each operator before it tries any again. */

@@ -52,7 +52,7 @@ export class Recaller {
         return denied(reasons.tooSoon);
 
       const earlier = await this.#denials(slip.ref);
-      let note = await sealSlip(network, key, teller, slip);
+      let note = await sealSlip(network, key, teller, slip, undefined, this.pool.now());
       await post(this.pool, note);
       const deadline = performance.now() + this.pool.timeoutMs;
       for (let pauseMs = 25; performance.now() < deadline; pauseMs = Math.min(2 * pauseMs, 1000)) {
@@ -60,7 +60,7 @@ export class Recaller {
         if (await isBack()) return saved;
         const [, reason] = [...(await this.#denials(slip.ref))].find(([note]) => !earlier.has(note)) ?? [];
         if (reason === undefined && pauseMs === 1000 && (await isConsumed(this.pool, teller, note.id))) {
-          note = await sealSlip(network, key, teller, slip); // another device may have cleared the answer
+          note = await sealSlip(network, key, teller, slip, undefined, this.pool.now()); // another device may have cleared the answer
           await post(this.pool, note);
         }
         if (reason === undefined) continue;

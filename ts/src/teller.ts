@@ -63,7 +63,7 @@ export class Tellers {
       return answer;
     };
 
-    let note = await sealSlip(network, key, teller, slip);
+    let note = await sealSlip(network, key, teller, slip, undefined, this.pool.now());
     const [sent, awaited] = await Promise.allSettled([post(this.pool, note, withheld), wait()]); // in one frame
     if (awaited.status === "fulfilled" && awaited.value) return awaited.value;
     if (sent.status === "rejected") throw sent.reason;
@@ -75,7 +75,7 @@ export class Tellers {
         if (missed && !(slip.type === "order" && mayBeLost(timeOf(missed.id), (await this.mishapsOf(teller)).recovered))) return missed;
         if (waits % 2 === 0 && (await isConsumed(this.pool, teller, note.id))) {
           full = (await this.mishapsOf(teller)).heldBack;
-          note = await sealSlip(network, key, teller, slip);
+          note = await sealSlip(network, key, teller, slip, undefined, this.pool.now());
           await post(this.pool, note, withheld);
         }
         const answer = await wait();

@@ -103,6 +103,16 @@ export class Wallet {
     this.#outbox = new Outbox(pool, new Sender(pool, chain), payer, orders, within(own, "sent/"), withhold);
   }
 
+  /** Returns the network's time in Unix milliseconds, which dates all payments. Until an operator has answered, it is the device's own. */
+  now(): number {
+    return this.#pool.now();
+  }
+
+  /** Returns `now`, but first asks an operator if that would be a guess. */
+  time(): Promise<number> {
+    return this.#pool.time();
+  }
+
   /**
    * Sends a direct note, which debits nothing. The same id means the same note, on any device.
    *

@@ -133,6 +133,7 @@ const Reply = union({
   found: struct({ consumed: bool, held: bool }),
   challenge: struct({ challenge: f.Challenge }),
   stamped: struct({ number: u64, cursor: Cursor, more: bool }),
+  clock: struct({ time: u64 }),
 });
 export type Reply = Of<typeof Reply>;
 export type ReplyOf<T extends Reply["type"]> = Extract<Reply, { type: T }>;

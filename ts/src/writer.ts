@@ -80,7 +80,8 @@ export class Writer {
     // A key file's lines add to the early policy, which counts for nothing once they are recorded.
     const early = this.wishes.keyFile && !register.records.has(records.policy) ? await this.earlyPolicy() : undefined;
     const past = () => this.pastOf(head);
-    return Draft.begin({ network, key, standing: standingsAt(this.pool), past, ...this.wishes, early, ...limits }, head, register);
+    const time = await this.pool.time();
+    return Draft.begin({ network, key, time, standing: standingsAt(this.pool), past, ...this.wishes, early, ...limits }, head, register);
   }
 
   /** Yields the chain's transitions from its start to a head. */

@@ -34,7 +34,7 @@ async function collectorOf(pages: number, answers: boolean, store = memoryStore(
     inRounds: (write) => write(true),
     inTurn: (write) => write(),
     presume: () => Promise.resolve(emptyHead()),
-    draft: (head) => Draft.begin({ network: home, key: alice, policy, ...left(treasury) }, head, emptyRegister()),
+    draft: (head) => Draft.begin({ network: home, key: alice, time: Date.now(), policy, ...left(treasury) }, head, emptyRegister()),
     submit: () => (notes.splice(0), Promise.resolve({ outcome: "in_doubt" })),
     committed: () => Promise.resolve(true),
   };

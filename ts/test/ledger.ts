@@ -88,7 +88,7 @@ export class Ledger {
 
   /** Commits a draft, and reads it back from its bytes as another device would. */
   async write<T>(book: (draft: Draft) => T | Promise<T>, terms: Partial<Terms> = {}): Promise<T> {
-    const draft = await Draft.begin({ network, key: alice, ...left(zeroHash), ...terms }, this.head, this.register);
+    const draft = await Draft.begin({ network, key: alice, time: Date.now(), ...left(zeroHash), ...terms }, this.head, this.register);
     const result = await book(draft);
     const { transition, next } = await draft.sign();
     this.#steps.push(transition);

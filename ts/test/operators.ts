@@ -48,18 +48,18 @@ export class Operators {
   /** Answers a note, given how many attempts came before. */
   answer: (note: Note, before: number) => Answer = (note) => receiptOf(note);
   /** Answers a fetch. */
-  page: (cursor: Cursor) => Answer = () => ({ type: "pong", voting: true, time: 0n });
+  page: (cursor: Cursor) => Answer = () => ({ type: "pong", voting: true, time: BigInt(Date.now()) });
   /** Answers a wait for a teller's answer. */
-  awaited: () => Answer = () => ({ type: "pong", voting: true, time: 0n });
+  awaited: () => Answer = () => ({ type: "pong", voting: true, time: BigInt(Date.now()) });
   /** Answers a question about a key's standing. */
   standing: () => Answer = () => loneKey;
   /** Answers a lookup or a search. */
-  fate: () => Answer = () => ({ type: "pong", voting: true, time: 0n });
+  fate: () => Answer = () => ({ type: "pong", voting: true, time: BigInt(Date.now()) });
   /** Answers a transition. */
-  verdict: (operator: number) => Answer = () => ({ type: "pong", voting: true, time: 0n });
+  verdict: (operator: number) => Answer = () => ({ type: "pong", voting: true, time: BigInt(Date.now()) });
   /** What each operator grants, ahead of every reply after its greeting. */
   grant: (operator: number) => Reply | undefined = () => undefined;
-  greet = (operator: number): Answer => ({ type: "welcome", challenge: { operator, nonce: new Uint8Array(32) }, time: 0n });
+  greet = (operator: number): Answer => ({ type: "welcome", challenge: { operator, nonce: new Uint8Array(32) }, time: BigInt(Date.now()) });
 
   readonly dial = (url: string): Socket => {
     const operator = parseInt(url);
@@ -84,7 +84,7 @@ export class Operators {
         else if (body.type === "askStanding") reply(id, this.standing());
         else if (body.type === "submit") reply(id, this.verdict(operator));
         else if (body.type === "lookup" || body.type === "search") reply(id, this.fate());
-        else reply(id, note ? this.answer(note, this.attempts.length) : { type: "pong", voting: true, time: 0n });
+        else reply(id, note ? this.answer(note, this.attempts.length) : { type: "pong", voting: true, time: BigInt(Date.now()) });
         if (note) this.attempts.push({ operator, noteID: bytesToHex(note.id), signed: key !== undefined, at: performance.now() });
       }
       greeted = true;

@@ -9,7 +9,7 @@ import { network, none, treasury } from "./ledger.js";
 import { alice, bob } from "./world.js";
 
 test("a payment does not wait for a clearing that never ends", async () => {
-  const pool = { login: { network, key: alice }, timeoutMs: 10 };
+  const pool = { login: { network, key: alice }, timeoutMs: 10, time: Date.now };
   const chain = { head: emptyHead };
   const tellers = { ask: () => ({ slip: { type: "advice", event: events.paid, number: 15_000n } }) };
   const accounts = { cleared: () => Promise.resolve(0n) };

@@ -42,7 +42,8 @@ func (w *Writer) confirmed() bool {
 func (w host) MayPresume() bool {
 	o, head := &w.options, w.tip()
 	desk := o.Account != nil || o.Recovery != format.Address{} || o.KeepUnhandled || head.Account != format.Hash{}
-	return !desk && o.ChoosePolicy == nil && w.Book.Register.Known() == head.Number
+	dated := head.Number == 0 || w.Client.KnowsTime() // a peek tells the time, as a claim does
+	return !desk && dated && o.ChoosePolicy == nil && w.Book.Register.Known() == head.Number
 }
 
 // Peek implements writer.Host.

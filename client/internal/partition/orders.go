@@ -124,6 +124,9 @@ func (w *Writer) payFromOwn(ctx context.Context, id string, p *api.Payment) api.
 // order has a teller pay. If no try can have left, the Result has only the cause.
 func (w *Writer) order(ctx context.Context, source keyed.Source, p *api.Payment) (result api.Result, left bool) {
 	c, self := w.Client, w.Key.Address()
+	if err := c.AwaitTime(ctx); err != nil { // for the deadline
+		return api.Result{Err: err}, false
+	}
 	order := slip.Order{Ref: source.Ref, Payee: p.To, Asset: p.Asset, Amount: p.Amount}
 	order.Enclosure, result.Err = w.Wallet.Seals.Sealer.Enclose(order.Payment(self), p.Memo)
 	if result.Err != nil {

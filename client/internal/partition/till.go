@@ -44,6 +44,9 @@ func (w *Writer) NewRequest(ctx context.Context, terms till.Terms, life time.Dur
 	if treasury == (format.Hash{}) {
 		return nil, api.Invalid(errors.New("only a desk that has joined its treasury can make a request"))
 	}
+	if err := w.Client.AwaitTime(ctx); err != nil {
+		return nil, err
+	}
 	r, err := till.New(w.Client.Net, w.Key, treasury, terms, w.Client.Now(), life)
 	if err != nil {
 		return nil, api.Invalid(err)
@@ -112,11 +115,14 @@ func (w *Writer) tryRequest(ctx context.Context, r *till.Request) (id string, re
 
 // checkRequest ends with lookSince, and returns what that does.
 func (w *Writer) checkRequest(ctx context.Context, r *till.Request) (partial bool, _ error) {
-	switch {
-	case len(w.Client.Net.Tellers[r.Treasury]) == 0:
+	if len(w.Client.Net.Tellers[r.Treasury]) == 0 {
 		return false, api.Invalid(errors.New("the request is from a treasury whose tellers the network file does not list"))
-	case r.Ref.Time() > slip.At(w.Client.Now().Add(maxRequestLead)):
-		return false, api.Invalid(errors.New("the request is dated over a day ahead: check this machine's clock"))
+	}
+	if err := w.Client.AwaitTime(ctx); err != nil {
+		return false, err
+	}
+	if r.Ref.Time() > slip.At(w.Client.Now().Add(maxRequestLead)) {
+		return false, api.Invalid(errors.New("the request is dated over a day ahead of the network's time"))
 	}
 	if w.mayOrder() {
 		if partial, err := w.lookSince(ctx, time.Now()); err != nil || !w.Wallet.Copy().Desk {

@@ -46,7 +46,7 @@ type Options struct {
 	OnSent func()
 	// OnPosted, if set, is told how the write of each note ended that the library sent to a teller. It must not block.
 	OnPosted func(api.Posted)
-	// Now replaces the wall clock that dates a Writer's transitions and payments, for tests.
+	// Now replaces the network's time, which dates a Writer's transitions and payments, for tests.
 	Now func() time.Time
 	// Dial replaces the TCP dialer. TLS runs on top of it.
 	Dial func(ctx context.Context, operator int, address string) (net.Conn, error)
@@ -57,7 +57,8 @@ type Conn struct {
 	Net  *format.Network
 	Pool *link.Pool
 	Via  bool
-	Now  func() time.Time
+	// FakeNow is Options.Now.
+	FakeNow func() time.Time
 
 	OnPosted func(api.Posted)
 	Answers  mailbox.LastAnswers
@@ -98,10 +99,7 @@ func New(network *format.Network, token format.Token, options Options) (*Conn, e
 		Network: network, Operators: link.Spread(operators, options.Holder),
 		Timeout: cmp.Or(options.Timeout, defaultTimeout), ResendEvery: options.ResendEvery, Resends: options.Resends, OnBusy: options.OnBusy,
 	}
-	c := &Conn{Net: network, Via: len(options.Via) > 0, Now: options.Now, OnPosted: options.OnPosted}
-	if c.Now == nil {
-		c.Now = time.Now
-	}
+	c := &Conn{Net: network, Via: len(options.Via) > 0, FakeNow: options.Now, OnPosted: options.OnPosted}
 	c.Pool = link.New(config, link.Access{Token: token, Holder: options.Holder}, link.Hooks{Dial: options.Dial, OnSent: options.OnSent})
 	return c, nil
 }

@@ -27,7 +27,7 @@ func ReadDismissal(frame []byte) (problem *Problem, handovers format.Handovers, 
 	for _, reply := range replies {
 		switch body := reply.Body.(type) {
 		case *Problem:
-			problem = Advise(body)
+			problem = body
 		case *format.Handovers:
 			handovers = *body
 		}

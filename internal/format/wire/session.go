@@ -83,7 +83,26 @@ func (m *Welcome) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Time)
 }
 
-// Follow asks for news of the network, which comes with ID 0. All the format.Handovers come at once,
+// Clock tells the time, as in a Pong, ahead of a reply on a connection that has not been told it lately.
+type Clock struct{ Time uint64 }
+
+// Code implements codec.Value.
+func (m *Clock) Code(c *codec.Coder) { codec.Uint(c, &m.Time) }
+
+// TimeIn returns the network's time if a reply tells it, or else 0.
+func TimeIn(reply codec.Value) uint64 {
+	switch m := reply.(type) {
+	case *Welcome:
+		return m.Time
+	case *Pong:
+		return m.Time
+	case *Clock:
+		return m.Time
+	}
+	return 0
+}
+
+// Follow asks for news of the network, which comes with ID 0: Clocks, and handovers. All the format.Handovers come at once,
 // and again after a new one, ahead of any reply that the new key has signed. With the id FollowGrants, Grants come too.
 type Follow struct {
 	Redirects bool // the client can dial an operator's other nodes, and takes Redirects too
@@ -171,7 +190,7 @@ var replyBodies = codec.NewUnion(map[uint8]codec.Value{
 	1: &Welcome{}, 2: &Problem{}, 3: &Pong{}, 4: &Receipts{}, 5: &Page{}, 6: &Claimed{},
 	7: &format.Stretch{}, 8: &History{}, 9: &format.Root{}, 10: &Fate{}, 11: &Health{}, 12: &Redirect{},
 	13: &KeptPage{}, 14: &format.Handovers{}, 15: &Standing{}, 16: &Grant{}, 17: &Found{}, 18: &format.Challenge{},
-	19: &Stamped{},
+	19: &Stamped{}, 20: &Clock{},
 })
 
 // Code implements codec.Value.

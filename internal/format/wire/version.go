@@ -1,7 +1,5 @@
 package wire
 
-import "strings"
-
 // The versions of the two protocols, of which a Hello names its own. A node talks only to its own version of each.
 // Neither is format.Version, which is part of every hash and signature, and so cannot change.
 const (
@@ -32,12 +30,4 @@ func CheckPeerVersion(version uint8) *Problem {
 			PeerVersion, version)
 	}
 	return nil
-}
-
-// Advise adds the next step to the refusal of a hello by a node of version 1, which names none.
-func Advise(refusal *Problem) *Problem {
-	if strings.HasPrefix(refusal.Detail, "this node speaks version 1 of the protocol") {
-		refusal.Detail += ": " + upgradeNode
-	}
-	return refusal
 }

@@ -22,15 +22,18 @@ func (s stage) waitingStamp(n *sim.Node, payer *sim.Writer, mailbox format.Addre
 func TestAPayerIsToldItsLatestStampThatWaits(t *testing.T) {
 	s, n := five(t)
 	payer, other, payee := s.Writer(), s.Writer(), s.Writer()
+	for range 4 {
+		s.Commit(n[0], other, other.Next(nil, payee.Address))
+	}
+	s.Converge()
 	s.Hold(sim.To(n[4]), sim.Is[*wire.Append])
 	for range 2 {
 		s.Commit(n[0], payer, payer.Next(nil, payee.Address))
 	}
 	s.Commit(n[0], payer, payer.Next(nil, other.Address))
-	for range 4 {
-		s.Commit(n[0], other, other.Next(nil, payee.Address))
+	for number := uint64(0); number < 2; {
+		number, _ = s.waitingStamp(n[0], payer, payee.Address)
 	}
-	s.Run(ages)
 	number, _ := s.waitingStamp(n[4], payer, payee.Address)
 	s.want(number == 2, "an operator that missed the notes tells their stamp")
 	number, _ = s.waitingStamp(n[4], payee, payee.Address)

@@ -1,0 +1,76 @@
+// Package clock keeps the network's time at a client: what a node last told, carried on by the monotonic clock.
+// So nothing that a client dates depends on how its machine's clock is set. ts/src/clock.ts is the same.
+package clock
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// slack is how far two clocks may differ and still count as agreeing.
+	slack = time.Second
+	// confirmAfter is how long the nodes must keep telling an earlier time before it is believed.
+	// One answer that is behind may only have waited, as for a process that was paused.
+	confirmAfter = 5 * time.Second
+)
+
+// A Moment is what the machine's two clocks read.
+type Moment struct {
+	Wall      time.Time
+	Monotonic time.Duration // which may stand still while the machine sleeps
+}
+
+var began = time.Now()
+
+// Present reads the machine's clocks.
+func Present() Moment {
+	now := time.Now()
+	return Moment{Wall: now.Round(0), Monotonic: now.Sub(began)}
+}
+
+// A Clock has heard nothing when it is zero. It is safe for concurrent use.
+type Clock struct {
+	mu     sync.Mutex
+	told   time.Time
+	at     Moment
+	behind *Moment // since when all that it has heard has been earlier
+}
+
+// Now returns the network's time, and whether that is sure. It is not before a node has told it, when the machine's
+// own stands in. Nor is it once the machine's clocks have parted, since the machine may have slept.
+func (c *Clock) Now(now Moment) (_ time.Time, sure bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.read(now)
+}
+
+func (c *Clock) read(now Moment) (_ time.Time, sure bool) {
+	if c.told.IsZero() {
+		return now.Wall, false
+	}
+	passed := now.Monotonic - c.at.Monotonic
+	return c.told.Add(passed), (now.Wall.Sub(c.at.Wall) - passed).Abs() < slack
+}
+
+// Hear takes the time that a node has just told, in Unix milliseconds. With 0 it knew none.
+func (c *Clock) Hear(millis uint64, now Moment) {
+	if millis == 0 {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	told := time.UnixMilli(int64(millis))
+	switch kept, _ := c.read(now); {
+	case c.told.IsZero(), told.After(kept):
+	case kept.Sub(told) < slack: // which is the answer's delay, so the time need not go back
+		told = kept
+	case c.behind == nil || now.Monotonic-c.behind.Monotonic < confirmAfter:
+		if c.behind == nil {
+			c.behind = &now
+		}
+		c.told, c.at = kept, now
+		return
+	}
+	c.told, c.at, c.behind = told, now, nil
+}

@@ -1,0 +1,43 @@
+// The network's time: what a node last told, carried on by the monotonic clock. So nothing that a wallet dates depends on
+// how its device's clock is set. internal/clientcore/clock is the same in Go.
+
+/** How far two clocks may differ and still count as agreeing. */
+const slackMs = 1000;
+/** How long the nodes must keep telling an earlier time before it is believed. One answer that is behind may only have waited. */
+const confirmMs = 5000;
+
+export class Clock {
+  #heard: { told: number; wall: number; monotonic: number } | undefined;
+  #behindSince: number | undefined;
+
+  /** It is not sure before a node has told the time, nor once the device's clocks have parted, since the device may have slept. */
+  get sure(): boolean {
+    return this.#heard !== undefined && Math.abs(this.#unaccountedMs()) < slackMs;
+  }
+
+  /** Returns Unix milliseconds. While it is not sure, that is a guess from the device's own clock. */
+  now(): number {
+    const sleptMs = this.#unaccountedMs();
+    return Math.floor((this.#kept() ?? Date.now()) + (sleptMs >= slackMs ? sleptMs : 0));
+  }
+
+  /** Takes the time that a node has just told. With 0 it knew none. */
+  hear(time: bigint): void {
+    if (time === 0n) return;
+    const [told, monotonic] = [Number(time), performance.now()];
+    const kept = this.#kept() ?? told;
+    this.#behindSince = kept - told >= slackMs ? (this.#behindSince ?? monotonic) : undefined;
+    const confirmed = this.#behindSince !== undefined && monotonic - this.#behindSince >= confirmMs;
+    if (confirmed) this.#behindSince = undefined;
+    this.#heard = { told: confirmed ? told : Math.max(told, kept), wall: Date.now(), monotonic };
+  }
+
+  #kept(): number | undefined {
+    return this.#heard && this.#heard.told + performance.now() - this.#heard.monotonic;
+  }
+
+  /** How much further the device's clock has moved than the monotonic one, which may stand still in a sleep. */
+  #unaccountedMs(): number {
+    return this.#heard ? Date.now() - this.#heard.wall - (performance.now() - this.#heard.monotonic) : 0;
+  }
+}
