@@ -86,8 +86,10 @@ func decode(file io.Reader) ([]byte, error) {
 	case bytes.IndexByte(text, '\r') >= 0:
 		text = bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
 	}
-	return text, nil
+	return bytes.TrimLeft(text, "\ufeff"), nil // a script that saves such a file again may add another mark
 }
+
+var columns = []string{"id", "to", "amount", "asset", "memo"}
 
 // A table is a file whose column names have been read.
 type table struct {
@@ -108,7 +110,7 @@ func openTable(text []byte) (*table, error) {
 		}
 		for _, cell := range cells {
 			name := strings.ToLower(strings.TrimSpace(cell))
-			if slices.Contains([]string{"id", "to", "amount", "asset", "memo"}, name) && slices.Contains(t.names, name) {
+			if slices.Contains(columns, name) && slices.Contains(t.names, name) {
 				return nil, fmt.Errorf("the file has two columns named %q", name)
 			}
 			t.names = append(t.names, name)
@@ -117,10 +119,20 @@ func openTable(text []byte) (*table, error) {
 			if err := t.checkQuotes(cells); err != nil {
 				return nil, fmt.Errorf("in the row of column names, %w", err)
 			}
-			return t, nil
+			return t, t.checkNames()
 		}
 	}
 	return nil, errors.New("the first row must name the columns to, amount and asset, and may name id and memo")
+}
+
+// checkNames refuses a column that would be passed over in silence, since it may be a misspelt memo or id.
+func (t *table) checkNames() error {
+	for _, name := range t.names {
+		if name != "" && !strings.HasPrefix(name, "#") && !slices.Contains(columns, name) {
+			return fmt.Errorf("the column %+.40q is none of %s: rename it, or put a # before its name to have it passed over", name, strings.Join(columns, ", "))
+		}
+	}
+	return nil
 }
 
 // next skips blank rows.

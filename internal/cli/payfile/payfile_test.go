@@ -36,11 +36,12 @@ func TestEveryWayOfSavingAFileGivesTheSameRows(t *testing.T) {
 	}
 	const tabs = "id\tto\tamount\tasset\tmemo\r\npay-1\t@\t1\u202f250\u202f000\tUSD\t\"März, \"\"A\"\";\r\nB\"\r\n17\t@\t5\tEUR\t\r\n"
 	for name, text := range map[string]string{
-		"plain":   plain,
-		"Windows": "\ufeff" + strings.ReplaceAll(plain, "\n", "\r\n"),
-		"old Mac": strings.ReplaceAll(plain, "\n", "\r"),
-		"UTF-16":  inUTF16(unicode.BigEndian, plain), "Unicode text": inUTF16(unicode.LittleEndian, tabs),
-		"German": "sep=;\n;;;;;\nName; ID ;Asset;To;Amount;Memo\nM\xfcller;pay-1;USD;@;1.250.000;\"März, \"\"A\"\";\nB\"\n;;;;;\n\n;\"=\"\"17\"\"\";EUR; @ ; 5",
+		"plain":     plain,
+		"Windows":   "\ufeff" + strings.ReplaceAll(plain, "\n", "\r\n"),
+		"two marks": "\ufeff\ufeff" + plain,
+		"old Mac":   strings.ReplaceAll(plain, "\n", "\r"),
+		"UTF-16":    inUTF16(unicode.BigEndian, plain), "Unicode text": inUTF16(unicode.LittleEndian, tabs),
+		"German": "sep=;\n;;;;;\n# Name; ID ;Asset;To;Amount;Memo\nM\xfcller;pay-1;USD;@;1.250.000;\"März, \"\"A\"\";\nB\"\n;;;;;\n\n;\"=\"\"17\"\"\";EUR; @ ; 5",
 	} {
 		if got := read(text, ""); got != "pay-1 @ 1250000 USD März, \"A\";\nB|17 @ 5 EUR " {
 			t.Errorf("%s: %q", name, got)
@@ -53,6 +54,7 @@ func TestAnErrorNamesItsCause(t *testing.T) {
 	cases := map[string]string{
 		"": "must name the columns", head: "no rows", "x1,@,5,USD": "must name the columns", "PK\x03\x04\x00": "workbook",
 		"to,amount,asset\n@,5,USD": `no column "id"`, "to,Amount,amount,asset\n": "two columns",
+		"id,to,amount,asset,Memos\nx1,@,5,USD,a": `column "memos"`, "id,,to,amount,asset\nx1,a,@,5,USD": "column 2, which has no name",
 		head + "x1,@,5,USD,\"open": "not valid CSV", head + "\nx1,@,1,250,USD,": "line 3: it has 6 cells",
 		head + "x1,@,5,USD,M\xe4rz": "not UTF-8", head + "x1,@a,5,USD": "address", head + ",@,5,USD": "id is empty", head + "März-x,@,5,USD": "ASCII",
 	}

@@ -47,6 +47,11 @@ func (t *table) checkWidth(cells []string) error {
 		return fmt.Errorf("it has %d cells under %d named columns: write numbers with digits only, put quotes around other text that has a %q, and name every column",
 			len(cells), named, t.Comma)
 	}
+	for i, cell := range cells {
+		if t.names[i] == "" && strings.TrimSpace(cell) != "" {
+			return fmt.Errorf("%.40q is in column %d, which has no name: name it, with a # in front to have it passed over", cell, i+1)
+		}
+	}
 	return nil
 }
 
