@@ -1,10 +1,12 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -81,5 +83,30 @@ func TestAPayoutOutlastsRowsThatWaitTooLong(t *testing.T) {
 	desk := w.open(w.connect(client.Options{Timeout: 3 * time.Second}), w.desk(count), slowly)
 	if got, err := desk.PayRows(t.Context(), rowsFor(client.GenerateKey(), count), nil, unwatched); got.Paid != count {
 		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestAnInterruptedPayoutPaysNoRowThatWasOnlyQueued(t *testing.T) {
+	const count = 1000
+	w, payee := newWorld(t), client.GenerateKey()
+	ctx, interrupt := context.WithCancel(t.Context())
+	var holding atomic.Bool
+	// One row to a transition, and the first is held until the interrupt.
+	desk := w.open(w.client, w.desk(count), client.WriterOptions{MaxNotes: 1, OnSign: func(*client.Event) {
+		if holding.Load() {
+			<-ctx.Done()
+		}
+	}})
+	reports := 0
+	got, err := desk.PayRows(ctx, rowsFor(payee, count), func() error { holding.Store(true); return nil }, func(_, _ uint64) {
+		if reports++; reports == 2 { // 513 rows are queued
+			interrupt()
+		}
+	})
+	if !errors.Is(err, client.ErrInDoubt) || !errors.Is(err, context.Canceled) || got.Paid > 500 || got.Paid+got.Open != count {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+	if rest := try.Value(desk.PayRows(t.Context(), rowsFor(payee, count)[:520], nil, unwatched)); rest.Earlier != got.Paid || rest.Paid != 520-got.Paid {
+		t.Errorf("after %+v, a repeat of the first rows gave %+v", got, rest)
 	}
 }

@@ -207,7 +207,8 @@ type RefusedRow = partition.RefusedRow
 // PayRows has a desk pay each row as Pay does, so it is safe to repeat, with the rows in any order. It first checks them all,
 // and pays none if any is ErrInvalid or has an id that was used for another payment, or if those that are left come to an ErrOverdraft.
 // It stops at a payment that fails, and returns ErrInDoubt with the counts if any are left. Progress is told of the rows that are left to pay.
-// If begin is not nil, it is called after the checks, and its error stops the payout.
+// If begin is not nil, it is called after the checks, and its error stops the payout, with the counts so far.
+// Once ctx ends, only the rows that are signed already are still paid.
 func (w *Writer) PayRows(ctx context.Context, rows []Row, begin func() error, progress func(done, total uint64)) (Payout, error) {
 	return w.writer.PayRows(ctx, rows, begin, progress)
 }

@@ -65,7 +65,8 @@ type RefusedRow struct {
 // PayRows has a desk pay each row as Pay does, so it is safe to repeat, with the rows in any order. It first checks them all,
 // and pays none if any is ErrInvalid or has an id that was used for another payment, or if those that are left come to an ErrOverdraft.
 // It stops at a payment that fails, and returns ErrInDoubt with the counts if any are left. Progress is told of the rows that are left to pay.
-// If begin is not nil, it is called after the checks, and its error stops the payout.
+// If begin is not nil, it is called after the checks, and its error stops the payout, with the counts so far.
+// Once ctx ends, only the rows that are signed already are still paid.
 func (w *Writer) PayRows(ctx context.Context, rows []Row, begin func() error, progress func(done, total uint64)) (Payout, error) {
 	if err := checkRows(rows); err != nil {
 		return Payout{}, err
@@ -91,11 +92,11 @@ func (w *Writer) PayRows(ctx context.Context, rows []Row, begin func() error, pr
 		return Payout{}, err
 	}
 	if begin != nil {
-		if err := begin(); err != nil {
-			return Payout{Open: len(rows)}, err
-		}
+		err = begin()
 	}
-	err = cmp.Or(run.pay(ctx, progress), run.lost)
+	if err == nil {
+		err = cmp.Or(run.pay(ctx, progress), run.lost)
+	}
 	run.Open = len(rows) - run.Paid - run.Earlier - len(run.Refused)
 	slices.SortFunc(run.Refused, func(a, b RefusedRow) int { return a.Line - b.Line })
 	return run.Payout, err
@@ -326,12 +327,14 @@ func (r *payoutRun) pass(ctx context.Context, window *semaphore.Weighted, report
 	going, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	var open sync.WaitGroup
+	var begun []*Row
 	for i, row := range r.left {
 		weight := int64(rowBytes + len(row.Memo))
 		if window.Acquire(going, weight) != nil {
 			break
 		}
 		open.Add(1)
+		begun = append(begun, row)
 		r.writer.submit([]api.Outgoing{{ID: row.ID, Payment: row.Payment}}, func(result api.Result) {
 			if result.Err != nil {
 				stop(fmt.Errorf("line %d: %w", row.Line, result.Err))
@@ -347,8 +350,18 @@ func (r *payoutRun) pass(ctx context.Context, window *semaphore.Weighted, report
 			report()
 		}
 	}
+	defer context.AfterFunc(ctx, func() { r.withdraw(begun, context.Cause(ctx)) })()
 	open.Wait()
 	return context.Cause(going)
+}
+
+// withdraw takes back those of some rows that still wait in the writer's queue. Their ids stay free.
+func (r *payoutRun) withdraw(begun []*Row, cause error) {
+	ids := map[string]bool{}
+	for _, row := range begun {
+		ids[row.ID] = true
+	}
+	r.writer.Post(func() { r.writer.Core.WithdrawIDs(ids, writer.Result{Outcome: writer.InDoubt, Cause: cause}) })
 }
 
 func (r *payoutRun) count(row *Row, refusal error) {

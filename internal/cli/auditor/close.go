@@ -42,7 +42,7 @@ word, so give --expect the banks' figures.`,
 	cmd.Flags().BoolVar(&options.NewRoot, "new-root", false, "give up a close that still waits, and begin another")
 	cmd.Flags().BoolVar(&options.AcceptOpenings, "accept-openings", false, "take changed opening positions on trust, as after a carry-over or an abandoned desk")
 	session.AsAccountReader(cmd, func(s *session.Session, account *client.Account) (err error) {
-		options.Expect, err = parseExpected(*figures)
+		options.Expect, err = command.ParseExpected(*figures)
 		if err := errors.Join(command.FlagError("expect", err), command.FlagError("out", checkReportPath(*out))); err != nil {
 			return err
 		}

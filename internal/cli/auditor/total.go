@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/big"
-	"regexp"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -18,27 +16,8 @@ import (
 const leftOutOfTotal = "payments that are on their way between members or not delivered yet, returns that a member has yet to send or that come from outside the treasury, " +
 	"and deposits that are not credited yet"
 
-var expectedFigure = regexp.MustCompile(`^([!-~]+)=([0-9]{1,50})$`)
-
 func addTotalsFlag(cmd *cobra.Command) *[]string {
 	return cmd.Flags().StringArray("expect", nil, "the total that the books should show, as `ASSET=AMOUNT`; repeat it for each asset")
-}
-
-// parseExpected returns the figures of --expect by asset, in their shortest digits.
-func parseExpected(figures []string) (map[string]string, error) {
-	expected := map[string]string{}
-	for _, figure := range figures {
-		parts := expectedFigure.FindStringSubmatch(figure)
-		if parts == nil {
-			return nil, fmt.Errorf("%.80q is not an asset and a whole number of its smallest unit, such as USD=1000", figure)
-		}
-		if expected[parts[1]] != "" {
-			return nil, fmt.Errorf("%s is given twice", parts[1])
-		}
-		amount, _ := new(big.Int).SetString(parts[2], 10) // they are digits
-		expected[parts[1]] = amount.String()
-	}
-	return expected, nil
 }
 
 // checkExpected fails unless a total is final and is what was expected, if anything was. Money on its way could hide as much that is forged.

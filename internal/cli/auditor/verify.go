@@ -58,7 +58,7 @@ that figure, and 0 for every other asset.`,
 		if *total && (v.Account == nil || v.Root == nil) {
 			return command.FlagError("total", errors.New("give --account and --root too, which say what desks there are"))
 		}
-		expected, err := parseExpected(*figures)
+		expected, err := command.ParseExpected(*figures)
 		if len(*figures) > 0 && !*total && !slices.ContainsFunc(paths, mayBeReport) {
 			err = errors.New("give --total too, or the report of a close")
 		}

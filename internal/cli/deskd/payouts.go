@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/cli/command"
 	"noterelay.example/noterelay/internal/cli/payfile"
 )
 
@@ -25,8 +26,21 @@ type Payout struct {
 	Earlier int                 `json:"paid_earlier"`
 	Open    int                 `json:"open"`
 	Refused []client.RefusedRow `json:"refused"`
+	Totals  payfile.Totals      `json:"totals,omitempty"` // of all the rows, whenever they were paid
 	Error   string              `json:"error,omitempty"`
 }
+
+// Checked is the outcome of a dry run that found nothing wrong.
+const Checked = "checked"
+
+// A PayoutRun says how to pay a file.
+type PayoutRun struct {
+	ID     string   // begins each row's id; it may be ""
+	Expect []string // the file's totals, each as ASSET=AMOUNT; none checks nothing
+	Dry    bool     // check and count the rows, and pay none
+}
+
+var errDryRun = errors.New("it is a dry run")
 
 // A payoutLine tells of progress, or last of the result.
 type payoutLine struct {
@@ -36,28 +50,32 @@ type payoutLine struct {
 }
 
 // PayFile has a writer pay a payout file. After an error it has paid nothing.
-func PayFile(ctx context.Context, writer *client.Writer, file io.Reader, run string, progress func(done, total uint64)) (Payout, error) {
-	rows, err := payfile.Read(file, run)
+func PayFile(ctx context.Context, writer *client.Writer, file io.Reader, run PayoutRun, progress func(done, total uint64)) (Payout, error) {
+	expected, err := command.ParseExpected(run.Expect)
+	if err != nil {
+		return Payout{}, invalid(fmt.Errorf("the expected total: %w", err))
+	}
+	rows, err := payfile.Read(file, run.ID)
 	if err != nil {
 		return Payout{}, invalid(err)
 	}
-	keepNames := func() error {
-		byPayee := payfile.NamedByPayee(&rows[0], run)
-		if !byPayee {
-			if err := writer.CheckRunName(ctx, run, rows); err != nil || run == "" {
-				return err
-			}
+	totals := payfile.TotalsOf(rows)
+	begin := func() error { // which comes after the rows' own flaws, since those say more than a wrong total
+		if err := totals.Check(expected); err != nil {
+			return invalid(err)
+		} else if run.Dry {
+			return errDryRun
 		}
-		same, err := writer.BindRun(ctx, run, byPayee)
-		if err == nil && !same {
-			return invalid(fmt.Errorf(`the file has gained or lost its column "id" since the run %q began, so every row would pay again. `+
-				"Undo that, and put any further payments in a file and a run of their own", run))
-		}
-		return err
+		return keepNames(ctx, writer, rows, run.ID)
 	}
-	counts, err := writer.PayRows(ctx, rows, keepNames, progress)
-	told := Payout{client.Saved.String(), counts.Paid, counts.Earlier, counts.Open, append([]client.RefusedRow{}, counts.Refused...), ""}
+	counts, err := writer.PayRows(ctx, rows, begin, progress)
+	told := Payout{
+		Outcome: client.Saved.String(), Paid: counts.Paid, Earlier: counts.Earlier, Open: counts.Open,
+		Refused: append([]client.RefusedRow{}, counts.Refused...), Totals: totals,
+	}
 	switch {
+	case errors.Is(err, errDryRun):
+		told.Outcome = Checked
 	case errors.Is(err, client.ErrInDoubt):
 		told.Outcome, told.Error = client.InDoubt.String(), err.Error()
 	case err != nil:
@@ -68,11 +86,55 @@ func PayFile(ctx context.Context, writer *client.Writer, file io.Reader, run str
 	return told, nil
 }
 
+// keepNames records how a run names its rows, and fails if an earlier run has paid them under other names.
+func keepNames(ctx context.Context, writer *client.Writer, rows []client.Row, run string) error {
+	byPayee := payfile.NamedByPayee(&rows[0], run)
+	if !byPayee {
+		if err := writer.CheckRunName(ctx, run, rows); err != nil || run == "" {
+			return err
+		}
+	}
+	same, err := writer.BindRun(ctx, run, byPayee)
+	if err == nil && !same {
+		return invalid(fmt.Errorf(`the file has gained or lost its column "id" since the run %q began, so every row would pay again. `+
+			"Undo that, and put any further payments in a file and a run of their own", run))
+	}
+	return err
+}
+
+func parsePayoutRun(text string) (run PayoutRun, err error) {
+	query, err := url.ParseQuery(text)
+	for name, values := range query {
+		switch {
+		case name == "expect":
+			run.Expect = values
+		case name == "id" && len(values) == 1 && values[0] != "":
+			run.ID = values[0]
+		case name == "dry_run" && len(values) == 1 && (values[0] == "true" || values[0] == "false"):
+			run.Dry = values[0] == "true"
+		default:
+			err = fmt.Errorf("%.40q is unknown, repeated or has a wrong value: write ?id=wages-2027-01&expect=USD=125000&dry_run=true", name)
+		}
+	}
+	return run, err
+}
+
+func (run PayoutRun) query() string {
+	query := url.Values{"expect": run.Expect}
+	if run.ID != "" {
+		query.Set("id", run.ID)
+	}
+	if run.Dry {
+		query.Set("dry_run", "true")
+	}
+	return query.Encode()
+}
+
 func (a *api) payFile(w http.ResponseWriter, r *http.Request) error {
-	query, err := url.ParseQuery(r.URL.RawQuery)
+	run, err := parsePayoutRun(r.URL.RawQuery)
 	switch {
-	case err != nil || len(query) != len(query["id"]) || query.Has("id") && query.Get("id") == "":
-		return invalid(errors.New("give at most an id for the run, such as ?id=wages-2027-01"))
+	case err != nil:
+		return invalid(err)
 	case r.ContentLength > payfile.MaxBytes:
 		return invalid(payfile.ErrTooLarge)
 	}
@@ -83,7 +145,7 @@ func (a *api) payFile(w http.ResponseWriter, r *http.Request) error {
 		w.Header().Set("Content-Type", "application/x-ndjson")
 		_ = errors.Join(lines.Encode(line), stream.Flush()) // a caller that has gone ends the context
 	}
-	told, err := PayFile(r.Context(), a.writer, r.Body, query.Get("id"), func(done, total uint64) {
+	told, err := PayFile(r.Context(), a.writer, r.Body, run, func(done, total uint64) {
 		pace.Do(func() { say(payoutLine{Done: done, Total: total}) })
 	})
 	if err == nil {
@@ -93,12 +155,8 @@ func (a *api) payFile(w http.ResponseWriter, r *http.Request) error {
 }
 
 // PayFile is PayFile at the desk.
-func (r *Remote) PayFile(ctx context.Context, file io.Reader, run string, progress func(done, total uint64)) (Payout, error) {
-	path := "/v1/payouts"
-	if run != "" {
-		path += "?id=" + url.QueryEscape(run)
-	}
-	stream, err := r.send(ctx, http.MethodPost, path, "text/csv", file)
+func (r *Remote) PayFile(ctx context.Context, file io.Reader, run PayoutRun, progress func(done, total uint64)) (Payout, error) {
+	stream, err := r.send(ctx, http.MethodPost, "/v1/payouts?"+run.query(), "text/csv", file)
 	if _, answered := errors.AsType[*failure](err); answered {
 		return Payout{}, err
 	} else if err != nil {

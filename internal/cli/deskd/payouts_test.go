@@ -1,7 +1,9 @@
 package deskd
 
 import (
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 )
 
@@ -14,4 +16,30 @@ func TestAPayoutAnswersAsItsDescriptionSays(t *testing.T) {
 		d.ask(http.StatusOK, "POST /v1/payouts?id=may", file+"5", "Content-Type", "text/csv")
 	}
 	d.expectBalance(995)
+}
+
+func TestAPayoutPaysNothingInADryRunOrWithAnotherTotal(t *testing.T) {
+	w := newWorld(t)
+	d, to := w.start(), w.other.Address().String()
+	file := "id,to,asset,amount\npay-a," + to + ",USD,100\npay-b," + to + ",USD,125"
+	post := func(status int, query, file string) map[string]any {
+		t.Helper()
+		return d.ask(status, "POST /v1/payouts?"+query, file, "Content-Type", "text/csv")
+	}
+	if said := post(http.StatusBadRequest, "expect=USD=225", file[:len(file)-1])["error"].(string); !strings.Contains(said, "USD=112") {
+		t.Errorf("of a file that was cut, it says %s", said)
+	}
+	for _, query := range []string{"expect=USD=225&expect=EUR=1", "expect=EUR=225", "expect=225", "expect=", "dry_run=", "dryrun=true"} {
+		post(http.StatusBadRequest, query, file)
+	}
+	const counts = "map[open:%d outcome:checked paid:0 paid_earlier:%d refused:[] totals:map[USD:225]]"
+	if got := fmt.Sprint(post(http.StatusOK, "dry_run=true", file)["result"]); got != fmt.Sprintf(counts, 2, 0) {
+		t.Errorf("a dry run says %s", got)
+	}
+	d.expectBalance(1000)
+	post(http.StatusOK, "expect=USD=225", file)
+	if got := fmt.Sprint(post(http.StatusOK, "dry_run=true&expect=USD=225", file)["result"]); got != fmt.Sprintf(counts, 0, 2) {
+		t.Errorf("a dry run after the payout says %s", got)
+	}
+	d.expectBalance(775)
 }

@@ -19,7 +19,18 @@ names the columns: to, amount, asset, and optionally memo and id. --id names the
 begins each row's id. With no column of ids it is required, and a payee can have one row for
 each asset. Repeating the command pays only what is left, however the file is sorted.
 
+A file that was cut short may still be valid, so give its total with --expect. --dry-run
+checks the rows and the balance, prints the totals, and pays nothing.
+
 `
+
+const (
+	expectFlag = "expect"
+	dryRunFlag = "dry-run"
+)
+
+var errPayoutInterrupted = errors.New("the payout was interrupted, and only the rows that were signed by then are paid.\n" +
+	"Add --dry-run to count them, or repeat the command to pay the rest")
 
 // payFile is 'pay --file'.
 func payFile(s *session.Session, path string) error {
@@ -38,8 +49,14 @@ func payFile(s *session.Session, path string) error {
 	case err == nil && info.Size() > payfile.MaxBytes:
 		return command.FlagError("file", payfile.ErrTooLarge)
 	}
-	told, err := payRows(s, file, run.Value.String())
-	if client.IsOverLimit(err) || errors.Is(err, command.ErrOverLimit) {
+	terms := deskd.PayoutRun{ID: run.Value.String()}
+	terms.Expect, _ = s.Cmd.Flags().GetStringArray(expectFlag) // pay has both flags
+	terms.Dry, _ = s.Cmd.Flags().GetBool(dryRunFlag)
+	told, err := payRows(s, file, terms)
+	inDoubt := errors.Is(err, client.ErrInDoubt) || told.Outcome == client.InDoubt.String()
+	if inDoubt && s.Cmd.Context().Err() != nil {
+		return command.ExitWith(command.StatusInDoubt, errPayoutInterrupted)
+	} else if client.IsOverLimit(err) || errors.Is(err, command.ErrOverLimit) {
 		return command.ExitWith(command.StatusRefused, err)
 	} else if err != nil {
 		return err
@@ -49,6 +66,9 @@ func payFile(s *session.Session, path string) error {
 		fmt.Fprintf(&text, "line %d, %q: %s\n", row.Line, row.ID, command.Printable(row.Reason))
 	}
 	fmt.Fprintf(&text, "%s\t%d paid now, %d paid earlier, %d refused, %d open", told.Outcome, told.Paid, told.Earlier, len(told.Refused), told.Open)
+	if terms.Dry {
+		fmt.Fprintf(&text, "\nthe file comes to %s", command.Printable(told.Totals.String()))
+	}
 	err = command.Emit(s.Cmd, told, text.String())
 	switch told.Outcome {
 	case client.InDoubt.String():
@@ -63,7 +83,7 @@ func payFile(s *session.Session, path string) error {
 	return err
 }
 
-func payRows(s *session.Session, file io.Reader, run string) (deskd.Payout, error) {
+func payRows(s *session.Session, file io.Reader, run deskd.PayoutRun) (deskd.Payout, error) {
 	ctx, meter := s.Cmd.Context(), command.NewMeter(s.Cmd, "Paying")
 	desk, err := s.FindDesk()
 	if err != nil {

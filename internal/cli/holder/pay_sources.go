@@ -26,7 +26,15 @@ func addPaySources(cmd *cobra.Command) *cobra.Command {
 		cmd.Flags().String(source.flag, "", source.usage)
 		excluded = append(excluded, source.flag)
 	}
+	cmd.Flags().StringArray(expectFlag, nil, "with --file, pay nothing unless its rows come to this `ASSET=AMOUNT`; repeat it for each asset")
+	cmd.Flags().Bool(dryRunFlag, false, "with --file, check and add up the rows, and pay nothing")
+	cmd.MarkFlagsMutuallyExclusive(dryRunFlag, "take-over")
 	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		for _, flag := range []string{expectFlag, dryRunFlag} {
+			if cmd.Flags().Changed(flag) && !cmd.Flags().Changed("file") {
+				return fmt.Errorf("--%s goes only with --file", flag)
+			}
+		}
 		source := givenPaySource(cmd)
 		if source == nil {
 			return nil

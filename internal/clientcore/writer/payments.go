@@ -161,6 +161,18 @@ func (m *Machine) Withdraw(p *Payment, result Result) {
 	}
 }
 
+// WithdrawIDs is Withdraw for the payments under some keys, but for those that a second caller waits for.
+func (m *Machine) WithdrawIDs(ids map[string]bool, result Result) {
+	open := &m.payments
+	open.queue = slices.DeleteFunc(open.queue, func(p *Payment) bool {
+		withdrawn := ids[p.ID] && len(p.waiters) == 1
+		if withdrawn {
+			open.end(p, result)
+		}
+		return withdrawn
+	})
+}
+
 func (open *openPayments) track(p *Payment) {
 	open.count++
 	open.bytes += p.Bytes
