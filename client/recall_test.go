@@ -53,7 +53,6 @@ func TestOnlyAnUnclaimedPaymentIsRecalledAndOnlyOnce(t *testing.T) {
 			recall := func(id string) client.Result { return result(tr.device(payer).Recall(t.Context(), id)) }
 			expect(t, recall(astray), client.Refused, client.ErrTooSoon)
 			later := tr.endClaimPeriod()
-			expect(t, recall(astray), client.Refused, client.ErrTooSoon) // by its own clock
 			recall = func(id string) client.Result {
 				return result(tr.open(later, payer, client.WriterOptions{}).Recall(t.Context(), id))
 			}

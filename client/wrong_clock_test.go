@@ -6,43 +6,53 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-func TestADailyLimitIsRightAgainOnceTheClockIs(t *testing.T) {
-	tr := newTreasury(newWorld(t), 2)
-	wallet, limits := tr.paidWallet(500), []client.Limit{{Asset: "USD", Payment: 100, Day: 100}}
-	try.OK(t, tr.client.SetControls(t.Context(), tr.home(wallet), wallet.Address(), client.Controls{Limits: limits}))
-
-	var today atomic.Int64
-	options, noon := patient, time.Now().Truncate(24*time.Hour).Add(12*time.Hour)
-	options.Now = func() time.Time { return noon.Add(time.Duration(today.Load()) * 24 * time.Hour) }
-	c := tr.connect(options)
-	host, desk := tr.open(c, tr.home(wallet), client.WriterOptions{}), tr.open(c, tr.desks[0], client.WriterOptions{})
-	try.OK(t, host.Claim(t.Context()))
-	go func() { _ = host.Follow(t.Context()) }() // a teller that stops fails the payments
-	try.OK(t, desk.SetLimits(limits))
-	payers := map[string]*client.Writer{"desk": desk, "wallet": tr.open(c, wallet, client.WriterOptions{})}
-	for i, step := range []struct {
-		day    int64
-		amount uint64
-		want   client.Outcome
-	}{
-		{0, 30, client.Saved},
-		{30, 60, client.Saved}, // by a fast clock
-		{0, 11, client.Refused},
-		{0, 10, client.Saved},
-		{1, 99, client.Saved},
-		{-8, 2, client.Refused}, // by a slow one
-		{-8, 1, client.Saved},
-		{1, 2, client.Refused},
-		{2, 100, client.Saved},
-	} {
-		today.Store(step.day)
-		for name, payer := range payers {
-			if got := result(payer.Pay(t.Context(), client.NewPayID(), usd(tr.desks[1], step.amount))); got.Outcome != step.want {
-				t.Errorf("step %d: the %s's payment is %v: %v", i, name, got.Outcome, got.Err)
-			}
-		}
+// withClock gives the operators a clock that starts at noon of a day long past. The test turns the days.
+func withClock(days *atomic.Int64) func(*node.Config) {
+	began, noon := time.Now(), time.Date(2020, 3, 2, 12, 0, 0, 0, time.UTC)
+	return func(c *node.Config) {
+		c.WallClock = func() time.Time { return noon.AddDate(0, 0, int(days.Load())).Add(time.Since(began)) }
 	}
+}
+
+// awaitDay waits until every operator tells that day.
+func (w *world) awaitDay(days int) {
+	w.t.Helper()
+	for operator := range w.Network.Operators {
+		w.eventually("the operators' day turns", func() bool {
+			c := w.connect(patient, operator)
+			defer c.Close()
+			return try.Value(c.Now(w.t.Context())).UTC().Day() == 2+days
+		})
+	}
+}
+
+func TestADailyLimitGoesByTheNetworksDays(t *testing.T) {
+	var days atomic.Int64
+	tr := newTreasury(newWorld(t, withClock(&days)), 2)
+	limits := []client.Limit{{Asset: "USD", Payment: 100, Day: 100}}
+	for day := range 2 { // on this machine both are one day
+		days.Store(int64(day))
+		tr.awaitDay(day)
+		desk := tr.open(tr.connect(patient), tr.desks[0], client.WriterOptions{})
+		try.OK(t, desk.SetLimits(limits))
+		expect(t, result(desk.Pay(t.Context(), client.NewPayID(), usd(tr.desks[1], 100))), client.Saved)
+		expect(t, result(desk.Pay(t.Context(), client.NewPayID(), usd(tr.desks[1], 1))), client.Refused)
+		try.OK(t, desk.Close())
+	}
+}
+
+func TestARunningClientFollowsTheNetworksTime(t *testing.T) {
+	var days atomic.Int64
+	w := newWorld(t, withClock(&days))
+	w.awaitDay(0)
+	key := w.funded(1)
+	days.Store(1)
+	w.eventually("the client is told the new day", func() bool {
+		w.head(key)
+		return try.Value(w.client.Now(t.Context())).UTC().Day() == 3
+	})
 }

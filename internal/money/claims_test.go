@@ -33,18 +33,20 @@ func TestASignOfUseClaimsACredit(t *testing.T) {
 	c.book(t, SentBack, from(alice, &slip.Recall{Payer: desk, Payee: alice})) // it may still turn that down
 }
 
-func TestNoWrongClockOfATellersShortensThePeriod(t *testing.T) {
+func TestNoPayersClockMovesThePeriod(t *testing.T) {
 	const paid = 100 * day
-	for name, clock := range map[string]struct{ atCredit, atRecall slip.Time }{"slow": {paid - 8*day, paid}, "fast": {paid, paid + 8*day}} {
+	for name, dates := range map[string]struct{ payment, recall slip.Time }{
+		"slow": {paid - 8*day, paid - 8*day}, "fast": {paid + 10*day, paid + 20*day}, "both": {paid - 8*day, paid + 8*day},
+	} {
 		t.Run(name, func(t *testing.T) {
 			c := newChain(teller)
 			c.setUsed(alice, false)
-			c.Now = clock.atCredit
-			c.book(t, Credited, dated(paid, wages(alice, "USD", 5)))
-			c.Now = clock.atRecall
-			c.book(t, Read, dated(paid, recallOfWages()))
-			c.Now = paid + 7*day
-			c.book(t, SentBack, dated(c.Now, recallOfWages()))
+			c.Now = paid
+			c.book(t, Credited, dated(dates.payment, wages(alice, "USD", 5)))
+			c.Now = paid + 7*day - 1
+			c.book(t, Read, dated(dates.recall, recallOfWages()))
+			c.Now++
+			c.book(t, SentBack, dated(dates.recall, recallOfWages()))
 		})
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"noterelay.example/noterelay/internal/format/slip"
 )
 
-// spendingKey holds the spending of a desk that has limits. With a payer's name after it, it holds that of the day which that payer last left.
+// spendingKey holds the spending of a desk that has limits.
 const spendingKey = "D"
 
 // LimitsKey holds the limits that bind every writer of a desk's key.
@@ -19,7 +19,7 @@ const LimitsKey = "Dl"
 
 const (
 	msPerDay = 24 * 3600 * 1000
-	// A standby's clock may be this much slower, and must not begin a day again.
+	// Two writers' readings of the time may differ by less than this.
 	maxSkewMs = 3600 * 1000
 )
 
@@ -34,28 +34,14 @@ func (s *spending) Code(c *codec.Coder) {
 	s.sums.Code(c)
 }
 
-// turnDay moves a payer's spending to the clock's day. The clock may be wrong, or have been, so the day that it leaves
-// is kept, and goes on if the clock comes back to it. A clock that goes back also takes the later day's sums along.
-func (d *Draft) turnDay(s *spending, payer slip.Wallet) {
-	now := uint64(d.facts.Now)
-	today := now / msPerDay
-	if turns := today > s.day || (now+maxSkewMs)/msPerDay < s.day; !turns {
-		return
+// turnDay begins a new day's spending once that day has come. A day that is yet to come was a wrong clock's, and would
+// never end. Its payments may be today's, so they go on counting until today is over.
+func (s *spending) turnDay(now slip.Time) {
+	if today := uint64(now) / msPerDay; today > s.day {
+		*s = spending{day: today}
+	} else if uint64(now+maxSkewMs)/msPerDay < s.day {
+		s.day = today
 	}
-	turned, key := spending{day: today}, spendingKey+string(payer[:])
-	left, _ := load[spending](d, key)
-	if today < s.day {
-		turned.sums = slices.Clone(s.sums)
-	}
-	if today == left.day {
-		for _, sum := range left.sums {
-			turned.sums = withBalance(turned.sums, sum.Asset, sum.Amount.AddWrap(turned.sums.Of(sum.Asset)), true)
-		}
-	}
-	if len(s.sums) > 0 {
-		d.put(key, s)
-	}
-	*s = turned
 }
 
 // add counts some payments, or returns why the limits forbid them.
@@ -80,7 +66,7 @@ func (d *Draft) Spend(asset string, largest uint64, total ledger.Sum) slip.Reaso
 		return slip.None
 	}
 	spent, _ := load[spending](d, spendingKey)
-	d.turnDay(&spent, slip.WalletOf(d.facts.Self))
+	spent.turnDay(d.facts.Now)
 	reason := spent.add(d.facts.Limits, asset, largest, amount(total))
 	if reason == slip.None {
 		d.put(spendingKey, &spent)
@@ -96,7 +82,7 @@ func (d *Draft) allow(a *account, o *slip.Order) slip.Reason {
 	if len(a.Controls.Limits) == 0 {
 		return slip.None
 	}
-	d.turnDay(&a.spent, a.wallet)
+	a.spent.turnDay(d.facts.Now)
 	return a.spent.add(a.Controls.Limits, o.Asset, o.Amount, amount{Lo: o.Amount})
 }
 

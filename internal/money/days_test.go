@@ -23,3 +23,18 @@ func TestASlowClockBeginsNoDayAgain(t *testing.T) {
 	payAt(midnight+2000, Refused)
 	payAt(midnight+msPerDay, Paid)
 }
+
+func TestADayThatAFastClockRecordedEndsWithToday(t *testing.T) {
+	c := newChain(desk)
+	try.OK(t, c.balances.Credit("USD", 1000))
+	c.Limits = []slip.Limit{{Asset: "USD", Payment: 100, Day: 100}}
+	payOn := func(today slip.Time, amount uint64, want Outcome) {
+		t.Helper()
+		c.Now = today * day
+		c.do(t, want, func(d *Draft) Verdict { return d.Pay(Payment{To: shop, Asset: "USD", Amount: amount}) })
+	}
+	payOn(130, 60, Paid)
+	payOn(100, 41, Refused)
+	payOn(100, 40, Paid)
+	payOn(101, 100, Paid)
+}

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/internal/format/slip"
-	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // Each of these passes while its bug of docs/known-issues.md is there.
@@ -30,39 +29,6 @@ func TestKnownAPaymentOnItsWayToAnUpgradedTellerHasArrived(t *testing.T) {
 	if got := only[*slip.Denial](t, c.book(t, Read, &Note{From: alice, Slip: q})).Reason; got != slip.Claimed {
 		t.Errorf("a payment that the teller has yet to see gets %q", got)
 	}
-}
-
-func TestKnownAFastClocksPaymentsCountOnTheDayThatItIsSetRight(t *testing.T) {
-	c := newChain(desk)
-	try.OK(t, c.balances.Credit("USD", 1000))
-	c.Limits = []slip.Limit{{Asset: "USD", Payment: 100, Day: 100}}
-	pay := func(d *Draft) Verdict { return d.Pay(Payment{To: shop, Asset: "USD", Amount: 60}) }
-	c.Now = 130 * day // on day 100
-	c.do(t, Paid, pay)
-	c.Now = 101 * day
-	c.do(t, Refused, pay)
-}
-
-func TestKnownAClockThatWasALittleAheadDelaysARecall(t *testing.T) {
-	const paid, ahead = 100 * day, 10 * day
-	c := newChain(teller)
-	c.setUsed(alice, false)
-	c.Now = paid + ahead
-	c.book(t, Credited, dated(paid, wages(alice, "USD", 5)))
-	c.Now = paid + ahead + 7*day - 1
-	c.book(t, Read, dated(c.Now, recallOfWages()))
-	c.Now++
-	c.book(t, SentBack, dated(c.Now, recallOfWages()))
-}
-
-func TestKnownTwoClocksThatAreFarWrongAllowARecallAtOnce(t *testing.T) {
-	const paid = 100 * day
-	c := newChain(teller)
-	c.setUsed(alice, false)
-	c.Now = paid + 8*day
-	c.book(t, Credited, dated(paid-8*day, wages(alice, "USD", 5)))
-	c.Now = paid
-	c.book(t, SentBack, dated(paid, recallOfWages()))
 }
 
 func TestKnownAReturnToAnAccountWithTooManyAssetsGoesToSuspense(t *testing.T) {

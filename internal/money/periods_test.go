@@ -7,32 +7,6 @@ import (
 	"noterelay.example/noterelay/internal/format/slip"
 )
 
-func TestAFastClockThatIsSetRightStretchesNoPeriod(t *testing.T) {
-	const paid, ahead = 100 * day, 465 * day
-	for name, clock := range map[string]struct{ teller, payer slip.Time }{"teller": {ahead, paid}, "payer": {paid, ahead}} {
-		t.Run(name, func(t *testing.T) {
-			c := newChain(teller)
-			c.setUsed(alice, false)
-			c.Now = clock.teller
-			c.book(t, Credited, dated(clock.payer, wages(alice, "USD", 5)))
-			c.Now = paid + 7*day - 1
-			c.book(t, Read, dated(c.Now, recallOfWages()))
-			c.Now++
-			c.book(t, SentBack, dated(c.Now, recallOfWages()))
-		})
-	}
-}
-
-func TestASlowPayerGainsNothingFromAFastTeller(t *testing.T) {
-	const paid = 100 * day
-	c := newChain(teller)
-	c.setUsed(alice, false)
-	c.Now = paid + 6*day
-	c.book(t, Credited, dated(paid-8*day, wages(alice, "USD", 5)))
-	c.Now = paid
-	c.book(t, Read, dated(paid, recallOfWages()))
-}
-
 func TestAWalletGainsNothingByMisdatingItsOrderBothWays(t *testing.T) {
 	const paid = 100 * day
 	c, gift := newChain(teller), purchase(bob, 0, alice, "USD", 1)

@@ -17,7 +17,7 @@ var retailRules = []breakage{
 	inRetail("a payment has no limit", "controls broken", "controls.go", "largest > limits[i].Payment", "false"),
 	inRetail("a day's payments are not added up", "controls broken", "controls.go", "total = total.AddWrap(s.sums.Of(asset))", ""),
 	inRetail("a day never ends", "controls broken", "controls.go", "today > s.day", "s.day == 0"),
-	inRetail("a slow clock begins a day again", "controls broken", "controls.go", "today := now / msPerDay", "today := now / msPerDay; if today < s.day { *s = spending{day: today} }"),
+	inRetail("a slow clock begins a day again", "controls broken", "controls.go", "today > s.day", "today != s.day"),
 	inRetail("anybody can set controls", "controls broken", "controls.go", "!hmac.Equal(c.Tag[:], tag[:])", "len(tag) == 0"),
 	inRetail("a late control undoes a newer one", "controls broken", "controls.go", "c.Version == now.Version+1", "c.Version > 0"),
 	inRetail("a thaw beats its rival, a freeze", "controls broken", "controls.go", "c.Freezes() && !now.Frozen", "false"),

@@ -126,20 +126,8 @@ func (j judge) creditWallet(by *party, p slip.Payment) {
 	name := slip.Recall{Payer: p.Payer, Payee: p.Payee, Ref: p.Ref}
 	a.paidIn = append(a.paidIn, name)
 	if !a.open {
-		a.credits[name] = &credit{Payment: p, by: by, at: j.latestClock(by, p)}
+		a.credits[name] = &credit{Payment: p, by: by, at: j.facts.Now}
 	}
-}
-
-// latestClock is when a payment was credited, by whichever of its clocks is furthest ahead.
-func (j judge) latestClock(by *party, p slip.Payment) slip.Time {
-	at := j.facts.Now
-	if j.arrival != nil {
-		at = max(at, slip.At(j.arrival.id.Time()))
-	}
-	if p.Payer != by.address {
-		at = max(at, p.Ref.Time())
-	}
-	return at
 }
 
 func (j judge) bookedAtTeller() {
@@ -236,7 +224,7 @@ func (a *account) hasClaimed(c *credit) bool {
 func (c *credit) wasPassedOn() bool { return c.by.address != c.Payer && !c.by.isTeller() }
 
 func (j judge) isDue(c *credit) bool {
-	return c != nil && min(j.facts.Now, slip.At(j.arrival.id.Time())) >= c.at+slip.Time(claimPeriod.Milliseconds())
+	return c != nil && j.facts.Now >= c.at+slip.Time(claimPeriod.Milliseconds())
 }
 
 // admitted returns the sender's account, if the teller had to answer it.

@@ -7,7 +7,7 @@ import (
 	"noterelay.example/noterelay/client"
 )
 
-func TestARecallThatOnlyThePayersHomeDeniesIsRefused(t *testing.T) {
+func TestAPayersFastClockDelaysNoRecall(t *testing.T) {
 	tr := newTreasury(newWorld(t), 1)
 	payer, lost, ahead := tr.paidWallet(100), client.GenerateKey(), patient
 	for tr.home(lost).Address() == tr.home(payer).Address() {
@@ -17,7 +17,5 @@ func TestARecallThatOnlyThePayersHomeDeniesIsRefused(t *testing.T) {
 	expect(t, result(tr.open(tr.connect(ahead), payer, client.WriterOptions{}).Pay(t.Context(), "rent", usd(lost, 10))), client.Saved)
 	tr.awaitFate(payer, "rent", client.Unclaimed)
 	later := tr.open(tr.endClaimPeriod(), payer, client.WriterOptions{})
-	for range 2 {
-		expect(t, result(later.Recall(t.Context(), "rent")), client.Refused, client.ErrTooSoon)
-	}
+	expect(t, result(later.Recall(t.Context(), "rent")), client.Saved)
 }
