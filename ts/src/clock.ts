@@ -3,6 +3,8 @@
 
 /** How far two clocks may differ and still count as agreeing. */
 const slackMs = 1000;
+/** How near the device's clock must be to a time that is told, to count as the more exact of the two. An answer is always a little late. */
+const exactMs = 5000;
 /** How long the nodes must keep telling an earlier time before it is believed. One answer that is behind may only have waited. */
 const confirmMs = 5000;
 
@@ -24,12 +26,13 @@ export class Clock {
   /** Takes the time that a node has just told. With 0 it knew none. */
   hear(time: bigint): void {
     if (time === 0n) return;
-    const [told, monotonic] = [Number(time), performance.now()];
+    const [wall, monotonic] = [Date.now(), performance.now()];
+    const told = Math.abs(wall - Number(time)) < exactMs ? wall : Number(time);
     const kept = this.#kept() ?? told;
     this.#behindSince = kept - told >= slackMs ? (this.#behindSince ?? monotonic) : undefined;
     const confirmed = this.#behindSince !== undefined && monotonic - this.#behindSince >= confirmMs;
     if (confirmed) this.#behindSince = undefined;
-    this.#heard = { told: confirmed ? told : Math.max(told, kept), wall: Date.now(), monotonic };
+    this.#heard = { told: confirmed ? told : Math.max(told, kept), wall, monotonic };
   }
 
   #kept(): number | undefined {

@@ -50,3 +50,10 @@ test("an earlier time is believed only once it is told again", (t) => {
   hear(4800);
   expect(5000, true);
 });
+
+test("a right device is not set back by a late answer", (t) => {
+  const { at, hear, expect } = device(t);
+  at.wall = noon;
+  hear(-2000);
+  expect(0, true);
+});

@@ -10,6 +10,9 @@ import (
 const (
 	// slack is how far two clocks may differ and still count as agreeing.
 	slack = time.Second
+	// exactWithin is how near the machine's clock must be to a time that is told, to count as the more exact of the two.
+	// An answer is always a little late.
+	exactWithin = 5 * time.Second
 	// confirmAfter is how long the nodes must keep telling an earlier time before it is believed.
 	// One answer that is behind may only have waited, as for a process that was paused.
 	confirmAfter = 5 * time.Second
@@ -61,6 +64,9 @@ func (c *Clock) Hear(millis uint64, now Moment) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	told := time.UnixMilli(int64(millis))
+	if now.Wall.Sub(told).Abs() < exactWithin {
+		told = now.Wall
+	}
 	switch kept, _ := c.read(now); {
 	case c.told.IsZero(), told.After(kept):
 	case kept.Sub(told) < slack: // which is the answer's delay, so the time need not go back

@@ -78,3 +78,9 @@ func TestAnEarlierTimeIsBelievedOnceItIsToldAgain(t *testing.T) {
 	m.hear(confirmAfter)
 	m.expect(t, confirmAfter, true)
 }
+
+func TestARightMachineIsNotSetBackByALateAnswer(t *testing.T) {
+	m := &machine{now: Moment{Wall: noon}}
+	m.hear(-2 * time.Second)
+	m.expect(t, 0, true)
+}

@@ -44,12 +44,17 @@ func (c heardClock) now(now time.Duration) uint64 {
 // NetworkTime returns the median of the clocks that this node has heard, its own included, in Unix milliseconds.
 // It also reports whether those are a majority's.
 func (h *Host) NetworkTime() (now uint64, agreed bool) {
-	times := append(make([]uint64, 0, format.MaxOperators), h.wallTime())
+	own := h.wallTime()
+	times := append(make([]uint64, 0, format.MaxOperators), own)
 	for _, heard := range h.clocks {
 		if heard.time != 0 {
 			times = append(times, heard.now(h.Now))
 		}
 	}
 	slices.Sort(times)
-	return times[len(times)/2], len(times) >= h.Net.Majority()
+	now = times[len(times)/2]
+	if max(now, own)-min(now, own) < uint64(promptWithin.Milliseconds()) { // the others' are all a little late
+		now = own
+	}
+	return now, len(times) >= h.Net.Majority()
 }
