@@ -2,7 +2,9 @@ package archive
 
 import (
 	"bytes"
+	"crypto/md5"
 	"crypto/rand"
+	"encoding/base64"
 	"errors"
 	"io/fs"
 	"maps"
@@ -10,7 +12,9 @@ import (
 	"net/http/httptest"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 
@@ -66,10 +70,40 @@ func TestABucket(t *testing.T) {
 	keepsTheContract(t, b)
 }
 
-func TestOnlyTheBucketItselfSaysThatAFileIsMissing(t *testing.T) {
+func setTestKeys(t *testing.T) {
 	for _, name := range []string{"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_REGION", "AWS_SESSION_TOKEN"} {
 		t.Setenv(name, "test")
 	}
+}
+
+func TestAServiceThatTakesNoConditionAndNeedsAChecksumStoresEachFileOnce(t *testing.T) {
+	setTestKeys(t)
+	sum := md5.Sum([]byte("first"))
+	var stored atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		switch {
+		case r.Method == http.MethodHead && stored.Load() == 0:
+			w.WriteHeader(http.StatusNotFound)
+		case r.Method == http.MethodHead:
+		case r.Header.Get("If-None-Match") != "":
+			http.Error(w, "<Error><Code>NotImplemented</Code></Error>", http.StatusNotImplemented)
+		case r.Header.Get("Content-Md5") != base64.StdEncoding.EncodeToString(sum[:]):
+			http.Error(w, "<Error><Code>InvalidRequest</Code></Error>", http.StatusBadRequest)
+		default:
+			stored.Add(1)
+		}
+	}))
+	defer server.Close()
+	b := try.Value(Open(server.URL + "/bucket"))
+	try.OK(t, b.Create("file", []byte("first")))
+	if err := b.Create("file", []byte("first")); !errors.Is(err, fs.ErrExist) || stored.Load() != 1 {
+		t.Errorf("a second Create gives %v, after %d writes", err, stored.Load())
+	}
+}
+
+func TestOnlyTheBucketItselfSaysThatAFileIsMissing(t *testing.T) {
+	setTestKeys(t)
 	for body, missing := range map[string]bool{
 		"<Error><Code>NoSuchKey</Code></Error>": true, "404 page not found": false, "<html><body>Not Found</body></html>": false, "": false,
 	} {

@@ -55,28 +55,31 @@ func openS3(place string) (*s3, error) {
 
 func (s *s3) key(name string) string { return path.Join(s.prefix, name) }
 
-// inOurTerms gives the errors that pack.Bucket names. A missing bucket is not a missing file: it is far more likely a wrong setting.
+// inOurTerms gives the error that pack.Bucket names. A missing bucket is not a missing file: it is far more likely a wrong setting.
 func inOurTerms(err error) error {
 	response := minio.ToErrorResponse(err)
 	if response.XMLName.Local == "" { // the library made the code up from the status, which may be a proxy's
 		return err
 	}
-	switch response.Code {
-	case minio.NoSuchKey:
+	if response.Code == minio.NoSuchKey {
 		return fs.ErrNotExist
-	case minio.PreconditionFailed:
-		return fs.ErrExist
 	}
 	return err
 }
 
+// Create asks only for what every service has: some refuse a conditional write, and some one with no checksum.
+// So it looks first. Two writers of one pack have the same bytes, and of two marks the loser sees the other at its next look.
 func (s *s3) Create(name string, data []byte) error {
 	ctx, cancel := context.WithTimeout(context.Background(), writeWithin)
 	defer cancel()
-	options := minio.PutObjectOptions{DisableMultipart: true}
-	options.SetMatchETagExcept("*")
+	if _, err := s.client.StatObject(ctx, s.bucket, s.key(name), minio.StatObjectOptions{}); err == nil {
+		return fs.ErrExist
+	} else if minio.ToErrorResponse(err).Code != minio.NoSuchKey {
+		return err
+	}
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
 	_, err := s.client.Client.PutObject(ctx, s.bucket, s.key(name), bytes.NewReader(data), int64(len(data)), options)
-	return inOurTerms(err)
+	return err
 }
 
 func (s *s3) Read(name string, offset, size uint64) ([]byte, error) {
