@@ -158,14 +158,15 @@ groups:
         annotations: {summary: "{{ $labels.instance }} is near max_connections."}
 
   # Desks, scraped as the job "noterelay-desk". Give a desk and its standbys the same label "desk".
+  # Namesakes in another "namespace" or "release" are other desks.
   # docs/desks.md says what to do for each.
   - name: noterelay-desk
     rules:
       - alert: NoterelayDeskDown
-        # A target that has vanished counts as down for an hour, or for as long as a chart expects it.
+        # A target that has vanished counts as down for as long as a chart expects it, or else for an hour.
         expr: >-
-          max by (desk) (up{job="noterelay-desk"} or 0 * max_over_time(up{job="noterelay-desk"}[1h])
-            or 0 * noterelay:expected_pods{job="noterelay-desk"}) == 0
+          max by (namespace, release, desk) (up{job="noterelay-desk"} or 0 * noterelay:expected_pods{job="noterelay-desk"}
+            or (0 * max_over_time(up{job="noterelay-desk"}[1h]) unless on (namespace, desk) noterelay:expected_pods{job="noterelay-desk"})) == 0
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Desk {{ $labels.desk }} runs on none of its machines."}
@@ -207,31 +208,31 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Desk {{ $labels.desk }} did not credit some notes. Its statement lists them."}
 
-  # Hosts of tellers, scraped as the job "noterelay-teller". Give the hosts of the same keys the same label "tellers".
+  # Hosts of tellers, scraped as the job "noterelay-teller". Give the hosts of the same keys the same labels "tellers" and "namespace".
   # docs/running-tellers.md says what to do for each.
   - name: noterelay-teller
     rules:
       - alert: NoterelayTellersDown
         expr: >-
-          max by (tellers) (up{job="noterelay-teller"} or 0 * max_over_time(up{job="noterelay-teller"}[1h])
+          max by (namespace, tellers) (up{job="noterelay-teller"} or 0 * max_over_time(up{job="noterelay-teller"}[1h])
             or 0 * noterelay:expected_pods{job="noterelay-teller"}) == 0
         labels: {severity: page}
         annotations: {summary: "The tellers {{ $labels.tellers }} run on no host, so their wallets cannot pay."}
 
       - alert: NoterelayTellersNoStandby
-        expr: sum by (tellers) (up{job="noterelay-teller"}) == 1
+        expr: sum by (namespace, tellers) (up{job="noterelay-teller"}) == 1
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "The tellers {{ $labels.tellers }} run on only one host."}
 
       - alert: NoterelayTellerUnhealthy
-        expr: min by (tellers, instance) (noterelay_teller_healthy) == 0
+        expr: min by (namespace, tellers, instance) (noterelay_teller_healthy) == 0
         for: 1m
         labels: {severity: page}
         annotations: {summary: "A teller on {{ $labels.instance }} is in trouble. Its /healthz says which."}
 
       - alert: NoterelayTellerHostsTakeTurns
-        expr: max by (tellers) (increase(noterelay_teller_takeovers_total[10m])) > 3
+        expr: max by (namespace, tellers) (increase(noterelay_teller_takeovers_total[10m])) > 3
         labels: {severity: ticket}
         annotations: {summary: "The hosts of the tellers {{ $labels.tellers }} keep taking over from each other."}
 

@@ -49,6 +49,26 @@ tests:
           - {labels: '{alertname="NoterelayDeskDown"}', value: 2}
           - {labels: '{alertname="NoterelayTellersDown"}', value: 2}
 
+  - name: namesakes hide no dead member, and a desk that gains its release's label is not missed
+    interval: 1m
+    input_series:
+      - {series: 'up{job="noterelay-desk", namespace="a", release="north", desk="fx"}', values: 1x19}
+      - {series: 'up{job="noterelay-desk", namespace="a", release="south", desk="fx"}', values: 0x19}
+      - {series: 'up{job="noterelay-desk", namespace="b", release="north", desk="fx"}', values: 0x19}
+      - {series: 'up{job="noterelay-desk", namespace="c", desk="fx"}', values: 1 stale}
+      - {series: 'up{job="noterelay-desk", namespace="c", release="north", desk="fx"}', values: _ 1x18}
+      - {series: 'noterelay:expected_pods{job="noterelay-desk", namespace="c", release="north", desk="fx"}', values: _ 1x18}
+      - {series: 'up{job="noterelay-teller", namespace="a", tellers="north"}', values: 1x19}
+      - {series: 'up{job="noterelay-teller", namespace="b", tellers="north"}', values: 1x19}
+      - {series: 'up{job="noterelay-teller", namespace="c", tellers="north"}', values: 0x19}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="NoterelayDeskDown"}', value: 2}
+          - {labels: '{alertname="NoterelayTellersDown"}', value: 1}
+          - {labels: '{alertname="NoterelayTellersNoStandby"}', value: 2}
+
   - name: one gateway is cut off, and the other is nearly full and lacks a node
     interval: 1m
     input_series:

@@ -9,7 +9,7 @@ import (
 )
 
 func TestNoAlertNamesALabelThatAScrapeCanRename(t *testing.T) {
-	ofTheTarget := []string{"job", "instance", "desk", "tellers", "namespace", "pod"}
+	ofTheTarget := []string{"job", "instance", "desk", "tellers", "namespace", "release", "pod"}
 	lists := regexp.MustCompile(`\w\{([^{}]*)\}|\b(?:by|without|on|ignoring) ?\(([^)]*)\)`).FindAllStringSubmatch(readText(t, "../deploy/alerts.yml"), -1)
 	equal(t, "some labels are found", len(lists) > 0, true)
 	for _, list := range lists {

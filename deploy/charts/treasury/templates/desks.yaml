@@ -15,6 +15,7 @@ spec:
   template:
     metadata:
       labels: {{ $labels | nindent 8 }}
+        release: {{ quote $.Release.Name }}
       annotations:
         noterelay.example/config: {{ sha256sum $.Values.network }}
     spec:

@@ -6,13 +6,13 @@ metadata:
   labels: {{ toJson .Values.monitoring.labels }}
 spec:
   jobLabel: app.kubernetes.io/name
-  podTargetLabels: [desk, tellers]
+  podTargetLabels: [release, desk, tellers]
   selector:
     matchLabels: {app.kubernetes.io/instance: {{ .Release.Name }}}
   podMetricsEndpoints: [{port: admin, interval: 15s}]
 {{- $pods := list }}
 {{- range $name, $_ := .Values.desks }}
-{{- $pods = append $pods (dict "job" "noterelay-desk" "desk" $name) }}
+{{- $pods = append $pods (dict "job" "noterelay-desk" "release" $.Release.Name "desk" $name) }}
 {{- end }}
 {{- if .Values.tellers.keySecret }}
 {{- $pods = append $pods (dict "job" "noterelay-teller" "tellers" .Release.Name "count" .Values.tellers.hosts) }}
