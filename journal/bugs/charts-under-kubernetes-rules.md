@@ -25,3 +25,22 @@ A node that was killed may vote at once only if something outside its disk shows
   A's counter matches the old disk, exactly as after an eviction with no votes in between. So it would vote and lose notes.
 
 The guide's install therefore turns the durable counter on, and says what an eviction costs without it.
+
+## An upgrade did not wait for a node to catch up
+
+The chart gave each node 30 s by `minReadySeconds`. Under `Parallel`, Kubernetes 1.33 ignores that, and replaced three nodes within 5 s.
+
+| Option | Why not, or why |
+| --- | --- |
+| Require 1.34, which does wait. | It shuts clusters out, and 30 s still shows nothing: catching up can take longer, and another operator may be down. |
+| `OrderedReady` | After an outage, one node can wait for another that is then never started. |
+| A readiness probe on `/readyz` | The operators could not reach each other after a shared outage. |
+| `OnDelete`, and the guards between pods | Chosen. It is the runbook's own procedure, and `helm upgrade` prints it. It also lets all pods change over at an agreed time. |
+
+**Cost.** An upgrade takes effect only once somebody runs those commands. Installed nodes need one `kubectl delete statefulset --cascade=orphan`:
+`rollingUpdate: null` was tried alone, and a server-side apply keeps the default that the API server filled in, which `OnDelete` forbids.
+
+## A namesake hid a dead desk
+
+The alerts grouped by a desk's or the tellers' bare name. They now group by namespace too, and a desk by its release.
+A vanished target is not held against a desk that a chart expects, or the new label would have paged for an hour after the upgrade.

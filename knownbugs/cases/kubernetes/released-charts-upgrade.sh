@@ -13,7 +13,9 @@ step() { kubectl delete $(sed -n "s/.*Run 'kubectl delete \([^']*\)'.*/\1/p" hel
 kube-controller-manager --kubeconfig kubeconfig --controllers garbagecollector --leader-elect=false --secure-port 0 >gc.log 2>&1 &
 acme install deploy/charts && north install deploy/charts || broken "$(cat helm.log)"
 sleep 10
-acme upgrade charts || wrong "$(cat helm.log)"
+acme upgrade charts || { step; acme upgrade charts || wrong "$(cat helm.log)"; }
+[ "$(kubectl get statefulset acme -o jsonpath='{.spec.updateStrategy.type}')" = OnDelete ] || fault "Kubernetes replaces the nodes, though none has caught up"
+grep -q 'node may-restart' helm.log || fault "the upgrade does not say how to replace the nodes"
 north upgrade charts --set image=noterelay:2 || { step; north upgrade charts --set image=noterelay:2 || wrong "$(cat helm.log)"; }
 acme upgrade charts --set durableCounter.neverRestored=true || { step; acme upgrade charts --set durableCounter.neverRestored=true || wrong "$(cat helm.log)"; }
 for pod in acme-0 acme-1; do

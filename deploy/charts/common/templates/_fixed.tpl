@@ -1,6 +1,7 @@
 {{/*
 Kubernetes lets nobody change a StatefulSet's claims or its podManagementPolicy, and Helm would learn that only after it had
-written the ConfigMap, which the old pods could not start with. So this refuses first. It takes the namespace, and each set's claims by its name.
+written the ConfigMap, which the old pods could not start with. So this refuses first. Nor can Helm take a set off
+RollingUpdate. It takes the namespace, each set's claims by its name, and their updateStrategy.
 */}}
 {{- define "fixed" }}
 {{- $changed := list }}
@@ -10,7 +11,7 @@ written the ConfigMap, which the old pods could not start with. So this refuses 
 {{- range .volumeClaimTemplates }}
 {{- $present = append $present .metadata.name }}
 {{- end }}
-{{- if or (ne .podManagementPolicy "Parallel") (ne (join " " $present) (join " " $claims)) }}
+{{- if or (ne .podManagementPolicy "Parallel") (ne .updateStrategy.type $.strategy) (ne (join " " $present) (join " " $claims)) }}
 {{- $changed = append $changed $name }}
 {{- end }}
 {{- end }}

@@ -31,8 +31,8 @@ spec:
   replicas: {{ len .Values.nodes.addresses }}
   # After an outage, one node can wait for another.
   podManagementPolicy: Parallel
-  # Time for a restarted node to catch up, before the next one stops.
-  minReadySeconds: 30
+  # Kubernetes cannot tell when a node has caught up, or whether the other operators can spare the next. See NOTES.txt.
+  updateStrategy: {type: OnDelete, rollingUpdate: null}
   selector:
     matchLabels: {{ $labels | nindent 6 }}
   template:
