@@ -6,7 +6,9 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
+	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -55,4 +57,46 @@ func TestAWholeSavedHistoryHasOnlyItsPayments(t *testing.T) {
 	text, sum := b.savesHistory()
 	equal(t, "the sum of the columns", sum, 8750)
 	equal(t, "it has a further row", strings.Contains(text, untoldChange), false)
+}
+
+func TestANewBrowserListsAnUnpaidPaymentAsItsOwnDid(t *testing.T) {
+	n, b := fundedPage(t)
+	b.losesWrites()
+	b.enters("#pay", n.address(n.desk(0)), "40", "Order 19")
+	b.click("#confirm")
+	b.awaitLoss()
+	b.reopensDaysLater()
+	b.click("#question-no")
+
+	other := n.restoredAt(2, n.wallet)
+	other.settles(2)
+	rows := func(b *browser) (row []string, at time.Time) {
+		text, _ := b.savesHistory()
+		row = try.Value(csv.NewReader(strings.NewReader(text)).ReadAll())[1]
+		return row[1:], try.Value(time.Parse(time.RFC3339, row[0]))
+	}
+	want, tried := rows(b)
+	got, listed := rows(other)
+	equal(t, "the row", strings.Join(got, "|"), strings.Join(want, "|"))
+	equal(t, "its memo", got[6], "Order 19")
+	if listed.Sub(tried).Abs() > 100*time.Millisecond { // both are read from one clock, in one call
+		t.Errorf("it is listed at %v, and was tried at %v", listed, tried)
+	}
+}
+
+func TestTheSavedHistoryTracesPaymentsPastTheRowsThatAreShown(t *testing.T) {
+	n, b := walletPage(t)
+	n.payWallet(0, 10_000)
+	n.leavesUnclaimed(n.wallet, n.newWallet("nobody.key"), 5, "gift")
+	writer := try.Value(n.library().OpenWriter(t.Context(), try.Value(client.LoadKey(n.wallet)), client.WriterOptions{}))
+	cent := client.Payment{To: try.Value(client.ParseAddress(n.address(n.desk(0)))), Asset: "USD", Amount: 1}
+	for range 50 {
+		try.Value(writer.Pay(t.Context(), "", cent))
+	}
+	try.OK(t, writer.Close())
+	b.opens("restore", n.token(), n.wallet)
+	b.shows("#more-activity", "2 older")
+	text, _ := b.savesHistory()
+	equal(t, "the payments that it calls unclaimed", strings.Count(text, "Not collected yet"), 1)
+	equal(t, "those that it calls arrived", strings.Count(text, "Arrived"), 50)
 }

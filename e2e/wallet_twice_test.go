@@ -51,3 +51,22 @@ func TestOneBrowsersWaitingPaymentsDoNotStopEachOther(t *testing.T) {
 	b.settles(3)
 	equal(t, "one has stopped the other", strings.Contains(b.text("#activity"), paidMeanwhile), false)
 }
+
+func TestThePageAsksForNoNewRequestOnceTheSaleIsPaid(t *testing.T) {
+	n, b := fundedPage(t)
+	link := n.request("order 1", "1250")
+	b.losesWrites()
+	b.follows(link)
+	b.click("#confirm")
+	b.shows("#payment .notice", "not confirmed yet")
+	b.reloads()
+	b.click("#question-yes")
+	b.shows("#balances", "87.50 USD")
+
+	b.reopensDaysLater()
+	b.settles(3)
+	b.shows("#activity", "It did not get through in time")
+	b.follows(link)
+	b.shows("#payment .notice", "You have paid this request already")
+	equal(t, "it says to ask the shop", strings.Contains(b.text("body"), "Ask the shop"), false)
+}

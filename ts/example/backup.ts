@@ -54,15 +54,15 @@ export async function wireBackup(session: Session, keyring: Keyring, login: Logi
     tell("#history-state", "Reading your history…");
     try {
       const before = await readBalance();
-      await session.readStatement();
-      await session.readActivity();
+      const traced = await session.readAllActivity();
       const entries = session.activity;
       const untold = untoldChanges(before, entries, before && (await readBalance()));
       download(`${name}.csv`, historyCSV(entries, untold));
-      tell(
-        "#history-state",
-        untold ? "" : "The file could not be checked against your balance, so it may not add up. Save it again later.",
-      );
+      const flaws = [
+        untold ? "" : "The file could not be checked against your balance, so it may not add up.",
+        traced ? "" : "Some payments could not be traced, so the file may not say whether they have arrived.",
+      ].filter(Boolean);
+      tell("#history-state", flaws.length > 0 ? `${flaws.join(" ")} Save it again later.` : "");
     } catch (error) {
       tell("#history-state", `No file was saved, since it could lack payments. ${whyFailed(error)}`, "refused");
     }

@@ -7,6 +7,7 @@ const waitingMs = 60_000;
 /** An answer is "no", "yes" to a new payment in its place, or the time at which the user said to finish it. All tabs share them. */
 export const answerTo = ({ id }: Sent): string | null => localStorage.getItem(`answer/${id}`);
 export const noteAnswer = ({ id }: Sent, answer: "no" | "yes" | number): void => localStorage.setItem(`answer/${id}`, String(answer));
+export const forgetAnswer = ({ id }: Sent): void => localStorage.removeItem(`answer/${id}`);
 
 /**
  * Reports whether a payment is in doubt, and must not be sent again. No consent outlasts the wait, and only that to a payment

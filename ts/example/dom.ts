@@ -1,5 +1,5 @@
 // Small helpers for the document. What others wrote reaches it only through textContent.
-import type { Outcome } from "../src/index.js";
+import { messageOf, type Outcome } from "../src/index.js";
 
 export function find<T extends HTMLElement = HTMLElement>(selector: string, within: ParentNode = document): T {
   const found = within.querySelector<T>(selector);
@@ -32,13 +32,16 @@ export function show(selector: string, children: HTMLElement[]): void {
   drawn.set(selector, markup);
 }
 
+/** An error after which a write may have taken effect. */
+export class InDoubt extends Error {}
+
 /** Runs a form's task, and locks the form meanwhile. What the task throws goes to the form's notice. */
 export async function runInForm(selector: string, task: () => Promise<void>): Promise<void> {
   const [fields, notice] = [find<HTMLFieldSetElement>(`${selector} fieldset`), `${selector} .notice`];
   tell(notice, "");
   fields.disabled = true;
   const shown = find(notice); // the task may take the form off the page
-  await task().catch((error: Error) => tell(notice, sentence(error.message), "refused"));
+  await task().catch((error: unknown) => tell(notice, sentence(messageOf(error)), error instanceof InDoubt ? "in_doubt" : "refused"));
   fields.disabled = false;
   shown.scrollIntoView({ block: "nearest" });
 }

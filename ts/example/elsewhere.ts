@@ -1,5 +1,5 @@
 // Turns the key's statement into rows, for all that this browser's own records lack.
-import { fromText, reasonText, refusalFor, type Received, type Sent, type StatementEntry } from "../src/index.js";
+import { fromText, reasonText, refusalFor, triedBy, type Received, type Sent, type StatementEntry } from "../src/index.js";
 
 /** A payment that another page or device has made. */
 export type SentElsewhere = Sent & { elsewhere: true; cameBack: StatementEntry["cameBack"] };
@@ -8,6 +8,9 @@ const none = new Uint8Array();
 /** Why a row adds nothing to the balance. */
 export const swept = "it was in the balance before";
 const byAnother = "only the page or device that collected it knows why";
+
+/** A refusal may come days after its payment, when a page withdraws that. A drawn ref has the payment's own time. */
+const lastTried = (ref: string | undefined, refusedAt = 0) => Math.min(refusedAt, ref ? triedBy(ref) : Infinity);
 
 export function paidElsewhere(entries: StatementEntry[], sent: Sent[]): SentElsewhere[] {
   const names = new Set(sent.flatMap(({ noteID, ref }) => [noteID, ref]));
@@ -23,7 +26,8 @@ export function paidElsewhere(entries: StatementEntry[], sent: Sent[]): SentElse
     .filter((entry) => ["paid", "refused"].includes(entry.kind) && !isKnown(entry))
     .map(({ kind, party, reason, cameBack, ...entry }) => {
       const verdict = kind === "paid" ? ({ outcome: "saved" } as const) : refusalFor(reason ?? 0);
-      return { id: "", time: 0, memo: none, ...entry, to: party, direct: false, ...verdict, elsewhere: true, cameBack };
+      const time = kind === "paid" ? (entry.time ?? 0) : lastTried(entry.ref, entry.time);
+      return { id: "", memo: none, ...entry, time, to: party, direct: false, ...verdict, elsewhere: true, cameBack };
     });
 }
 

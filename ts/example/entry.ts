@@ -1,7 +1,8 @@
 // The first screen, which unlocks, makes or restores a key, and takes a token.
-import { holderOf, isRequest, Key, type Network, type Store } from "../src/index.js";
+import { holderOf, Key, type Network, type Store } from "../src/index.js";
 import { field, find, onSubmit, say } from "./dom.js";
 import { addressOf, type Keyring } from "./keyring.js";
+import { linkedRequest } from "./links.js";
 import { lock, obeyLocks } from "./lock.js";
 import { short } from "./words.js";
 
@@ -51,7 +52,7 @@ export async function saveToken(network: Network, store: Store, token: string, a
 
 /** Returns the key and the token. */
 export async function enter(network: Network, store: Store, keyring: Keyring): Promise<Login> {
-  const tellOfRequest = () => document.querySelector("#linked")?.toggleAttribute("hidden", !isRequest(location.hash));
+  const tellOfRequest = () => document.querySelector("#linked")?.toggleAttribute("hidden", !linkedRequest());
   addEventListener("hashchange", tellOfRequest);
   tellOfRequest();
   const keyFile = await askForKey(network, store, keyring);

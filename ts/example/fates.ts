@@ -38,16 +38,27 @@ export class Fates {
       .filter((sent) => (sent.outcome === "saved" || isOnHold(sent)) && Math.abs(Date.now() - asked(sent).at) >= asked(sent).pauseMs)
       .filter((sent) => underWay(this.of(sent)) || !asked(sent).at || this.#unanswered.has(nameOf(sent)))
       .sort((a, b) => asked(a).at - asked(b).at);
-    const ask = async (sent: Sent) => {
-      const [name, ofAccount] = [nameOf(sent), sent.treasury !== undefined];
-      const pauseMs = ofAccount ? Math.min(2 * asked(sent).pauseMs || 1000, longestPauseMs) : 0;
-      this.#asked.set(name, { at: Date.now(), pauseMs, ofAccount });
-      this.#unanswered.add(name);
-      this.#known.set(name, await this.wallet.fate(sent));
-      this.#unanswered.delete(name);
-    };
-    const questions = due.slice(0, perLook).map(ask);
+    const questions = due.slice(0, perLook).map((sent) => this.#ask(sent));
     await Promise.allSettled(questions); // or a late answer could replace the next look's
     await Promise.all(questions);
+  }
+
+  /** Asks after every saved one that is not known to have ended its way. It stops at a failure, and reports whether it had none. */
+  async lookAtAll(payments: Sent[]): Promise<boolean> {
+    const due = payments.filter((sent) => sent.outcome === "saved" && underWay(this.of(sent)));
+    while (due.length > 0) {
+      const answers = await Promise.allSettled(due.splice(0, perLook).map((sent) => this.#ask(sent)));
+      if (answers.some(({ status }) => status === "rejected")) return false;
+    }
+    return true;
+  }
+
+  async #ask(sent: Sent): Promise<void> {
+    const [name, ofAccount] = [nameOf(sent), sent.treasury !== undefined];
+    const pauseMs = ofAccount ? Math.min(2 * (this.#asked.get(name)?.pauseMs ?? 0) || 1000, longestPauseMs) : 0;
+    this.#asked.set(name, { at: Date.now(), pauseMs, ofAccount });
+    this.#unanswered.add(name);
+    this.#known.set(name, await this.wallet.fate(sent));
+    this.#unanswered.delete(name);
   }
 }

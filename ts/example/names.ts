@@ -23,3 +23,9 @@ export function useNames(signed: Map<string, string>): void {
   field("to").addEventListener("input", () => (menu.value = ""));
   find("#desks-entry").hidden = names.size === 0;
 }
+
+/** Fills in the form's recipient. The menu then names no desk. */
+export function setRecipient(text: string): void {
+  field("to").value = text;
+  field("desks").value = "";
+}

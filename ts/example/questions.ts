@@ -25,12 +25,16 @@ const wordings = {
   },
 };
 
+/** Reports a refusal that brings no question of its own. Such a try leaves the question about an earlier one open. */
+export const hasFailed = (sent: Sent): boolean => sent.outcome === "refused" && !sent.withdrawn && sent.obstacle !== "paid_since";
+
 export function questionAbout(sent: Sent, payments: Sent[]): keyof typeof wordings | undefined {
   if (sent.outcome === "saved" || ["no", "yes"].includes(answerTo(sent) ?? "")) return undefined;
   if (sent.outcome === "in_doubt") return isOnHold(sent) ? "held" : undefined;
   if (Date.now() > (requestOf(sent)?.expires ?? Infinity)) return undefined;
   if (sent.obstacle === "paid_since") return "replaced";
-  return sent.withdrawn && !payments.some((other) => other.time > sent.time && isLike(other, sent, false)) ? "withdrawn" : undefined;
+  const takesItsPlace = (other: Sent) => other.time > sent.time && isLike(other, sent, false) && !hasFailed(other);
+  return sent.withdrawn && !payments.some(takesItsPlace) ? "withdrawn" : undefined;
 }
 
 /** Shows the first question that has no answer yet. `payAgain` reports whether it could begin. */

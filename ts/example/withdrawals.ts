@@ -14,14 +14,18 @@ export class Withdrawals {
     return !sent.direct && hasLapsed(sent) && Math.abs(Date.now() - (this.#waitingSince.get(sent.id) ?? 0)) > silentTellerMs;
   }
 
-  async send(payments: Sent[]): Promise<void> {
+  /** Returns those that were due, as they now stand. */
+  async send(payments: Sent[]): Promise<Sent[]> {
+    const withdrawn = [];
     for (const { id } of payments.filter((sent) => this.isDue(sent))) {
       try {
-        const { obstacle } = await this.wallet.withdraw(id);
-        if (obstacle === "teller_silent") this.#waitingSince.set(id, Date.now());
+        const sent = await this.wallet.withdraw(id);
+        withdrawn.push(sent);
+        if (sent.obstacle === "teller_silent") this.#waitingSince.set(id, Date.now());
       } catch (error) {
         if (!(error instanceof Rejected)) throw error; // then the store has dropped it
       }
     }
+    return withdrawn;
   }
 }

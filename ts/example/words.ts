@@ -1,5 +1,5 @@
 // What the page says, where the client's own words are for programmers.
-import { messageOf, obstacleOf, Rejected, requestOf, Unanswered, type Obstacle, type Sent, type Verdict } from "../src/index.js";
+import { messageOf, obstacleOf, Rejected, Unanswered, type Obstacle, type Sent, type Verdict } from "../src/index.js";
 import { sentence } from "./dom.js";
 import { formatMoney } from "./money.js";
 
@@ -11,7 +11,6 @@ export const obstacles: Partial<Record<Obstacle, string>> = {
   busy: "The network is busy.",
   no_answer: "Too few operators answered in time.",
   teller_silent: "The teller that keeps your money has not answered.",
-  expired: "The order reached your teller too late. If that happens again, check this device's clock.",
   frozen: "Your account is frozen. Its money stays there. Ask your treasury to release it.",
   claimed: "The recipient has collected it meanwhile.",
   too_soon: "The recipient still has time to collect it.",
@@ -58,39 +57,35 @@ export function whyFailed(error: unknown): string {
 
 export const requestExpired = (expires: number): string => `This request expired on ${when(expires)}. Ask the shop for a new one.`;
 
-/** Returns when its request expired, if that is why a payment was refused. */
-function expiryOf(sent: Sent): number | undefined {
-  const expires = requestOf(sent)?.expires ?? Infinity;
-  const wasLate = expires < Date.now() || (!sent.withdrawn && sent.deadline === expires);
-  return sent.obstacle === "expired" && wasLate ? expires : undefined;
-}
+export const outcomeUnknown = (error: unknown): string =>
+  `This browser failed (${messageOf(error)}), so the page cannot tell whether it went through. Look under Activity before you try again.`;
 
-/** The device's clock is in question only if, by that clock, the order still has time. */
+/** Says why a payment was refused. Its row keeps these words for good, so they depend on no clock, and ask for no other try. */
 export function whyUnpaid(sent: Sent): string {
-  const { obstacle, withdrawn, deadline = 0 } = sent;
-  const expired = expiryOf(sent);
-  if (expired) return requestExpired(expired);
-  const wasLate = withdrawn ? obstacle === "expired" || obstacle === "refused_before" : obstacle === "expired" && deadline < Date.now();
+  const wasLate = sent.obstacle === "expired" || (sent.withdrawn && sent.obstacle === "refused_before");
   return wasLate ? "It did not get through in time." : why(sent);
 }
 
-/** Says what may still become of a payment that is in doubt. */
-export function outlookOf({ deadline }: Sent): string {
-  if (deadline === undefined) return "It may still go through.";
-  return Date.now() > deadline
-    ? "It may have been paid already."
-    : `It may still be paid until ${when(Math.ceil(deadline / 60_000) * 60_000)}.`;
+/** Says why a payment is in doubt, if that is known, and what may still become of it. */
+export function outlookOf(sent: Sent): string {
+  const { deadline, obstacle } = sent;
+  const cause = obstacle && delaying.includes(obstacle) ? `${why(sent)} ` : "";
+  if (deadline === undefined) return `${cause}It may still go through.`;
+  if (Date.now() > deadline) return `${cause}It may have been paid already.`;
+  return `${cause}It may still be paid until ${when(Math.ceil(deadline / 60_000) * 60_000)}.`;
 }
 
+const delaying: Obstacle[] = ["busy", "no_answer", "teller_silent", "denied", "disks_full"];
 const passing: (Obstacle | undefined)[] = ["busy", "no_answer", "recipient_full", "disks_full", "rival", "expired"];
 
 export function outcomeOf(sent: Sent): string {
   const money = formatMoney(sent.amount, sent.asset);
+  const unpaid = sent.obstacle === "paid_since" ? "This try was not paid." : "Nothing was paid.";
   return {
     saved: sent.direct
       ? "Saved as a direct note. Your balance is unchanged, and the recipient decides whether to credit it."
       : `Saved: ${money} has left your balance. Its row under Activity says when it arrives.`,
-    refused: `Nothing was paid. ${whyUnpaid(sent)}${passing.includes(sent.obstacle) && !expiryOf(sent) ? " You can safely try again." : ""}`,
-    in_doubt: `Your ${money} is not confirmed yet. ${sent.obstacle === "teller_silent" ? `${why(sent)} ` : ""}${outlookOf(sent)} Do not pay it again: this page keeps checking, and never pays twice.`,
+    refused: `${unpaid} ${whyUnpaid(sent)}${passing.includes(sent.obstacle) ? " You can safely try again." : ""}`,
+    in_doubt: `Your ${money} is not confirmed yet. ${outlookOf(sent)} Do not pay it again: this page keeps checking, and never pays twice.`,
   }[sent.outcome];
 }

@@ -62,4 +62,4 @@ export function unlessRejected<T>(task: Promise<T>): Promise<T | undefined> {
   });
 }
 
-export const messageOf = (error: unknown): string => (error instanceof Error ? error.message : String(error));
+export const messageOf = (error: unknown): string => (error instanceof Error ? error.message || error.name : String(error));

@@ -23,6 +23,6 @@ export { verifyReceipt } from "./proof.js";
 export { maxMemo, type Payment } from "./seal.js";
 export { reasonText } from "./slips/reasons.js";
 export { browserStore, memoryStore, type Store } from "./store.js";
-export { isRequest, isTryOf, parseRequest, requestOf, type PaymentRequest } from "./till.js";
+export { isRequest, isTryOf, parseRequest, requestOf, triedBy, type PaymentRequest } from "./till.js";
 export { expiryOf, holderOf } from "./token.js";
 export { Wallet, type WalletOptions } from "./wallet.js";

@@ -49,6 +49,12 @@ export function expiryIn(ref: Uint8Array): number {
   return seconds < 0 ? Infinity : madeAt(ref) + 1000 * seconds;
 }
 
+/** Returns a time by which a ref's payment was first tried: when the ref was drawn, or its request expired. An undated one tells none. */
+export function triedBy(hex: string): number {
+  const ref = hexToBytes(hex);
+  return expiryIn(ref) === Infinity && madeAt(ref) > 1 ? madeAt(ref) : expiryIn(ref);
+}
+
 const fragmentOf = (link: string) => link.slice(link.lastIndexOf("#") + 1).trim();
 
 /** Tells a request's link from an address, without checking it. */

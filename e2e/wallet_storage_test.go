@@ -1,0 +1,54 @@
+package e2e
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/chromedp/cdproto/storage"
+	"github.com/chromedp/chromedp"
+)
+
+func TestAPaymentOutlivesTheBrowsersDatabase(t *testing.T) {
+	n, b := fundedPage(t)
+	desk := n.address(n.desk(1))
+	n.signalTellers(syscall.SIGSTOP)
+	b.pays("#pay", desk, "20", "", "has not answered")
+	cdpDo(b, storage.ClearDataForOrigin, storage.ClearDataForOriginParams{
+		Origin: eval[string](b, "location.origin"), StorageTypes: "indexeddb",
+	})
+
+	// The page has forgotten the order, so only the teller can stop this one.
+	b.hides("#doubts")
+	b.pays("#pay", desk, "20", "", "has not answered")
+	n.signalTellers(syscall.SIGCONT)
+	b.settles(3)
+	b.shows("#balances", "80.00 USD")
+	b.hides("#fatal")
+	n.holds(n.wallet, 8000)
+}
+
+func TestAnErrorAfterAnOrderHasLeftIsNotShownAsARefusal(t *testing.T) {
+	n, b := fundedPage(t)
+	eval[chromedp.Void](b, `{
+		const put = IDBObjectStore.prototype.put;
+		IDBObjectStore.prototype.put = function (value, name) {
+			if (value?.final) throw new DOMException("", "QuotaExceededError");
+			return put.call(this, value, name);
+		};
+		const notice = document.querySelector("#payment .notice");
+		window.notices = [];
+		new MutationObserver(() => notices.push(notice.className + ": " + notice.textContent)).observe(notice, { childList: true });
+	}`)
+	b.enters("#pay", n.address(n.desk(1)), "20", "")
+	b.click("#confirm")
+	b.shows("#activity", "−20.00 USD")
+	b.until("the form is free", func() bool { return b.count("#amount:enabled") == 1 })
+	b.screenshot("full-store")
+	notices := eval[string](b, `notices.join("\n")`)
+	if strings.Contains(notices, "refused") || !strings.Contains(notices, "in_doubt") {
+		t.Errorf("the form said:\n%s", notices)
+	}
+	equal(t, "the amount in the form", eval[string](b, `document.querySelector("#amount").value`), "")
+	n.holds(n.wallet, 8000)
+}
