@@ -52,21 +52,18 @@ export async function browserStore(database = "noterelay"): Promise<Store> {
   let reopening: Promise<unknown> | undefined;
   // Some browsers ask the user, who may never answer. Workers cannot ask.
   if ("persist" in navigator.storage) void navigator.storage.persist();
-  // A browser may close a database under its page, as when it clears the site's data or restarts its storage.
-  async function begin(mode: "readonly" | "readwrite") {
-    const start = () => db.transaction("values", mode, { durability: "strict" }); // the default does not sync
-    try {
-      return start();
-    } catch {
-      await (reopening ??= openFenced(database)
-        .then((opened) => (db = opened))
-        .finally(() => (reopening = undefined)));
-      return start();
-    }
-  }
+  const begin = (mode: "readonly" | "readwrite") => db.transaction("values", mode, { durability: "strict" }); // the default does not sync
+  const reopen = async () => void (db = await openFenced(database).finally(() => (reopening = undefined)));
   // A transaction that commits by itself first waits for its tab to take the results, and a frozen tab would hold up all the others.
   async function transact<T>(mode: "readonly" | "readwrite", ask: (values: Values) => Promise<T>): Promise<T> {
-    const transaction = await begin(mode);
+    let transaction;
+    try {
+      transaction = begin(mode);
+    } catch {
+      // A browser may close a database under its page, as when it clears the site's data or restarts its storage.
+      await (reopening ??= reopen());
+      transaction = begin(mode);
+    }
     const results = Promise.all([ask(transaction.store as Values), transaction.done]);
     transaction.commit();
     return (await results)[0];
