@@ -6,24 +6,10 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // Each of these passes while its bug of docs/known-issues.md is there.
-
-func TestKnownAWalletThatWasUsedOnlyBeforeTellersLosesAPaymentToARecall(t *testing.T) {
-	tr, wallet := newTreasury(newWorld(t), 1), client.GenerateKey()
-	x := &format.Transition{Header: format.Header{Partition: wallet.Address(), Number: 1}} // all that such a use left
-	ledger.Record(tr.Network, wallet, x, nil, ledger.Change{}, format.MaxChange)
-	x.Sign(tr.Network, wallet)
-	try.OK(t, tr.client.Submit(t.Context(), wallet, x))
-	desk := tr.desks[0]
-	expect(t, result(tr.device(desk).Pay(t.Context(), "wages", usd(wallet, 5))), client.Saved)
-	tr.awaitFate(desk, "wages", client.Unclaimed)
-	expect(t, result(tr.open(tr.endClaimPeriod(), desk, client.WriterOptions{}).Recall(t.Context(), "wages")), client.Saved)
-}
 
 // No total is final unless every member vouches.
 func TestKnownNobodyVouchesForAnUnpaidDeskThatWasListedBeforeTellers(t *testing.T) {

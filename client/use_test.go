@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/testnet"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
@@ -63,4 +65,33 @@ func TestAUseThatLeavesNoSignSaysSo(t *testing.T) {
 	}
 	disks.Empty()
 	tr.eventually("a use that claims", func() bool { return marks() == [4]bool{} })
+}
+
+func TestAWalletThatWasUsedOnlyBeforeTellersKeepsWhatItIsPaid(t *testing.T) {
+	tr, wallet := newTreasury(newWorld(t), 1), client.GenerateKey()
+	x := &format.Transition{Header: format.Header{Partition: wallet.Address(), Number: 1}} // all that such a use left
+	ledger.Record(tr.Network, wallet, x, nil, ledger.Change{}, format.MaxChange)
+	x.Sign(tr.Network, wallet)
+	try.OK(t, tr.client.Submit(t.Context(), wallet, x))
+	desk := tr.desks[0]
+	expect(t, result(tr.device(desk).Pay(t.Context(), "wages", usd(wallet, 5))), client.Saved)
+	tr.awaitFate(desk, "wages", client.Arrived)
+	payer := tr.open(tr.endClaimPeriod(), desk, client.WriterOptions{})
+	expect(t, result(payer.Recall(t.Context(), "wages")), client.Refused, client.ErrClaimed)
+}
+
+func TestAWalletThatReceivesOnFullDisksKeepsItsMoney(t *testing.T) {
+	disks := testnet.FillingDisks{Left: 1 << 20}
+	tr, ctx, key := newTreasury(newWorld(t, withWeb, disks.Fit), 1), t.Context(), client.GenerateKey()
+	desk, phone := tr.desks[0], tr.newDevice()
+	expect(t, result(tr.device(desk).Pay(ctx, "wages", usd(key, 5))), client.Saved)
+	tr.awaitFate(desk, "wages", client.Unclaimed)
+	disks.Fill(ctx, tr.client)
+	hasty := tr.connect(client.Options{Timeout: 5 * time.Second}) // it tries to leave the sign for that long
+	device := tr.open(hasty, key, client.WriterOptions{})
+	tr.eventually("a receive that claims", func() bool { return device.Receive(ctx) == nil && hasty.MissedClaim(key.Address()) == nil })
+	tr.eventually("TypeScript's balance is claimed", func() bool { return !phone.call("balance", key, "", client.Payment{}).Unclaimed })
+	disks.Empty()
+	payer := tr.open(tr.endClaimPeriod(), desk, client.WriterOptions{})
+	expect(t, result(payer.Recall(ctx, "wages")), client.Refused, client.ErrClaimed)
 }

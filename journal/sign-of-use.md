@@ -6,7 +6,7 @@ sign of money sent none, because keys are free and each account stays for ever.
 | Option | Why not |
 | --- | --- |
 | Always send an inquiry | Free keys fill the teller. The pace of strangers drops inquiries, so a flood would undo the claim. |
-| The wallet's chain has begun | `balance` would have to begin it, and the key could then never join as a desk. A teller may not read that chain. |
+| The wallet's chain has begun | `balance` would have to begin it, and the key could then never join as a desk. It [counts as well](bugs/use-on-full-disks-claims-nothing.md), but cannot be the only sign. |
 | A side chain that follows from the address alone | Anybody could read it, and write it. |
 | **A side chain from the secret of the wallet and its home** | Chosen. The wallet's token pays for it, and the teller reads it only for a recall or a question. |
 

@@ -1,7 +1,8 @@
 // Any use of a wallet claims its money, also before it is first paid. Keys are free, so that must cost its teller nothing.
-// The wallet leaves a sign of use at the operators, where its teller looks when a payer wants a credit back.
+// When a payer wants a credit back, the teller asks the operators whether the wallet's chain has begun, or it has left a sign of use.
 import { ed25519, x25519 } from "@noble/curves/ed25519.js";
 import { hexToBytes } from "@noble/hashes/utils.js";
+import { standingsAt } from "./heirs.js";
 import { beginSide, sideKey } from "./keyed.js";
 import { Key } from "./keys.js";
 import type { Network } from "./network.js";
@@ -44,9 +45,18 @@ export class Use {
       if (home && !key.forDesk) await beginSide(this.pool, signOfUse(network, key, home), hexToBytes(treasury));
       return true;
     } catch (error) {
+      if (error instanceof Unanswered && error.problem && (await this.#hasBegun())) return true;
       this.#signs.delete(treasury);
       if (!(error instanceof Unanswered)) throw error;
       return false;
     }
+  }
+
+  /** A chain that has begun shows the use, even if the operators turn the sign down. */
+  #hasBegun(): Promise<boolean> {
+    return standingsAt(this.pool)(this.pool.login.key.address).then(
+      ({ begun }) => begun === true,
+      () => false,
+    );
   }
 }

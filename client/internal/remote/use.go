@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"noterelay.example/noterelay/client/internal/api"
@@ -13,7 +14,7 @@ import (
 )
 
 // Any use of a wallet claims its money, also before it is first paid. Keys are free, so that must cost its teller nothing.
-// The wallet leaves a sign of use at the operators, where its teller looks when a payer wants a credit back.
+// When a payer wants a credit back, the teller asks the operators whether the wallet's chain has begun, or it has left a sign of use.
 
 // signOfUse returns the side chain whose first value is that sign. Only a wallet and its home can find it, each from the other's address.
 func signOfUse(net *format.Network, key format.Key, other format.Address) (format.Key, error) {
@@ -55,9 +56,21 @@ func (c *Conn) LeaveSigns(ctx context.Context, key format.Key, treasuries []form
 		if err == nil {
 			_, err = c.submit(ctx, link.Call{Key: &side}, &wire.Submit{Claim: sideClaim, Transition: t, Control: true})
 		}
+		if c.needsNoSign(ctx, key.Address(), err) {
+			err = nil
+		}
 		c.Signs.add(pair, err)
 		return err
 	})
+}
+
+// needsNoSign reports that the operators have turned a sign down, and that the wallet's chain shows its use all the same.
+func (c *Conn) needsNoSign(ctx context.Context, wallet format.Address, failure error) bool {
+	if _, declined := errors.AsType[*wire.Problem](failure); !declined {
+		return false
+	}
+	standing, err := c.Standing(ctx, wallet, true)
+	return err == nil && standing.Begun
 }
 
 // WasUsedAsWallet answers money.UsedAsWallet for a teller.
@@ -66,11 +79,12 @@ func (c *Conn) WasUsedAsWallet(ctx context.Context, teller format.Key, wallet fo
 	if err != nil {
 		return false, nil //nolint:nilerr // nobody has such a key
 	}
-	if sign, err := c.Head(ctx, side, side.Address()); err != nil || sign.Number == 0 {
-		return false, err
-	}
 	standing, err := c.Standing(ctx, wallet, true)
-	return err == nil && standing.Account == format.Hash{}, err
+	if err != nil || standing.Begun {
+		return err == nil && standing.Account == format.Hash{}, err
+	}
+	sign, err := c.Head(ctx, side, side.Address())
+	return err == nil && sign.Number > 0, err
 }
 
 // signsLeft remembers some of the signs that a client has left or failed to leave, by wallet and home.
