@@ -16,3 +16,15 @@ func TestALoneKeyPaysNoTellerThatItKnows(t *testing.T) {
 	}
 	w.expectBalance(payer, 100)
 }
+
+func TestALoneKeyPaysNoTellerThatItsNetworkFileLacks(t *testing.T) {
+	tr := newTreasury(newWorld(t, withWeb), 1)
+	w, teller, payer := tr.distrustful(), tr.tellers[0], tr.funded(100)
+	w.refuses(payer, usd(teller, 5), slip.PayeeIsTeller)
+	answer := w.newDevice().ask("pay", payer, "tip", usd(teller, 5))
+	if answer.Outcome != "refused" || !strings.Contains(answer.Reason, "a teller's") {
+		t.Errorf("TypeScript says %+v", answer)
+	}
+	w.pay(payer, usd(tr.desks[0], 5))
+	w.expectBalance(payer, 95)
+}

@@ -37,6 +37,8 @@ func (m *modelWallet) operate(_ int, body codec.Value) codec.Value {
 	switch call := body.(type) {
 	case *wire.Claim:
 		return &wire.Claimed{Head: *m.certify(name, m.headers[max(head-1, 0):]...)}
+	case *wire.AskStanding:
+		return new(wire.Standing)
 	case *wire.Fetch:
 		return &wire.Page{Runs: m.waiting, Number: uint64(head)}
 	case *wire.Submit:
@@ -93,6 +95,15 @@ func TestAWalletPaysInTwoCallsAndCollectsInThree(t *testing.T) {
 		if calls := m.session(pay); calls != "ReadChain Submit" {
 			t.Fatalf("payment %d called %s", i, calls)
 		}
+	}
+}
+
+func TestPayingAnotherKeyTakesALoneKeyOneMoreCall(t *testing.T) {
+	m := newModelWallet(t)
+	m.collect(1)
+	pay := func(w *client.Writer) { try.Value(w.Pay(t.Context(), client.NewPayID(), usd(client.GenerateKey(), 1))) }
+	if calls := m.session(pay); calls != "ReadChain AskStanding Submit" {
+		t.Errorf("it called %s", calls)
 	}
 }
 

@@ -12,6 +12,6 @@ Archives have no bound, but they would then keep every note for good, and a take
 **A stranger's payment to a teller.** A teller holds 4,096 answers that cannot leave yet, and drops more. Keys are free, and a stranger can keep its own mailbox full. So the teller must
 drop answers, hold any number, or leave such payments in its mailbox until that is full and shuts out orders. Holding them in a chain of their own only moves the bound.
 What can be done is not to make that payment: a lone key now refuses to pay a teller that its network file lists, as a desk does (`TestALoneKeyPaysNoTellerThatItKnows`).
-`TestAStrangerWithAFullMailboxCannotFillATeller` shows the payment that is dropped. [Asking the operators about each payee](bugs/payment-to-an-unlisted-teller-is-lost.md) was built, and not landed.
+`TestAStrangerWithAFullMailboxCannotFillATeller` shows the payment that is dropped. [Asking the operators about each payee](bugs/payment-to-an-unlisted-teller-is-lost.md) now keeps a lone key from paying one.
 
 **A direct note to a leaver, under a very slow clock.** This is [fixed](bugs/direct-note-in-the-moment-of-closing.md): the last look rests on no clock.

@@ -193,7 +193,8 @@ func TestABanksEarlierDebtWaitsForAPerson(t *testing.T) {
 	}
 }
 
-func TestKnownAFloodedTellerDropsALoneKeysPayment(t *testing.T) {
+// Keys are free, so a teller bounds what it holds for them. That is why no client lets a lone key pay a teller.
+func TestAFloodedTellerHoldsNoMoreForLoneKeys(t *testing.T) {
 	c, payer := newChain(teller), addressOf(7)
 	c.Full, c.records[CourtesyTable] = func(format.Address) bool { return true }, codec.Encode(&ledger.Sum{Lo: maxCourtesies})
 	c.book(t, Read, fromLone(payer, &slip.Transfer{Payment: slip.Payment{Payer: payer, Payee: teller, Asset: "USD", Amount: 1}}))

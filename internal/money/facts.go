@@ -72,19 +72,21 @@ const (
 	Archived
 	// Removed asks whether the version of the account that Key gives in decimal has removed Desk. It has no answer until that version exists.
 	Removed
-	// UsedAsWallet asks whether the key of Desk has left this teller a sign of use, and is no desk's. It holds as Heirs does.
+	// UsedAsWallet asks whether the key of Desk has begun its chain or left this teller a sign of use, and is no desk's. It holds as Heirs does.
 	UsedAsWallet
 	// RosterRead has no content. Give it once the roster has been read afresh. It holds for the payments that were waiting when that read began.
 	RosterRead
 	// Remnants asks what a RemnantFinder finds in this chain, up to the transition that Key gives in decimal.
 	Remnants
+	// IsTeller asks whether Desk is a teller of any treasury. It holds for ever if the answer names a Treasury, since a member keeps its role.
+	IsTeller
 )
 
 // An Answer is what the operators said to a Need.
 type Answer struct {
 	Yes      bool
 	Heirs    []format.Address
-	Treasury format.Hash // that of a Desk whose Heirs were asked for; zero for a lone key
+	Treasury format.Hash // that of the Desk, for Heirs and IsTeller; zero for a lone key
 	Value    []byte
 	Remnants map[string]*Remnant
 }

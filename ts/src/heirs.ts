@@ -23,6 +23,10 @@ export const isBankAt = (pool: Pool, member: Uint8Array, payee: Uint8Array): Pro
     (reply) => reply,
   );
 
+/** Asks whether an address is a teller's, in any treasury. */
+export const isTellerAt = (pool: Pool, mailbox: Uint8Array): Promise<boolean> =>
+  ask(pool, { type: "askStanding", mailbox, question: { flags: standingFlags.isTeller } }, "standing", (reply) => reply.teller === true);
+
 /** The heirs that follow from a desk, and whether they end in one that is open, which may be that desk itself. */
 export interface Line {
   heirs: Uint8Array[];

@@ -40,8 +40,10 @@ func (d *Draft) PayBatch(batch []api.Outgoing, informed bool) (money.Verdict, er
 		if d.Account.HasLeft(out.To) { // which gets no message either
 			return refused, inBatch(i, len(batch), slip.PayeeLeft)
 		}
-		if d.Account == nil && out.Amount > 0 && d.Facts.TrustsAsTeller(out.To) { // which sends it back only while it has room for strangers
+		if teller, need := d.paysTeller(out); teller {
 			return refused, slip.PayeeIsTeller
+		} else if need != (money.Need{}) {
+			return money.Verdict{Outcome: money.Waits, Need: need}, nil
 		}
 		payments[i] = money.Payment{To: out.To, Ref: out.Ref, Asset: out.Asset, Amount: out.Amount, Memo: out.Memo, Refunds: refunds(out)}
 	}

@@ -39,9 +39,16 @@ func newAsking() asking {
 }
 
 func (a *asking) learn(need money.Need, answer money.Answer) {
-	if answer.Yes && (need.Question == money.Joined || need.Question == money.Elder) {
+	isMembersRole := need.Question == money.IsTeller && answer.Treasury != format.Hash{}
+	if isMembersRole || answer.Yes && (need.Question == money.Joined || need.Question == money.Elder) {
 		a.forever[need] = answer
 	}
+}
+
+func (a *asking) knows(need money.Need) bool {
+	_, forever := a.forever[need]
+	_, forNow := a.forNow[need]
+	return forever || forNow
 }
 
 // answer finds a fact. It runs outside the loop.
@@ -52,6 +59,9 @@ func (w *Writer) answer(ctx context.Context, need money.Need) (money.Answer, err
 	if need.Question == money.UsedAsWallet {
 		used, err := w.Client.WasUsedAsWallet(ctx, w.Key, need.Desk)
 		return money.Answer{Yes: used}, err
+	}
+	if need.Question == money.IsTeller {
+		return w.Client.AskWhetherTeller(ctx, need.Desk)
 	}
 	if need.Question != money.Joined {
 		return w.AnswerAboutDesk(ctx, need)
@@ -89,6 +99,9 @@ func (w *Writer) askForDraft(d *booking.Draft) {
 			need := money.Need{Question: money.Joined, Desk: out.To}
 			_, answered := w.asking.forNow[need]
 			if d.Account != nil && d.Account.Index(out.To) >= 0 && !answered && !w.asking.forever[need].Yes && !d.HasJoined(out.To) {
+				w.askOnce(need)
+			}
+			if need, asks := d.PayeeNeed(&out); asks && !w.asking.knows(need) {
 				w.askOnce(need)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
 )
 
 // Standing asks what anyone may know of a chain. Unless it is fresh, that of an open chain may be stale.
@@ -37,4 +38,13 @@ func HeirOf(standing *wire.Standing) *format.Address {
 		return nil
 	}
 	return standing.Leaving.Heir
+}
+
+// AskWhetherTeller answers money.IsTeller.
+func (c *Conn) AskWhetherTeller(ctx context.Context, key format.Address) (money.Answer, error) {
+	standing, _, err := link.Do[*wire.Standing](ctx, c.Pool, link.Call{Body: &wire.AskStanding{Mailbox: key, Teller: true}}, nil)
+	if err != nil {
+		return money.Answer{}, err
+	}
+	return money.Answer{Yes: standing.Teller, Treasury: standing.Account}, nil
 }
