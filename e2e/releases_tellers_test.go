@@ -104,6 +104,7 @@ func (c *cooperative) opensWhole() {
 	c.awaitFate(shop, "refund-1", "arrived")
 	for _, state := range []string{".local/state/noterelay", "standby"} {
 		c.atTill("sale", "lamp", "--state", state).exits(0).prints(`"amount":"80","refunded":"30","refunded_at_most":true`)
+		c.atTill("sale", "lamp", "--state", state, "--json=false").exits(0).prints("at most 30 refunded")
 	}
 	c.startTransfer("pay", "carol.key", shop, 1).wait().exits(3, "frozen")
 	c.sub("teller", "control", "--key", c.tellers(), "--wallet", c.address("carol.key"), "--thaw").exits(0)

@@ -105,7 +105,11 @@ as in an outage or with a key that has been replaced.
 		case !sale.Paid:
 			return errors.Join(command.Emit(cmd, sale, "unpaid"), fmt.Errorf("%w\n%s", client.ErrNotPaid, receiveFirst))
 		}
-		return command.Emit(cmd, sale, fmt.Sprintf("paid\t%d %s\tby %v\t%d refunded", sale.Amount, sale.Asset, sale.From, sale.Refunded))
+		refunded := fmt.Sprint(sale.Refunded, " refunded")
+		if sale.AtMost {
+			refunded = "at most " + refunded
+		}
+		return command.Emit(cmd, sale, fmt.Sprintf("paid\t%d %s\tby %v\t%s", sale.Amount, sale.Asset, sale.From, refunded))
 	}).RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		err := ask(cmd, args)
