@@ -89,6 +89,9 @@ func TestRecallSaysWhyNothingMoves(t *testing.T) {
 	n.awaitBalance(friend, 10)
 	for _, payer := range []string{n.wallet, desk} {
 		n.awaitFate(payer, "gift", "arrived")
-		recall(payer, "gift").exits(3, "has claimed")
+		recall(payer, "gift").exits(3, "is final", "a wallet that has been used")
 	}
+	n.transfer("pay", desk, n.desk(1), 1, "--id", "trade")
+	n.awaitFate(desk, "trade", "waiting")
+	recall(desk, "trade").exits(3, "is final: its payee is a desk")
 }

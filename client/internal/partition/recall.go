@@ -26,6 +26,16 @@ var (
 	ErrTooSoon error = slip.TooSoon
 )
 
+// A finalPayment refuses a recall about which no teller need be asked.
+type finalPayment string
+
+const errNoTeller = finalPayment("the payment is final: no teller keeps its money")
+
+func (e finalPayment) Error() string { return string(e) }
+
+// Unwrap gives the reason for which any final payment is refused.
+func (finalPayment) Unwrap() error { return ErrClaimed }
+
 // Recall takes back what the key paid under id, if its payee has never used its key and the treasury's period for that has passed.
 // Saved means that the payee's teller has sent the money back, now or earlier. A desk has it once it has received that, and for one that has left, its heir.
 // Refused means that this call moved nothing, and closes no id. Of a batch it takes back what it can, and is Saved if that is anything.
@@ -43,6 +53,8 @@ func (w *Writer) Recall(ctx context.Context, id string) (api.Result, error) {
 	result := api.Result{NoteID: legs[0].NoteID, Ref: legs[0].Ref}
 	for i := range legs {
 		switch reason, err := w.recallLeg(ctx, &legs[i]); {
+		case errors.Is(err, errNoTeller):
+			return api.Pair(api.RefusalError(result.NoteID, err))
 		case err != nil:
 			return api.Pair(api.DoubtError(result.NoteID, err))
 		case tracing.IsUndone(reason):
@@ -61,8 +73,10 @@ func (w *Writer) Recall(ctx context.Context, id string) (api.Result, error) {
 func (w *Writer) recallLeg(ctx context.Context, leg *api.Leg) (slip.Reason, error) {
 	c := w.Client
 	tellers, err := tracing.TellersFor(ctx, c, w.Key, leg)
-	if err != nil || len(tellers) == 0 {
-		return slip.Claimed, err
+	if err != nil {
+		return slip.None, err
+	} else if len(tellers) == 0 {
+		return slip.None, errNoTeller
 	}
 	reason, err := tracing.Question(ctx, c, w.Key, tellers, leg)
 	if err != nil || reason != slip.Unclaimed {

@@ -112,7 +112,7 @@ var reasonTexts = map[Reason]string{
 	AtHome:           "its money is in the payee's account at a teller",
 	Recalled:         "its payer recalled it",
 	PayeeIsDesk:      "the address is a desk's, and was paid as a wallet",
-	Claimed:          "the payee has claimed the money",
+	Claimed:          "the payment is final: its payee is a desk, a bank, or a wallet that has been used",
 	TooSoon:          "the treasury's period for claiming has not passed",
 	NoSuchCredit:     "the payee's teller knows of no such unclaimed payment",
 	NoHeir:           "it belongs to a desk that has left with no heir",

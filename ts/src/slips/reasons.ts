@@ -25,7 +25,7 @@ const texts = {
   atHome: "its money is in the payee's account at a teller",
   recalled: "its payer recalled it",
   payeeIsDesk: "the address is a desk's, and was paid as a wallet",
-  claimed: "the payee has claimed the money",
+  claimed: "the payment is final: its payee is a desk, a bank, or a wallet that has been used",
   tooSoon: "the treasury's period for claiming has not passed",
   noSuchCredit: "the payee's teller knows of no such unclaimed payment",
   noHeir: "it belongs to a desk that has left with no heir",
