@@ -93,6 +93,9 @@ func (d *Draft) book(note *Note) Verdict {
 	case *slip.Advice:
 		return d.advised(note, s)
 	case *slip.Recall:
+		if s.Payee == note.From && d.evadesControls(note) {
+			return because(Read, slip.Frozen)
+		}
 		if d.facts.asksForOwnAccount(note, s) {
 			return d.payOwnAccount(note.From)
 		}

@@ -39,7 +39,7 @@ func (d *Draft) reportForeign(note *Note, payee format.Address) {
 // markForeign books that report. It takes only the operators' word, or a member could stop any wallet's sweeps.
 func (d *Draft) markForeign(desk format.Address) Verdict {
 	a := d.account(slip.WalletOf(desk))
-	if a.Holder != nil || !d.facts.isForeign(d.ask(Need{Question: Heirs, Desk: desk}).Treasury) {
+	if a.Holder != nil || a.isControlled() || !d.facts.isForeign(d.ask(Need{Question: Heirs, Desk: desk}).Treasury) {
 		return because(Read, slip.Claimed)
 	}
 	a.Desk = foreignDesk

@@ -1,6 +1,7 @@
 package money
 
 import (
+	"crypto/sha256"
 	"slices"
 	"strings"
 
@@ -17,14 +18,22 @@ func (d *Draft) giveBack(cause *Note, to format.Address, why slip.Why, s slip.Sl
 	case !waits:
 		d.send(to, s)
 	case !d.isCourtesy(s):
-		d.put(heldKey(to, cause.ID), &Held{to, s})
+		d.hold(to, cause.ID, s)
 	case d.sum(CourtesyTable).Cmp64(maxCourtesies) >= 0:
 		return Verdict{Outcome: Read, Why: why}
 	default:
-		d.put(heldKey(to, cause.ID), &Held{to, s})
+		d.hold(to, cause.ID, s)
 		d.add(CourtesyTable, amount{Lo: 1})
 	}
 	return Verdict{Outcome: SentBack, Why: why}
+}
+
+// hold keeps an output until it can be sent. It takes the next free key, so that a second one for the same cause replaces nothing.
+func (d *Draft) hold(to format.Address, cause format.NoteID, s slip.Slip) {
+	for d.get(heldKey(to, cause)) != nil {
+		cause = sha256.Sum256(cause[:])
+	}
+	d.put(heldKey(to, cause), &Held{to, s})
 }
 
 // maxCourtesies is how many a teller holds. Any stranger can cause one, and keep its own mailbox full for ever.
@@ -126,8 +135,9 @@ func (d *Draft) ownerOf(r *slip.Return) (owner slip.Wallet, settled bool) {
 }
 
 // isUnproved reports a leaver's payment that may have come out of suspense, since its estate did not say which had.
+// What a teller passes on from the leaver's own account was no payment.
 func (d *Draft) isUnproved(r *slip.Return) bool {
-	return r.Payer == r.By && r.By != d.facts.Self && d.get(AllSettledRecord(r.By).Key) == nil
+	return r.Payer == r.By && r.By != d.facts.Self && !d.facts.Account.IsTeller(r.Payee) && d.get(AllSettledRecord(r.By).Key) == nil
 }
 
 // undoPayment credits money that has come back to the books that it was taken from.
@@ -183,6 +193,9 @@ func (d *Draft) bounced(note *Note) Verdict {
 	case *slip.Return:
 		return d.sendToHeir(note, s)
 	case *slip.Advice: // a desk that has left cannot turn the credit down itself
+		if d.evadesControls(note) {
+			return because(Read, slip.Frozen)
+		}
 		defer d.meetForeign(note)
 		if s.Event == slip.Credited && !s.Open && d.facts.keeps(slip.WalletOf(note.From)) {
 			return d.undoCredit(note, &slip.Recall{Payer: s.Party, Payee: note.From, Ref: s.Ref}, nil)
@@ -209,9 +222,13 @@ func (d *Draft) sendToHeir(bounce *Note, r *slip.Return) Verdict {
 
 // tellPayer lets a wallet know that its earlier payment has come back, since the advice of a sweep names none.
 func (d *Draft) tellPayer(r *slip.Return) {
-	if !d.facts.Full(r.Payer) && unusable(r.Payer) == slip.None {
-		declined := &slip.Declined{Asset: r.Asset, Amount: r.Amount, Why: r.Why}
-		copy(declined.Note[:], r.Ref[:])
+	declined := &slip.Declined{Asset: r.Asset, Amount: r.Amount, Why: r.Why}
+	copy(declined.Note[:], r.Ref[:])
+	switch {
+	case unusable(r.Payer) != slip.None:
+	case d.facts.Full(r.Payer):
+		d.hold(r.Payer, declined.Note, declined)
+	default:
 		d.send(r.Payer, declined)
 	}
 }

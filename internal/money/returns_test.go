@@ -1,6 +1,7 @@
 package money
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -158,4 +159,42 @@ func TestASaleGivesAnEarlierReleasesRefundsAsAnUpperBound(t *testing.T) {
 	expect(60, true)
 	c.book(t, Credited, returnOf(later, shop, teller))
 	expect(50, true)
+}
+
+func TestAnHeirCreditsWhatItsLeaverHadInAnAccount(t *testing.T) {
+	heir := newChain(shop)
+	heir.Answers[Need{Question: EstateIn, Desk: desk}] = Answer{}
+	heir.book(t, Credited, returnOf(&slip.Transfer{Payment: slip.Payment{Payer: desk, Payee: teller, Asset: "USD", Amount: 5}}, desk, teller))
+}
+
+func TestEachReturnThatOneNoteCausesIsHeld(t *testing.T) {
+	c := newChain(teller)
+	c.Full = func(format.Address) bool { return true }
+	c.do(t, SentBack, func(d *Draft) (verdict Verdict) {
+		for i := range 3 {
+			back := slip.Payment{Payer: desk, Payee: alice, Ref: refAt(i), Asset: "USD", Amount: 50}
+			verdict = d.giveBack(from(desk, nil), desk, slip.Why{}, &slip.Return{Treasury: treasuryID, By: desk, Payment: back, Why: slip.Why{Reason: slip.Recalled}})
+		}
+		return verdict
+	})
+	released := map[slip.Ref]bool{}
+	held := func() []string {
+		return slices.DeleteFunc(slices.Collect(maps.Keys(c.records)), func(key string) bool { return key[:1] != HeldTable })
+	}
+	for _, key := range held() {
+		released[only[*slip.Return](t, c.do(t, SentBack, func(d *Draft) Verdict { return d.Release(key) })).Ref] = true
+	}
+	if len(released) != 3 || len(held()) > 0 {
+		t.Errorf("%d returns have left, and %d stay", len(released), len(held()))
+	}
+}
+
+func TestAWalletWithAFullMailboxStillHearsThatItsEarlierPaymentCameBack(t *testing.T) {
+	c := newChain(desk)
+	c.Full = func(format.Address) bool { return true }
+	c.book(t, Credited, returnOf(&slip.Transfer{Payment: slip.Payment{Payer: alice, Payee: shop, Ref: refAt(1), Asset: "USD", Amount: 5}}, desk, shop))
+	key := heldKey(alice, format.NoteID{5: 1})
+	if told := only[*slip.Declined](t, c.do(t, SentBack, func(d *Draft) Verdict { return d.Release(key) })); told.Amount != 5 {
+		t.Errorf("it is told %+v", told)
+	}
 }

@@ -142,7 +142,8 @@ var tellerRules = []breakage{
 
 	// Limits
 	atALimit("an account has any number of assets", "TestAFullAccountLosesNothing", "want sent back", "teller.go", "sum, slip.MaxAccountAssets)", "sum, ledger.MaxAssets)"),
-	atALimit("an heir keeps what its leaver may have paid out of suspense", "TestAnHeirSuspendsALeaversPaymentUnless", "want suspended", "returns.go", "case d.isUnproved(r):", "case false:"),
+	atALimit("an heir keeps what its leaver may have paid out of suspense", "TestAnHeirSuspendsALeaversPaymentUnlessItsEstateListedThoseOutOfSuspense", "want suspended", "returns.go", "case d.isUnproved(r):", "case false:"),
+	atALimit("a held return replaces another", "TestEachReturnThatOneNoteCausesIsHeld", "returns have left", "returns.go", "for d.get(heldKey(to, cause)) != nil {", "for false {"),
 	atALimit("an heir at its limit drops a balance", "TestAnHeirAtItsLimitKeepsAnEstateInSuspense", "want suspended", "estate.go", "verdict = d.suspend(slip.WalletOf(stamp.Partition), b.Asset, b.Amount, slip.ManyAssets)", "continue"),
 	atALimit("a draft has no end", "TestADraftEndsBeforeItOutgrowsATransition", "has no room", "draft.go", "d.Sealed > limit.sealed ||", ""),
 	atALimit("a refusal repeats a long memo", "TestOnLowDisksALongMemoIsRefusedAndDraftsAreSmall", "the verdict", "pay.go", "return d.facts.LowDisks && len(memo) > lowDiskBytes/4", "return false"),

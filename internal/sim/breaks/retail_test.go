@@ -14,6 +14,7 @@ var retailRules = []breakage{
 	inRetail("anybody can be refunded", "false refund", "sales.go", "|| p.To != sale.Payer ", ""),
 
 	inRetail("a frozen wallet pays", "controls broken", "controls.go", "if a.Controls.Frozen {", "if false {"),
+	inRetail("a frozen account is given up", "controls broken", "book.go", "s.Payee == note.From && d.evadesControls(note)", "false"),
 	inRetail("a payment has no limit", "controls broken", "controls.go", "largest > limits[i].Payment", "false"),
 	inRetail("a day's payments are not added up", "controls broken", "controls.go", "total = total.AddWrap(s.sums.Of(asset))", ""),
 	inRetail("a day never ends", "controls broken", "controls.go", "today > s.day", "s.day == 0"),

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/money"
@@ -75,6 +76,49 @@ func (e *economy) spendAcrossMidnight() {
 	e.counts["a desk's slow clock: "+pay().Reason.String()]++
 	desk.clock = 0
 	e.quiesce()
+}
+
+// stealAFrozenKey has a frozen wallet's key join a treasury of its own, turn its credit down, and give its account up.
+func (e *economy) stealAFrozenKey() {
+	thief := e.newParty("thief")
+	home := e.homeOf(e.home, thief.address)
+	thief.rests = true
+	e.payACent(e.home, thief)
+	e.quiesce()
+	e.inquire(thief, e.home)
+	freeze := &slip.Control{Ref: e.newRef(home), Wallet: thief.address, Controls: slip.Controls{Version: 1, Frozen: true}}
+	freeze.Tag = money.ControlTag(seal.DeskOutputKey(e.net, home.key), e.agent.address, *freeze)
+	e.post(&letter{from: e.agent, to: home, slip: freeze})
+	e.quiesce()
+	e.amend(e.sham, func(r *format.Roster) { r.Joined = append(r.Joined, thief.address) })
+	e.sham.members = append(e.sham.members, thief)
+	e.join(thief, e.sham)
+	for _, r := range append(e.oracle.account(home, thief.address).paidIn, slip.Recall{Payer: thief.address, Payee: thief.address}) {
+		e.commit(thief, &transition{outputs: []*letter{{from: thief, to: home, slip: &r, forged: true}}})
+		e.quiesce()
+	}
+}
+
+// evadesControls reports a note by which a controlled account's key, which is no member's, would move its money without an order.
+func (j judge) evadesControls(s slip.Slip) bool {
+	key := j.arrival.from
+	if _, is := s.(*slip.Advice); is && j.arrival.note.Stamp.IsBounce() {
+		key = j.arrival.to
+	} else if r, is := s.(*slip.Recall); !is || j.arrival.stamp == nil || r.Payee != key.address {
+		return false
+	}
+	if !j.p.keeps(key.address) || j.isColleague(key) {
+		return false
+	}
+	a := j.account(j.p, key.address).allowance
+	return a.Frozen || len(a.Limits) > 0
+}
+
+func (j judge) movesNothing() {
+	if j.verdict.Outcome != money.Read || len(j.outputs) > 0 {
+		fail("controls broken", "%v's chain gets %+v", j.arrival.from, j.verdict)
+	}
+	j.e.counts["controls stop a key's chain"]++
 }
 
 func (j judge) control(c *slip.Control) {

@@ -171,6 +171,7 @@ func Run(config Config) (counts map[string]int, err error) {
 	e.recallOthersPayments()
 	if config.Retail {
 		e.spendAcrossMidnight()
+		e.stealAFrozenKey()
 	}
 	e.cashOut()
 	e.askAfterRecalls()

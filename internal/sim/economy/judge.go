@@ -152,7 +152,9 @@ func (j judge) booked() {
 			}
 		}
 	default:
-		if j.p.isTeller() && !a.note.Stamp.IsBounce() {
+		if j.evadesControls(s) {
+			j.movesNothing()
+		} else if j.p.isTeller() && !a.note.Stamp.IsBounce() {
 			j.bookedAtTeller()
 		} else if advice, is := s.(*slip.Advice); is && a.from == j.p && a.note.Stamp.IsBounce() {
 			if advice.Event == slip.Credited && !advice.Open {
