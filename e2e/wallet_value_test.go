@@ -117,15 +117,17 @@ func TestTheWalletPageCreditsNoStrangerAndShowsWhatComesBack(t *testing.T) {
 // note, a saved direct note, and three writes in doubt: a payment that got through, one that did not, and a direct note.
 const firstRelease = `async (code, token, secret, to) => {
 	await new Promise((done) => (indexedDB.deleteDatabase("noterelay").onsuccess = done)); // which the page has made, in a later format
+	// Three of today's replies end in one more number. That client's names for a struct and a number are T and $.
+	code = code.replace(/((?:welcome|pong|claimed):T\(\s*\{[^}]*)\}/g, "$1,later:$$}");
 	const relay = await import(URL.createObjectURL(new Blob([code], { type: "text/javascript" })));
 	const [network, store] = [await relay.Network.fetch("/network.json"), await relay.browserStore()];
 	await store.put("key", relay.Key.parse(secret).export());
 	await store.put("token", token);
-	const connect = (url) => { // Nodes refuse version 1, so its hello says 3, and each Claim and Submit gets its last field.
+	const connect = (url) => { // Nodes refuse version 1, so its hello says 4, and each Claim and Submit gets its last fields.
 		const socket = new WebSocket(url), send = socket.send.bind(socket);
 		let frames = 0;
-		const grew = (frame) => frame[0] === 1 && frame[2] === 1 && [4, 5].includes(frame[99]); // one request, with a key
-		socket.send = (frame) => send(frames++ === 0 ? frame.with(0, 3) : grew(frame) ? Uint8Array.of(...frame, 0) : frame);
+		const lacks = (frame) => (frame[0] === 1 && frame[2] === 1 && { 4: [0], 5: [0, 0, 0] }[frame[99]]) || []; // one request, with a key
+		socket.send = (frame) => send(frames++ === 0 ? frame.with(0, 4) : Uint8Array.of(...frame, ...lacks(frame)));
 		return socket;
 	};
 	const open = (dial = connect) => new relay.Wallet({ network, token, key: relay.Key.parse(secret), store, timeoutMs: 60_000, dial });
