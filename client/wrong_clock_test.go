@@ -56,3 +56,22 @@ func TestARunningClientFollowsTheNetworksTime(t *testing.T) {
 		return try.Value(w.client.Now(t.Context())).UTC().Day() == 3
 	})
 }
+
+func TestARunningMemberEndsEachDay(t *testing.T) {
+	var days atomic.Int64
+	tr := newTreasury(newWorld(t, withClock(&days)), 1)
+	teller := tr.home(tr.paidWallet(1))
+	passed := func(day int) bool {
+		midnight := time.Date(2020, 3, 2+day, 0, 0, 0, 0, time.UTC)
+		return try.Value(tr.client.HasPassed(t.Context(), teller, midnight, tr.head(teller)))
+	}
+	if passed(1) {
+		t.Fatal("the day has ended at noon")
+	}
+	tr.eventually("the idle teller has ended a day", func() bool {
+		if now := try.Value(tr.client.Now(t.Context())); now.UTC().Day() == 2+int(days.Load()) && days.Load() < 20 {
+			days.Add(1) // it may have begun to watch the time only since the last
+		}
+		return passed(1)
+	})
+}

@@ -58,7 +58,7 @@ func TestADeskAnswersByDatesAndByParty(t *testing.T) {
 		"opening 0, received 1000, paid 100, closing 900":   {"from": {began}, "to": {from}},
 		"opening 0, paid 3, closing 870":                    {"balances": {"true"}, "party": {n.address(bob)}},
 		"opening 870, closing 870":                          {"from": {"2999-01-01"}},
-		"opening 0, paid 100, paid 20, paid 7, closing 870": {"from": {"1h"}, "to": {"2999-01-01"}, "party": {n.address(ann)}},
+		"opening 0, paid 100, paid 20, paid 7, closing 870": {"from": {"1h"}, "to": {"0s"}, "party": {n.address(ann)}},
 		"paid 3": {"party": {n.address(bob)}},
 		"":       {"to": {"2020-01-01"}},
 	} {
@@ -111,4 +111,27 @@ func TestAWalletAndItsTellerAgreeOnAPeriod(t *testing.T) {
 		}
 	}
 	equal(t, "its teller's", fmt.Sprint(answers), "[opening 300, lowered 70, closing 230]")
+}
+
+func TestAPeriodIsProvisionalUntilSomethingLaterIsSaved(t *testing.T) {
+	n := newNetwork(t)
+	desk := n.desk(0)
+	n.fund(desk, 1000)
+	midnight := nextMoment()
+	closing := func(status int, to string, flags ...string) (row struct {
+		Amount      string
+		Provisional bool
+	}) {
+		told := n.client("statement", append([]string{"--key", desk, "--to", to}, flags...)...).exits(status)
+		lines := strings.Split(strings.TrimSpace(told.stdout), "\n")
+		try.OK(t, json.Unmarshal([]byte(lines[len(lines)-1]), &row))
+		return row
+	}
+	equal(t, "while the desk is stopped", fmt.Sprint(closing(4, midnight)), "{1000 true}")
+	n.client("statement", "--key", desk, "--to", midnight, "--json=false", "--csv").exits(4, "provisional")
+
+	n.startDesk(desk)
+	equal(t, "once it runs", fmt.Sprint(closing(0, midnight)), "{1000 false}")
+	equal(t, "from the key alone", fmt.Sprint(closing(0, midnight, "--state", "empty")), "{1000 false}")
+	equal(t, "before its end", fmt.Sprint(closing(4, "2999-01-01")), "{1000 true}")
 }

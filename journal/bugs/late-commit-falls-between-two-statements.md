@@ -6,8 +6,8 @@
 
 **Cause.** A row is dated when it is signed, and the chain does not say when it committed.
 
-**Not fixed.** [No reader of the chain can](../dating.md#what-is-not-fixed). The command now warns that such a period can still grow, and names the `--after` that misses nothing.
+**Fix.** No reader can foresee a late commit, but one can wait for a later one. [A period is provisional until then](../network-time.md#periods-that-end).
 
-**Tests.** `TestAPeriodThatCanStillGrowSaysWhereToGoOn`. `money/late-commit-falls-between-two-statements.sh` in knownbugs still shows the bug.
+**Tests.** `TestADesksPeriodIsFinalOnlyOnceItHasSavedSomethingLater`, and `TestAPeriodIsProvisionalUntilSomethingLaterIsSaved` on real processes.
 
-**Cost.** The warning also comes for a desk that is only idle.
+**Cost.** A stopped desk's last period stays provisional until it writes again.

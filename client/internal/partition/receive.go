@@ -50,6 +50,7 @@ func (w *Writer) Follow(ctx context.Context) error {
 	opening.Go(func() { w.keepAccountsOpen(ctx) })
 	opening.Go(func() { w.showUseInTime(ctx) })
 	opening.Go(func() { w.keepAnswering(ctx) })
+	opening.Go(func() { w.endDays(ctx) })
 	return w.turns.follow(ctx, func(ctx context.Context) error { return w.receive(ctx, true) })
 }
 

@@ -157,6 +157,12 @@ func (r *Remote) Balance(ctx context.Context) (client.State, *Suspense, error) {
 	return state, told.Suspense, nil
 }
 
+// EndPeriod is client.Writer.EndPeriod at the desk, which does that for any statement with an end.
+func (r *Remote) EndPeriod(ctx context.Context, end time.Time) error {
+	period := url.Values{"from": {end.Add(-time.Millisecond).Format(time.RFC3339Nano)}, "to": {end.Format(time.RFC3339Nano)}}
+	return r.call(ctx, http.MethodGet, "/v1/statement?"+period.Encode(), nil, nil)
+}
+
 // SetBookmark is client.Writer.SetBookmark at the desk.
 func (r *Remote) SetBookmark(ctx context.Context, number uint64) error {
 	return r.call(ctx, http.MethodPut, "/v1/bookmark", bookmark{&number}, nil)

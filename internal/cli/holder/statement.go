@@ -43,7 +43,7 @@ const (
 type entry struct {
 	Number uint64 `json:"number"`
 	Kind   string `json:"kind"`
-	// Time is by the key's own clock. An earlier release recorded none, and its entries have only Sent.
+	// Time is when its transition was signed. An earlier release recorded none, and its entries have only Sent.
 	Time   time.Time     `json:"time,omitzero"`
 	Sent   time.Time     `json:"sent,omitzero"` // by the sender's clock
 	NoteID client.NoteID `json:"note_id,omitzero"`
@@ -248,8 +248,8 @@ func StatementCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "statement --key FILE [--from WHEN] [--to WHEN] [--party ADDRESS] [--json | --csv]",
 		Short: "List the notes that the key received and paid, with their memos",
-		Long: `List the notes that the key received and paid, oldest first, dated by the key's
-own clock. It reads the writer's --state, or asks the running desk. What those lack
+		Long: `List the notes that the key received and paid, oldest first, dated by the
+network's time. It reads the writer's --state, or asks the running desk. What those lack
 comes from the key's chain, which has each movement of money, but memos only for a
 wallet's account. It consumes nothing, and fences no writer.
 
@@ -259,6 +259,11 @@ come again under a later number, so skip them if you join parts by --after.
 --from and --to take a day in UTC, a time such as 2027-01-31T17:00:00+01:00, or how
 long ago, such as 90m. They add the opening and closing balance of each asset, which
 are of all parties. With a teller's key, --wallet lists the changes to one account.
+
+Until something later than --to is saved, the period can still gain rows. Its closing
+rows then say provisional, and the exit status is 4. A running desk, or a wallet's
+teller, is asked to save something, so that happens if they are down, or --to
+is yet to come.
 
 In CSV, control characters are escaped, and text that a spreadsheet would take for a
 formula gets an apostrophe in front. JSON has the exact text.`,
@@ -278,7 +283,7 @@ formula gets an apostrophe in front. JSON has the exact text.`,
 				given[name] = flag.Value.String()
 			}
 		}
-		q, err := parseQuery(given, "--", time.Now())
+		q, err := readQuery(cmd.Context(), s.Client, given, "--")
 		form := inWords
 		switch {
 		case err != nil:
@@ -295,9 +300,9 @@ formula gets an apostrophe in front. JSON has the exact text.`,
 		history := func(after uint64, ends func(client.Leaf)) iter.Seq2[*deskd.Event, error] {
 			return historyTo(s, after, ends)
 		}
-		l := &ledger{Client: s.Client, ctx: cmd.Context(), key: s.Key, history: history}
+		l := &ledger{Client: s.Client, ctx: cmd.Context(), key: s.Key, history: history, endPeriod: endAtDesk(s)}
 		l.warn = func(format string, args ...any) { command.Progress(cmd, format, args...) }
-		return l.print(&q, form, cmd.OutOrStdout())
+		return l.outcome(l.print(&q, form, cmd.OutOrStdout()))
 	})
 }
 

@@ -13,11 +13,12 @@ import (
 
 // ServeStatement is a running desk's deskd.Statement. A response has no place for a warning, so it is whole or it fails.
 func ServeStatement(ctx context.Context, s *session.Session, writer *client.Writer, given map[string]string, asCSV bool, out io.Writer) error {
-	q, err := parseQuery(given, "", time.Now())
+	q, err := readQuery(ctx, s.Client, given, "")
 	if err != nil {
 		return err
 	}
 	l := &ledger{Client: s.Client, ctx: ctx, key: s.Key, history: historyOf(writer), warn: func(string, ...any) {}, needsChain: true}
+	l.endPeriod = func(end time.Time) error { return writer.EndPeriod(ctx, end) }
 	if asCSV {
 		return l.print(&q, inCSV, out)
 	}

@@ -47,6 +47,7 @@ type market struct {
 	*rand.Rand
 	cluster      *testnet.Cluster
 	client       *client.Client
+	host         *client.Writer // of the teller
 	shift        atomic.Int64
 	desk, wallet *trader
 	assets       []string
@@ -77,6 +78,7 @@ func newMarket(t *testing.T, seed uint64) *market {
 	}
 	member := client.WriterOptions{Recovery: client.GenerateKey().Address(), Account: account}
 	host := open(teller, member)
+	m.host = host
 	member.Credit = &client.Policy{Senders: []client.Address{bank.Address()}}
 	m.desk.writer, m.wallet.writer = open(m.desk.key, member), open(m.wallet.key, client.WriterOptions{})
 	try.OK(t, errors.Join(host.Claim(t.Context()), m.desk.writer.Claim(t.Context())))

@@ -17,7 +17,7 @@ func TestAStatementSaysThatAWrongClockHasMovedItsRows(t *testing.T) {
 	for _, tr := range []*trader{m.desk, m.wallet} {
 		warned := false
 		l := &ledger{Client: m.client, ctx: t.Context(), key: tr.key, history: historyOf(tr.writer)}
-		l.warn = func(text string, _ ...any) { warned = warned || text == countedLater }
+		l.warn = func(text string, _ ...any) { warned = warned || text == misdatedWarning }
 		try.OK(t, l.answer(&query{to: m.now().Add(time.Hour)}, func(row) error { return nil }))
 		if !warned {
 			t.Errorf("the %s's says nothing", tr.name)

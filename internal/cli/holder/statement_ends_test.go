@@ -34,7 +34,7 @@ func TestADayThatFastRowsHaveEmptiedSaysSo(t *testing.T) {
 	}
 	for _, tr := range []*trader{m.desk, m.wallet} {
 		closing, warnings := m.ending(tr, query{from: began, to: m.now().Add(time.Hour)})
-		if warnings != countedLater || closing.Reason == "" {
+		if warnings != misdatedWarning || closing.Reason == "" {
 			t.Errorf("the %s's day ends with %v, and warns %q", tr.name, closing, warnings)
 		}
 		closing, warnings = m.ending(tr, query{to: began})
@@ -44,20 +44,63 @@ func TestADayThatFastRowsHaveEmptiedSaysSo(t *testing.T) {
 	}
 }
 
-func TestAPeriodThatCanStillGrowSaysWhereToGoOn(t *testing.T) {
+func TestADayThatASlowClockHasPulledARowIntoSaysSo(t *testing.T) {
 	m := newMarket(t, 0)
-	midnight, wage := m.now().Add(time.Hour), client.Payment{Asset: m.assets[1], Amount: 1}
-	first, warnings := m.ending(m.desk, query{to: midnight})
-	if !strings.Contains(warnings, fmt.Sprintf("--after %d ", first.Number)) {
-		t.Errorf("with nothing after its end, it warns %q", warnings)
+	midnight := m.now().Add(12 * time.Hour)
+	for _, shift := range []time.Duration{day, -20 * time.Hour, time.Hour, 4 * time.Hour} { // only the first is right
+		m.advance(shift)
+		m.credit(client.Payment{Asset: m.assets[0], Amount: 1})
 	}
-	m.credit(wage) // as if it had been on its way
+	for _, tr := range []*trader{m.desk, m.wallet} {
+		if closing, _ := m.ending(tr, query{to: midnight}); closing.Reason != misdatedRemark {
+			t.Errorf("the %s's day ends with %v", tr.name, closing)
+		}
+	}
+}
+
+func (m *market) expectProvisional(tr *trader, to time.Time, want bool, when string) {
+	m.Helper()
+	if closing, _ := m.ending(tr, query{to: to}); closing.Provisional != want || strings.Contains(closing.String(), "provisional") != want {
+		m.Errorf("%s, the %s's period ends with %v", when, tr.name, closing)
+	}
+}
+
+func TestADesksPeriodIsFinalOnlyOnceItHasSavedSomethingLater(t *testing.T) {
+	m := newMarket(t, 0)
+	midnight := m.now().Add(time.Hour)
+	try.OK(t, m.desk.writer.EndPeriod(t.Context(), midnight))
+	m.expectProvisional(m.desk, midnight, true, "before its end")
 	m.advance(2 * time.Hour)
-	m.credit(wage)
-	if rows, _ := m.export(m.desk, query{after: first.Number, to: midnight.Add(day)}, false); len(rows) != 2 {
-		t.Errorf("the next part has %v, and not both wages", rows)
+	m.expectProvisional(m.desk, midnight, true, "while a transition may be on its way")
+	last := m.desk.writer.Last().Number
+	for range 2 {
+		try.OK(t, m.desk.writer.EndPeriod(t.Context(), midnight))
 	}
-	if _, warnings := m.ending(m.desk, query{to: midnight}); warnings != "" {
-		t.Errorf("once a later transition has closed it, it warns %q", warnings)
+	if written := m.desk.writer.Last().Number - last; written != 1 {
+		t.Errorf("%d transitions end it", written)
 	}
+	m.expectProvisional(m.desk, midnight, false, "after a later transition")
+}
+
+func TestARowFromTheFutureEndsNoPeriod(t *testing.T) {
+	m := newMarket(t, 0)
+	midnight := m.now().Add(time.Hour)
+	m.advance(30 * day)
+	m.credit(client.Payment{Asset: m.assets[0], Amount: 1})
+	m.advance(-29 * day)
+	m.expectProvisional(m.desk, midnight, true, "after an earlier release's fast row")
+}
+
+func TestAWalletsPeriodIsFinalOnlyOnceItsTellerHasAdvisedItLater(t *testing.T) {
+	m := newMarket(t, 0)
+	first, second := m.now().Add(time.Hour), m.now().Add(3*time.Hour)
+	m.expectProvisional(m.wallet, first, true, "before its end")
+	m.advance(2 * time.Hour)
+	m.expectProvisional(m.wallet, first, false, "when its teller answers")
+	m.credit(client.Payment{Asset: m.assets[0], Amount: 1})
+	m.advance(2 * time.Hour)
+
+	try.OK(t, m.host.Close())
+	m.expectProvisional(m.wallet, first, false, "with a later advice")
+	m.expectProvisional(m.wallet, second, true, "while its teller is down")
 }

@@ -45,6 +45,9 @@ type ledger struct {
 	warn    func(format string, args ...any)
 
 	needsChain bool // it fails in an outage, and does not make do with the events
+
+	endPeriod   func(end time.Time) error // has a running writer make a period final; it may be nil
+	provisional bool                      // the period that it has answered for can still gain rows
 }
 
 // A statement is being written.

@@ -18,8 +18,8 @@ import (
 // A wallet's rows have their teller's times, and an earlier release's have their senders'. So those are added up from the start.
 
 const (
-	countedLater = "A clock was wrong near this period's end, so some rows with earlier times count in a later period. Use --after for an exact cut."
-	stillOpen    = "Nothing later is saved yet, so this period can still gain rows. To miss none, begin the next with --after %d in place of --from."
+	misdatedRemark  = "a clock was wrong, so some rows count in another period than their times say"
+	misdatedWarning = "A clock was wrong, so some rows count in another period than their times say. Use --after for an exact cut."
 )
 
 // A balanceRow is what was held of one asset at one end of a period.
@@ -31,13 +31,22 @@ type balanceRow struct {
 	Asset   string    `json:"asset"`
 	Waiting bool      `json:"waiting,omitempty"` // it counts such rows, so it is not the balance at Number
 	Reason  string    `json:"reason,omitempty"`
+
+	Provisional bool `json:"provisional,omitempty"` // it closes a period that can still gain rows
 }
 
 func (b balanceRow) remark() string {
-	if b.Waiting {
-		return strings.TrimSuffix("waiting: it counts the rows that are marked so; "+b.Reason, "; ")
+	var remarks []string
+	if b.Provisional {
+		remarks = append(remarks, provisionalRemark)
 	}
-	return b.Reason
+	if b.Waiting {
+		remarks = append(remarks, "waiting: it counts the rows that are marked so")
+	}
+	if b.Reason != "" {
+		remarks = append(remarks, b.Reason)
+	}
+	return strings.Join(remarks, "; ")
 }
 
 func (b balanceRow) when() string {
@@ -115,36 +124,39 @@ func (l *ledger) answer(q *query, out func(row) error) error {
 	if err != nil {
 		return err
 	}
-	var flaw string
-	if p.blurred {
-		flaw = "a clock was wrong, so some rows with earlier times count in a later period"
-		l.warn(countedLater)
-	}
-	if p.mayGrow && q.after == 0 {
-		l.warn(stillOpen, p.closing.number)
-	}
-	balances := func(kind string, at time.Time, end *position, reason string) error {
+	balances := func(row balanceRow, end *position) error {
 		for _, asset := range p.opening.assetsWith(p.closing) {
-			if err := out(balanceRow{end.number, kind, at, end.of(asset).String(), asset, end.waiting, reason}); err != nil {
+			row.Number, row.Amount, row.Asset, row.Waiting = end.number, end.of(asset).String(), asset, end.waiting
+			if err := out(row); err != nil {
 				return err
 			}
 		}
 		return nil
 	}
-	if err := balances(kindOpening, q.from, p.opening, ""); err != nil {
+	inPeriod := func(e entry) error {
+		p.blurred = p.blurred || e.Note != nil && !q.spans(e.Time)
+		return write(e)
+	}
+	if err := balances(balanceRow{Kind: kindOpening, Time: q.from}, p.opening); err != nil {
 		return err
 	}
 	for _, e := range p.gathered {
-		if err := write(e); err != nil {
+		if err := inPeriod(e); err != nil {
 			return err
 		}
 	}
 	if p.streams {
-		if err := l.writeStatement(p.opening.number, p.closing.number, write); err != nil {
+		if err := l.writeStatement(p.opening.number, p.closing.number, inPeriod); err != nil {
 			return err
 		}
 	}
-	return balances(kindClosing, q.to, p.closing, flaw)
+	l.provisional = !q.to.IsZero() && !p.final
+	closing := balanceRow{Kind: kindClosing, Time: q.to, Provisional: l.provisional}
+	if p.blurred {
+		closing.Reason = misdatedRemark
+		l.warn(misdatedWarning)
+	}
+	return balances(closing, p.closing)
 }
 
 // A period has its rows gathered already, or else streams those of the transitions between its ends.
@@ -152,12 +164,12 @@ type period struct {
 	opening, closing *position
 	gathered         []entry
 	streams          bool
-	blurred          bool // some rows with times before its end count in a later one
-	mayGrow          bool // only a later transition rules out that one which was signed in it is still on its way
+	blurred          bool // some rows count in another period than their times say
+	final            bool // it can gain no row
 }
 
 func (l *ledger) periodOf(q *query) (*period, error) {
-	head, err := l.Head(l.ctx, l.key, l.key.Address())
+	head, ending, err := l.readEnding(q.to)
 	ofTeller := q.wallet != client.Address{}
 	switch {
 	case err != nil:
@@ -165,7 +177,7 @@ func (l *ledger) periodOf(q *query) (*period, error) {
 	case q.after > head.Number:
 		return nil, fmt.Errorf("%w: the chain ends at transition %d, before %d", client.ErrInvalid, head.Number, q.after)
 	case head.Account == client.Hash{} && !ofTeller:
-		return l.addUp(q)
+		return l.addUp(q, ending)
 	}
 	first, end, err := l.locate(q, head.Number)
 	var p *period
@@ -174,7 +186,7 @@ func (l *ledger) periodOf(q *query) (*period, error) {
 	case ofTeller:
 		p, err = l.walletsPeriod(q.wallet, first, end.Number)
 	case end.Undated:
-		p, err = l.addUp(q)
+		p, err = l.addUp(q, ending)
 	default:
 		p, err = l.ownPeriod(first, end.Number)
 	}
@@ -182,7 +194,7 @@ func (l *ledger) periodOf(q *query) (*period, error) {
 		return nil, err
 	}
 	p.blurred = p.blurred || end.Blurred
-	p.mayGrow = !q.to.IsZero() && end.Number == head.Number
+	p.final = ending.chain
 	return p, nil
 }
 
@@ -211,7 +223,7 @@ func (l *ledger) locate(q *query, head uint64) (first uint64, end client.Cut, er
 }
 
 // addUp reads the whole statement, and goes by each row's date.
-func (l *ledger) addUp(q *query) (*period, error) {
+func (l *ledger) addUp(q *query, ending ending) (*period, error) {
 	p, whole := &period{opening: positionOf(0, nil), closing: positionOf(0, nil)}, true
 	var entries []entry
 	err := l.writeStatement(0, math.MaxUint64, func(e entry) error {
@@ -226,7 +238,9 @@ func (l *ledger) addUp(q *query) (*period, error) {
 		}
 		entries = pairSweeps(entries, lastWithDues)
 	}
-	for i, date := range datesOf(entries) {
+	dates := datesOf(entries)
+	p.final = ending.holdsFor(entries, dates, q.to)
+	for i, date := range dates {
 		e := entries[i]
 		switch {
 		case e.Kind == kindGap:

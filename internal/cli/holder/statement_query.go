@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -24,8 +25,26 @@ type query struct {
 
 func (q *query) hasPeriod() bool { return !q.from.IsZero() || !q.to.IsZero() }
 
+// spans reports whether a time is in the period.
+func (q *query) spans(t time.Time) bool {
+	return !t.Before(q.from) && (q.to.IsZero() || t.Before(q.to))
+}
+
 func (q *query) hasBalances() bool {
 	return q.balances || q.hasPeriod() || q.wallet != client.Address{}
+}
+
+// readQuery is parseQuery by the network's time. It asks for that only once the query is known to be sound, and to need it.
+func readQuery(ctx context.Context, c *client.Client, given map[string]string, prefix string) (query, error) {
+	q, err := parseQuery(given, prefix, time.Now())
+	if err != nil || !q.hasPeriod() {
+		return q, err
+	}
+	now, err := c.Now(ctx)
+	if err != nil {
+		return q, err
+	}
+	return parseQuery(given, prefix, now)
 }
 
 // parseQuery spells a name in its errors with the prefix.
