@@ -111,9 +111,17 @@ func TestThePageTellsTheTruthAboutLinks(t *testing.T) {
 
 	b.click("#pay")
 	b.shows("#review-sum", "3.00 USD")
-	b.passes(threeDays)
-	b.click("#confirm")
-	b.shows("#payment .notice", "Ask the shop for a new one")
+	b.click("#back")
+
+	// On a slow machine it may expire before its review.
+	b.follows(n.request("order 2", "400", "--expires", "3s"))
+	expires := time.Now().Add(3 * time.Second)
+	b.until("it has expired", func() bool { return time.Since(expires) > time.Second })
+	const advice = "Ask the shop for a new one"
+	b.until("the page answers", func() bool {
+		eval[chromedp.Void](b, `void document.querySelector("#review[open] #confirm")?.click()`)
+		return strings.Contains(b.text("#payment .notice"), advice)
+	})
 	n.awaitBalance(n.wallet, 10_000)
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 )
@@ -75,4 +76,20 @@ func TestALinkOutlivesAReloadUntilItIsAnswered(t *testing.T) {
 	b.reloads()
 	b.shows("#balances", "92.50 USD")
 	equal(t, "the recipient after a reload", value("#to"), "")
+}
+
+func TestAPhoneWhoseClockIsDaysWrongPaysLinksAndIsWarnedOfRepeats(t *testing.T) {
+	n, b := fundedPage(t)
+	for i, shift := range []time.Duration{threeDays, -2 * threeDays} {
+		b.passes(shift)
+		b.reloads()
+		amount := 11 + i
+		b.follows(n.request(fmt.Sprint("order ", i), fmt.Sprint(amount, "00")))
+		b.click("#confirm")
+		b.shows("#activity", fmt.Sprintf("−%d.00 USD", amount))
+		b.enters("#pay", n.address(n.desk(1)), fmt.Sprint(amount), "")
+		b.shows("#review-warning", "You already paid")
+		b.click("#back")
+	}
+	n.holds(n.wallet, 7700)
 }

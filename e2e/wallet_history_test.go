@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/testnet/try"
@@ -70,18 +69,13 @@ func TestANewBrowserListsAnUnpaidPaymentAsItsOwnDid(t *testing.T) {
 
 	other := n.restoredAt(2, n.wallet)
 	other.settles(2)
-	rows := func(b *browser) (row []string, at time.Time) {
+	lastRow := func(b *browser) []string {
 		text, _ := b.savesHistory()
-		row = try.Value(csv.NewReader(strings.NewReader(text)).ReadAll())[1]
-		return row[1:], try.Value(time.Parse(time.RFC3339, row[0]))
+		return try.Value(csv.NewReader(strings.NewReader(text)).ReadAll())[1]
 	}
-	want, tried := rows(b)
-	got, listed := rows(other)
+	want, got := lastRow(b), lastRow(other)
 	equal(t, "the row", strings.Join(got, "|"), strings.Join(want, "|"))
-	equal(t, "its memo", got[6], "Order 19")
-	if listed.Sub(tried).Abs() > 100*time.Millisecond { // both are read from one clock, in one call
-		t.Errorf("it is listed at %v, and was tried at %v", listed, tried)
-	}
+	equal(t, "its memo", got[7], "Order 19")
 }
 
 func TestTheSavedHistoryTracesPaymentsPastTheRowsThatAreShown(t *testing.T) {

@@ -1,5 +1,6 @@
 // Decides how long a user's Confirm lets the page go on sending a payment.
 import type { Sent } from "../src/index.js";
+import { networkNow } from "./clock.js";
 
 /** For this long after confirming a payment, its user is taken to be waiting for it. */
 const waitingMs = 60_000;
@@ -9,6 +10,9 @@ export const answerTo = ({ id }: Sent): string | null => localStorage.getItem(`a
 export const noteAnswer = ({ id }: Sent, answer: "no" | "yes" | number): void => localStorage.setItem(`answer/${id}`, String(answer));
 export const forgetAnswer = ({ id }: Sent): void => localStorage.removeItem(`answer/${id}`);
 
+/** Call it as a payment begins. Its consent must end on time with no operator to ask, so that goes by the device's own clock. */
+export const noteClockLead = (): void => localStorage.setItem("clock-lead", String(Date.now() - networkNow()));
+
 /**
  * Reports whether a payment is in doubt, and must not be sent again. No consent outlasts the wait, and only that to a payment
  * with `seen` outlasts a reload, since the statement shows whether another has replaced it. One with no id can never leave.
@@ -17,9 +21,10 @@ export function hasLapsed(sent: Sent): boolean {
   if (sent.outcome !== "in_doubt" || sent.id === "") return false;
   if (sent.withdrawn || answerTo(sent) === "no") return true;
   const finishedAt = Number(answerTo(sent));
-  const consentedAt = finishedAt || sent.time;
+  const triedAt = sent.time + Number(localStorage.getItem("clock-lead"));
+  const consentedAt = finishedAt || triedAt;
   const loadedAt = Date.now() - performance.now(); // by the clock as it is set now
-  const mayBeReplaced = !finishedAt && sent.seen === undefined && sent.time < loadedAt;
+  const mayBeReplaced = !finishedAt && sent.seen === undefined && triedAt < loadedAt;
   return mayBeReplaced || Math.abs(Date.now() - consentedAt) > waitingMs;
 }
 

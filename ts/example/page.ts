@@ -3,6 +3,7 @@ import { encodeQR } from "qr";
 import { browserStore, Key, messageOf, Wallet, type Directory } from "../src/index.js";
 import { needsCollecting } from "./activity.js";
 import { wireBackup } from "./backup.js";
+import { useClockOf } from "./clock.js";
 import { hasLapsed } from "./consent.js";
 import { field, find, ignoreDoubleClicks, onSubmit, say, tell } from "./dom.js";
 import { enter, saveToken } from "./entry.js";
@@ -60,6 +61,7 @@ async function main(): Promise<void> {
   const { keyFile, token } = await enter(network, store, keyring);
   const session = new Session(network, new Wallet({ network, token, key: Key.parse(keyFile), keyFile, store, withhold: hasLapsed }));
 
+  useClockOf(session.wallet);
   wireAddress(session.wallet.address);
   wireCollection(session);
   wirePayment(session, network);

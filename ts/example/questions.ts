@@ -1,6 +1,7 @@
 // Asks before the page sends anything that its user may since have given up. It asks nothing about money that may still move.
 import { requestOf, type Sent } from "../src/index.js";
 import { isLike, type Followed } from "./activity.js";
+import { networkNow } from "./clock.js";
 import { answerTo, isOnHold, noteAnswer } from "./consent.js";
 import { find, say } from "./dom.js";
 import { formatMoney } from "./money.js";
@@ -31,7 +32,7 @@ export const hasFailed = (sent: Sent): boolean => sent.outcome === "refused" && 
 export function questionAbout(sent: Sent, payments: Sent[]): keyof typeof wordings | undefined {
   if (sent.outcome === "saved" || ["no", "yes"].includes(answerTo(sent) ?? "")) return undefined;
   if (sent.outcome === "in_doubt") return isOnHold(sent) ? "held" : undefined;
-  if (Date.now() > (requestOf(sent)?.expires ?? Infinity)) return undefined;
+  if (networkNow() > (requestOf(sent)?.expires ?? Infinity)) return undefined;
   if (sent.obstacle === "paid_since") return "replaced";
   const takesItsPlace = (other: Sent) => other.time > sent.time && isLike(other, sent, false) && !hasFailed(other);
   return sent.withdrawn && !payments.some(takesItsPlace) ? "withdrawn" : undefined;

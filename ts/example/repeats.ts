@@ -1,6 +1,7 @@
 // Finds the earlier payments that a new one may repeat by mistake.
 import type { Payment } from "../src/index.js";
 import { isLike, isSettling, paymentsOf } from "./activity.js";
+import { networkNow } from "./clock.js";
 import type { Session } from "./session.js";
 import { when } from "./words.js";
 
@@ -22,7 +23,7 @@ export function repeatsOf(session: Session, payment: Payment, direct: boolean): 
 
   const deed = direct ? "sent this address a direct note of" : "paid this address";
   const recent = alike
-    .filter(({ outcome, cameBack, time }) => outcome !== "refused" && cameBack !== "all" && Date.now() - time < lookBackMs)
+    .filter(({ outcome, cameBack, time }) => outcome !== "refused" && cameBack !== "all" && networkNow() - time < lookBackMs)
     .sort((a, b) => b.time - a.time);
   const [last] = recent;
   if (!last) return { count: 0, warning: "" };

@@ -1,5 +1,6 @@
 // What the page says, where the client's own words are for programmers.
 import { messageOf, obstacleOf, Rejected, Unanswered, type Obstacle, type Sent, type Verdict } from "../src/index.js";
+import { networkNow } from "./clock.js";
 import { sentence } from "./dom.js";
 import { formatMoney } from "./money.js";
 
@@ -71,7 +72,7 @@ export function outlookOf(sent: Sent): string {
   const { deadline, obstacle } = sent;
   const cause = obstacle && delaying.includes(obstacle) ? `${why(sent)} ` : "";
   if (deadline === undefined) return `${cause}It may still go through.`;
-  if (Date.now() > deadline) return `${cause}It may have been paid already.`;
+  if (networkNow() > deadline) return `${cause}It may have been paid already.`;
   return `${cause}It may still be paid until ${when(Math.ceil(deadline / 60_000) * 60_000)}.`;
 }
 

@@ -146,7 +146,7 @@ export class Wallet {
         ...entries.filter(({ kind }) => kind === "refused"),
         ...(await this.sent()).filter(({ outcome }) => outcome === "refused"),
       ];
-      return this.pay(idForRequest(network, key, request, new Set(refused.map(({ ref }) => ref))), request);
+      return this.pay(idForRequest(network, key, request, new Set(refused.map(({ ref }) => ref)), await this.time()), request);
     };
     const { some, whole } = await this.#history.skim();
     const sent = await payNextTry(some);
