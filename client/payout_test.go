@@ -99,7 +99,8 @@ func TestAnInterruptedPayoutPaysNoRowThatWasOnlyQueued(t *testing.T) {
 	}})
 	reports := 0
 	got, err := desk.PayRows(ctx, rowsFor(payee, count), func() error { holding.Store(true); return nil }, func(_, _ uint64) {
-		if reports++; reports == 2 { // 513 rows are queued
+		reports++
+		if reports == 2 { // 513 rows are queued
 			interrupt()
 		}
 	})
