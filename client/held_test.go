@@ -17,11 +17,8 @@ func TestAFullPayerBlocksNoMailboxAndLosesNothing(t *testing.T) {
 	const count = output.MaxBlocked + 50
 	tr := newTreasury(newWorld(t, func(c *node.Config) { c.MailboxQuota = 256 << 10 }), 1)
 	desk, payer := tr.desks[0], tr.funded(10*count)
-	filler := tr.connect(hasty)
 	for size := 16 << 10; size >= 16; size /= 2 {
-		for i := 0; filler.SendNotes(t.Context(), client.Opaque(tr.Network, payer.Address(), fmt.Appendf(make([]byte, size), "%d", i)))[0].Err == nil; {
-			i++
-		}
+		tr.fillMailbox(payer, size)
 	}
 	// Operators take returns for a full mailbox only until they see that so many wait.
 	held := 0

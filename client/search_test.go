@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -70,12 +69,10 @@ func TestALostNoteGivesWayToTheOneThatItsIDNamesNow(t *testing.T) {
 
 func TestAPaymentThatWaitsForRoomIsWaiting(t *testing.T) {
 	w, ctx := newWorld(t, func(c *node.Config) { c.MailboxQuota = 64 << 10 }), t.Context()
-	desk, payee, filler := w.desk(100), client.GenerateKey(), w.connect(hasty)
+	desk, payee := w.desk(100), client.GenerateKey()
 	writer, large := w.writer(w.client, desk, client.WriterOptions{}), usd(payee, 1)
 	large.Memo = make([]byte, 16<<10)
-	for i := 0; filler.SendNotes(ctx, client.Opaque(w.Network, payee.Address(), fmt.Appendf(make([]byte, 4<<10), "%d", i)))[0].Err == nil; {
-		i++
-	}
+	w.fillMailbox(payee, 4<<10)
 	var last client.Result
 	for range 4 { // which is more than the mailbox has left
 		last = try.Value(writer.Pay(ctx, "", large))
