@@ -27,6 +27,7 @@ func (t *trial) saveEvidence() error {
 	t.statements = map[*party][]line{}
 	for _, p := range slices.Concat(t.desks, t.wallets) {
 		lines, listErr := list[line](t.old, p.as("statement")...)
+		lines = slices.DeleteFunc(lines, func(l line) bool { return l.Waiting }) // which come again under a later number
 		t.statements[p], err = lines, errors.Join(err, listErr)
 	}
 	return err

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"sync"
 	"time"
@@ -28,7 +27,7 @@ type trial struct {
 	courier        *party // sends with the new program from the start of the upgrade
 	desks, wallets []*party
 	statements     map[*party][]line // as the old program printed them
-	tellers        *exec.Cmd         // their host
+	tellers        party             // their host
 
 	mu        sync.Mutex
 	transfers []*transfer
@@ -100,7 +99,7 @@ func (t *trial) run() (err error) {
 		{"it saves proofs and statements", t.saveEvidence},
 		{"one wallet collects", func() error { return t.collector().run("receive") }},
 		{"operators upgrade under load", t.upgradeOperatorsUnderLoad},
-		{"the treasury gets tellers", t.addTellers},
+		{"tellers run the new program", t.upgradeTellers},
 		{"the first desk upgrades", func() error { return t.upgradeDesks(t.desks[:1]) }},
 		{"wallets upgrade, and shop while the other desks do", t.upgradeWallets},
 		{"all repeat what is in doubt", t.repeatDoubtful},
@@ -131,9 +130,7 @@ func (t *trial) shutDown() error {
 	for _, desk := range t.desks {
 		desk.kill()
 	}
-	if t.tellers != nil {
-		(&party{process: t.tellers}).kill()
-	}
+	t.tellers.kill()
 	return t.new.run("dev", "down", "--dir", "net")
 }
 

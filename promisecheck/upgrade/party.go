@@ -98,6 +98,7 @@ type line struct {
 	NoteID                                string `json:"note_id"`
 	Number                                int
 	Kind, Amount, Memo, Counterparty, Ref string
+	Waiting                               bool
 }
 
 func (p *party) inbox(flags ...string) ([]line, error) {

@@ -116,28 +116,6 @@ func (t *trial) upgradeOperatorsUnderLoad() error {
 	return err
 }
 
-// addTellers also names the bank. The desks only sign, with folders that the old program does not hold.
-func (t *trial) addTellers() (err error) {
-	as := func(desk *party, args ...string) []string {
-		return slices.Concat(args, treasury, []string{"--key", desk.key(), "--state", "signing"})
-	}
-	commands := [][]string{
-		{"account", "card", "--role", "teller", "--name", "tellers", "--key", "tellers", "--out", "tellers.card"},
-		{"account", "card", "--role", "bank", "--name", "bank", "--key", t.bank.key(), "--out", "bank.card"},
-		as(t.desks[0], "account", "propose", "--add", "tellers.card", "--add", "bank.card", "--threshold", "2", "--out", "tellers.change"),
-	}
-	apply := as(t.desks[0], "account", "apply", "--change", "tellers.change")
-	for _, desk := range t.desks {
-		commands = append(commands, as(desk, "account", "sign", "--change", "tellers.change", "--out", desk.name+".approval"))
-		apply = append(apply, desk.name+".approval")
-	}
-	if err := t.new.script(append(commands, apply, append([]string{"network", "trust", "--key", t.desks[0].key()}, treasury...))...); err != nil {
-		return err
-	}
-	t.tellers, err = t.new.spawn("tellers", append([]string{"teller", "run", "--key", "tellers", "--state", "tellers.state"}, treasury...)...)
-	return err
-}
-
 func (t *trial) upgradeDesks(desks []*party) error {
 	for _, desk := range desks {
 		err := desk.stopDesk()

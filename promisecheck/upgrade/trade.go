@@ -131,7 +131,13 @@ func (t *trial) makeParties() error {
 		t.desks = append(t.desks, p)
 		founding = append(founding, name+".card")
 	}
-	return t.old.run(founding...)
+	if !t.hadTellers() {
+		return t.old.run(founding...)
+	}
+	if err := t.old.script(append(t.cardCommands(), append(founding, "tellers.card", "bank.card"))...); err != nil {
+		return err
+	}
+	return t.startTellers(t.old)
 }
 
 func anyOf(parties []*party) *party { return parties[rand.IntN(len(parties))] }
