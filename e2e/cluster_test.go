@@ -40,6 +40,7 @@ func TestChurnLosesNothing(t *testing.T) {
 
 // A frozen node wakes up still current in shards that have long been another's.
 func TestAPausedNodeThatWasReplacedIsHarmless(t *testing.T) {
+	try.Long(t)
 	const shards = 16
 	t.Parallel()
 	ctx := t.Context()

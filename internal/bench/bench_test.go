@@ -128,6 +128,7 @@ func TestTwoLoadProcessesShareTheShoppersAndCollectEveryPayment(t *testing.T) {
 }
 
 func running(t *testing.T) *devnet.Net {
+	try.Long(t)
 	net, err := devnet.Create(t.Context(), t.TempDir(), devnet.Shape{Operators: 3, NodesPerOperator: 1, Desks: 4, Tellers: 8, Shards: 16, Disposable: true},
 		devnet.Options{Program: program, OwnTellers: true})
 	if err != nil {
@@ -177,6 +178,7 @@ func targetOf(t *testing.T, net *devnet.Net, run string, part int) *Target {
 }
 
 func TestRetailSurvivesFaultsOfDesks(t *testing.T) {
+	try.Long(t)
 	w, err := workload.Parse([]byte(`{"name": "retail", "duration_s": 3, "desks": 4, "wallets": 50, "shoppers": 20, "unbacked_share": 0.2,
 		"connections": 4, "rate": [{"notes_per_s": 100}], "mix": {"wallet_pays": 0.8, "desk_to_wallet": 0.2}, "events": [
 		{"at_s": 0.5, "do": "desk_wipe", "desk": 0, "for_s": 0.5},

@@ -7,6 +7,7 @@ import (
 
 	"noterelay.example/noterelay/internal/bench/history"
 	"noterelay.example/noterelay/internal/bench/workload"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // shopping has so little money that purchases need the run's own payouts.
@@ -22,6 +23,7 @@ func shopping(t *testing.T, keys string) *workload.Workload {
 }
 
 func runSoundly(t *testing.T, w *workload.Workload) (*Result, *history.Record) {
+	try.Long(t)
 	result, record, err := Run(t.Context(), w, Options{Program: program, Log: t.Logf})
 	if err != nil {
 		t.Fatal(err)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestANewKeyReceivesOnLowDisks(t *testing.T) {
+	try.Long(t)
 	var disks testnet.FillingDisks
 	cluster, key := testnet.Start(5, disks.Fit), client.GenerateKey()
 	defer cluster.Close()
@@ -31,6 +32,7 @@ func TestANewKeyReceivesOnLowDisks(t *testing.T) {
 }
 
 func TestAUseOfAnUnpaidWalletWarnsIfItLeavesNoSign(t *testing.T) {
+	try.Long(t)
 	disks := testnet.FillingDisks{Left: 1 << 20}
 	cluster := testnet.Start(5, disks.Fit)
 	defer cluster.Close()
