@@ -66,7 +66,7 @@ func TestOnlyItsPayerLearnsAnythingOfAnAccount(t *testing.T) {
 
 	expect := func(payer, payee format.Address, at int, want slip.Reason) {
 		t.Helper()
-		question := &slip.Question{Recall: slip.Recall{Payer: payer, Payee: payee, Ref: refAt(at)}, Asked: refAt(200)}
+		question := &slip.Question{Recall: slip.Recall{Payer: payer, Payee: payee, Ref: refAt(at)}, Asked: refAt(at)}
 		answer := only[*slip.Denial](t, c.book(t, Read, &Note{From: payer, Slip: question}))
 		advice := only[*slip.Advice](t, c.book(t, Read, &Note{From: payer, Slip: &question.Recall}))
 		if answer.Reason != want || advice.Reason != want {

@@ -18,9 +18,7 @@ func TestOnlyAFreezeStandsBesideAThaw(t *testing.T) {
 		set(slip.Control{Controls: slip.Controls{Version: 1, Frozen: true}})
 		set(slip.Control{Controls: slip.Controls{Version: 2}})
 		rival := slip.Control{Controls: slip.Controls{Version: 2, Frozen: true, Limits: []slip.Limit{{Asset: "USD"}}}}
-		if limitsOnly {
-			rival.MarkLimitsOnly()
-		}
+		rival.LimitsOnly = limitsOnly
 		set(rival)
 		c.book(t, want, purchase(alice, 1, shop, "USD", 1))
 	}

@@ -55,16 +55,11 @@ func (d *Draft) unrecorded(r *slip.Recall, a *account) slip.Reason {
 	return slip.NoSuchCredit
 }
 
-// askedCredit is creditOf for a question, whose Ref Asked tells the time by the clock of the payer's teller.
-// An earlier client gives the time of asking there, and then the payment's own Ref tells more.
+// askedCredit is creditOf for a question, whose Ref Asked tells when the payment was made.
 func (d *Draft) askedCredit(q *slip.Question) (unclaimed, slip.Reason) {
 	key, _ := creditKeys(&q.Recall)
 	if d.facts.inRoster(q.Payer) || d.account(slip.WalletOf(q.Payee)).Funded && d.get(key) != nil {
 		return d.creditOf(&q.Recall)
 	}
-	paid := q.Asked.Time()
-	if q.Ref.Time() != slip.Undated {
-		paid = min(paid, q.Ref.Time())
-	}
-	return unclaimed{}, d.unrecordedAt(paid)
+	return unclaimed{}, d.unrecordedAt(q.Asked.Time())
 }

@@ -7,7 +7,7 @@ These pinned rules that outvoted a client's wrong clock. No rule reads such a cl
 | `TestKnownAFastClocksPaymentsCountOnTheDayThatItIsSetRight`, `TestADailyLimitIsRightAgainOnceTheClockIs` | `TestADailyLimitGoesByTheNetworksDays`, where only the machine's clock is wrong. For stored days, `TestADayThatAFastClockRecordedEndsWithToday`. |
 | `TestKnownAClockThatWasALittleAheadDelaysARecall`, `TestKnownTwoClocksThatAreFarWrongAllowARecallAtOnce`, `TestNoWrongClockOfATellersShortensThePeriod` and its two breaks | `TestNoPayersClockMovesThePeriod` with two breaks, and `TestAMachinesWrongClockDatesNoRowAndExpiresNoOrder`, which shows that a teller's machine dates nothing |
 | `TestAFastClockThatIsSetRightStretchesNoPeriod`, `TestASlowPayerGainsNothingFromAFastTeller`, `TestTwoSlowTellersDoNotShortenAnUndatedPaymentsPeriod` | The same cases on stored records, in claims_earlier_test.go |
-| `TestARecallThatOnlyThePayersHomeDeniesIsRefused`, and one step of `TestOnlyAnUnclaimedPaymentIsRecalledAndOnlyOnce`, which wanted the asker's clock to delay a recall | `TestAPayersFastClockDelaysNoRecall` |
+| `TestARecallThatOnlyThePayersHomeDeniesIsRefused`, and one step of `TestOnlyAnUnclaimedPaymentIsRecalledAndOnlyOnce`, wanted a payer's clock to delay a recall | `TestAPayersFastClockDelaysNoRecall`. The first now gets its denial from a stored record. |
 | In the economy's oracle, a period began by the latest of three clocks | It begins by the home's time. |
 | `TestKnownASlowClockMovesARowIntoAnEarlierDay`, `TestKnownAShortDayAfterAFastRowComesInALaterOne` | They are renamed, and hold only for stored rows. `TestADayThatASlowClockHasPulledARowIntoSaysSo` and `TestADayThatFastRowsHaveEmptiedSaysSo` want the flag. |
 | `TestAPeriodThatCanStillGrowSaysWhereToGoOn`, `late-commit-falls-between-two-statements.sh` | `TestADesksPeriodIsFinalOnlyOnceItHasSavedSomethingLater`, `TestAPeriodIsProvisionalUntilSomethingLaterIsSaved` |

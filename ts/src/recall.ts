@@ -46,10 +46,6 @@ export class Recaller {
           (entry) => entry.kind === "refunded" && entry.treasury === treasury && entry.ref === ref,
         );
       if (await isBack()) return saved;
-      // Another home sees this wallet's clock only in a question.
-      const home = network.homeOf(slip.payee, hexToBytes(treasury ?? "")) ?? teller;
-      if (!equalBytes(home, teller) && (await this.tellers.question(home, slip.payee, slip.ref)) === reasons.tooSoon)
-        return denied(reasons.tooSoon);
 
       const earlier = await this.#denials(slip.ref);
       let note = await sealSlip(network, key, teller, slip, undefined, this.pool.now());

@@ -52,9 +52,18 @@ func TellersFor(ctx context.Context, c *remote.Conn, key format.Key, leg *api.Le
 	return account.Tellers.Addresses, nil
 }
 
+// paidAt is when a payment was made, as near as is known without its verdict.
+func paidAt(c *remote.Conn, leg *api.Leg) time.Time {
+	known := c.Now()
+	if drawn := leg.Ref.Time(); drawn != slip.Undated && drawn < slip.At(known) {
+		known = time.UnixMilli(int64(drawn))
+	}
+	return cmp.Or(api.TrailOf(leg).PaidAt, known)
+}
+
 // Question returns what a recall of a payment would come to.
 func Question(ctx context.Context, c *remote.Conn, key format.Key, tellers []format.Address, leg *api.Leg) (slip.Reason, error) {
-	q := &slip.Question{Recall: slip.Recall{Payer: key.Address(), Payee: leg.To, Ref: leg.Ref}, Asked: keyed.NewSource(format.Hash{}, cmp.Or(api.TrailOf(leg).PaidAt, time.Now())).Ref}
+	q := &slip.Question{Recall: slip.Recall{Payer: key.Address(), Payee: leg.To, Ref: leg.Ref}, Asked: keyed.NewSource(format.Hash{}, paidAt(c, leg)).Ref}
 	reply := wallets.Ask(ctx, c, &wallets.Request{
 		Key: key, Teller: slip.WalletOf(leg.To).Home(tellers), Kind: api.KindQuestion, Ref: q.Asked,
 		Slip: func() slip.Slip { return q }, IsDone: func(n *api.Incoming) bool { return n.Kind == api.KindDenial },

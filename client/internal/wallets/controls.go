@@ -71,10 +71,7 @@ func setControls(ctx context.Context, c *remote.Conn, teller format.Key, wallet 
 		return err
 	}
 	sender, order := api.GenerateKey(), &slip.Control{Ref: keyed.NewSource(format.Hash{}, c.Now()).Ref, Wallet: wallet, Controls: controls}
-	order.Version++
-	if limitsOnly {
-		order.MarkLimitsOnly()
-	}
+	order.Version, order.LimitsOnly = order.Version+1, limitsOnly
 	order.Tag = money.ControlTag(seal.DeskOutputKey(c.Net, teller.Signer()), sender.Address(), *order)
 	reply := Ask(ctx, c, &Request{
 		Key: sender, Teller: teller.Address(), Kind: api.KindControl, Ref: order.Ref,

@@ -19,8 +19,6 @@ import (
 
 const adminPoll = 100 * time.Millisecond
 
-var errEarlierRelease = errors.New("the node runs an earlier release than this program: see docs/upgrading.md")
-
 // A managedNode is a running node, reached through the admin port in its configuration.
 type managedNode struct {
 	admin.Client
@@ -59,8 +57,8 @@ func (n *managedNode) view(ctx context.Context) (web.View, error) { return n.che
 
 func (n *managedNode) checkView(view web.View, err error) (web.View, error) {
 	err = cmp.Or(err, n.own(view.Operator))
-	if err == nil && view.Without == nil {
-		err = errEarlierRelease
+	if err == nil && (view.Without == nil || view.Without.OperatorsScarce == nil) {
+		err = errors.New("the node's answer lacks figures, so it may run another release: see docs/upgrading.md")
 	}
 	return view, err
 }
@@ -122,8 +120,6 @@ func lack(h admin.Holding) error {
 		why = "has not been able to check its archive"
 	case h.Copy == outlook.Ailing:
 		why = "another node of this operator owes history, or has not been able to check its archive"
-	case h.Copy == "":
-		return errEarlierRelease
 	default:
 		why = "a node of this operator is down, cut off, full or catching up"
 	}

@@ -76,9 +76,6 @@ func (n *managedNode) steadyView(ctx context.Context, stop func(*web.Without) ab
 	for q := newQuestion(); ; {
 		view, err := n.checkView(n.GuardedView(ctx, q.since()))
 		q.note(slices.ContainsFunc(view.Operators, func(o web.Operator) bool { return o.Advancing }))
-		if err == nil && view.Without.OperatorsScarce == nil {
-			err = errEarlierRelease
-		}
 		comparing := slices.ContainsFunc(view.Operators, func(o web.Operator) bool { return o.Comparing })
 		if err != nil || stop(view.Without) == (absence{}) && (!comparing || time.Since(q.asked) > sparePatience) {
 			return view, err

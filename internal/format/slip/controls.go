@@ -48,21 +48,28 @@ type Control struct {
 	Ref    Ref
 	Wallet format.Address
 	Controls
-	Tag format.Hash
+	LimitsOnly bool // Frozen only repeats what the sender has read
+	Tag        format.Hash
 }
 
-// limitsOnlyBit is in the Ref, whose drawn part never has it, so that a teller of the fifth release can still read the slip.
+// limitsOnlyBit codes LimitsOnly inside the Ref, whose drawn part never has that bit.
 const limitsOnlyBit = 0x80
 
-// MarkLimitsOnly says that Frozen only repeats what the sender has read.
-func (s *Control) MarkLimitsOnly() { s.Ref[6] |= limitsOnlyBit }
-
 // Freezes reports whether its sender has asked for a freeze.
-func (s *Control) Freezes() bool { return s.Frozen && s.Ref[6]&limitsOnlyBit == 0 }
+func (s *Control) Freezes() bool { return s.Frozen && !s.LimitsOnly }
 
 // Code implements codec.Value.
 func (s *Control) Code(c *codec.Coder) {
-	s.Ref.Code(c)
+	ref := s.Ref
+	ref[6] &^= limitsOnlyBit
+	if s.LimitsOnly {
+		ref[6] |= limitsOnlyBit
+	}
+	ref.Code(c)
+	if c.Decoding() {
+		s.Ref, s.LimitsOnly = ref, ref[6]&limitsOnlyBit != 0
+		s.Ref[6] &^= limitsOnlyBit
+	}
 	s.Wallet.Code(c)
 	s.Controls.Code(c)
 	s.Tag.Code(c)

@@ -43,7 +43,8 @@ func (a *allowance) take(now slip.Time, asset string, amount uint64, made bool) 
 func (e *economy) control() {
 	wallet := pick(e, e.wallets[:3])
 	home := e.homeOf(e.home, wallet.address)
-	c := &slip.Control{Ref: e.newRef(home), Wallet: wallet.address} // half of those Refs mark a change of limits only
+	c := &slip.Control{Ref: e.newRef(home), Wallet: wallet.address}
+	c.LimitsOnly = c.Ref[7]%2 == 0
 	c.Version, c.Frozen = e.oracle.account(home, wallet.address).allowance.Version+1, e.chance(0.2)
 	for _, asset := range assets {
 		if e.chance(0.8) {
@@ -127,7 +128,7 @@ func (j judge) control(c *slip.Control) {
 	case c.Tag != money.ControlTag(j.facts.OutputKey, j.arrival.from.address, *c):
 	case c.Version == a.Version+1:
 		a.Controls = c.Controls
-	case c.Version == a.Version && c.Frozen && c.Ref[6] < 0x80 && !a.Frozen:
+	case c.Version == a.Version && c.Frozen && !c.LimitsOnly && !a.Frozen:
 		a.Frozen, a.Version = true, a.Version+1
 	}
 }
