@@ -7,6 +7,8 @@ var recoveries = []breakage{
 		edit{"protocol/host/mark.go", "max(now, h.mark.Last+1)", "now"}),
 	broken("votes come without the mark", "TestANodeThatMissedAMarkLearnsItFromAnyMajority", "the claim tells of the recovery",
 		edit{"protocol/host/peers.go", "h.LearnMark(e.Mark)", ""}),
+	broken("idle nodes are not told the mark", "TestAMarkReachesANodeThatHoldsNoShard", "the idle node has the mark",
+		edit{"protocol/access/access.go", "list.bars, a.spreadSoon", "list.bars, nil"}),
 	broken("a writer runs through a recovery", "TestAWriterThatRunsThroughARecoveryMustClaimAgain", "a writer that knows no mark",
 		edit{"protocol/chain/admit.go", "q.Heeds && q.Recovered", "false && q.Recovered"}),
 	broken("the fastest clock sets the time", "TestTheNetworksTimeIsRightWhileThreeClocksAre", "tells the right time",

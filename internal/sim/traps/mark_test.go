@@ -76,6 +76,14 @@ func TestANodeThatMissedAMarkLearnsItFromAnyMajority(t *testing.T) {
 	s.want(standing.Recovered == mark && standing.Fences, "so does a standing")
 }
 
+func TestAMarkReachesANodeThatHoldsNoShard(t *testing.T) {
+	s, n, spare := pairs(t)
+	n[3].Steer(func(core *protocol.Core) { core.Access().SetNeighbours([]wire.NodeID{spare[3].ID}) })
+	s.Run(ages)
+	mark := s.markRecovery(n[0])
+	s.Until("the idle node has the mark", func() bool { return spare[3].Core.Mark().Fence == mark })
+}
+
 func TestAWriterThatRunsThroughARecoveryMustClaimAgain(t *testing.T) {
 	s, n := five(t)
 	w := s.Writer()
