@@ -141,7 +141,7 @@ func tiersItself(t *testing.T, place func() string) {
 		counted := func(o web.Operator) bool {
 			return o.Writable < view.Shards || o.Unsteady || o.Owed == 0 || o.ArchiveFailing || o.Copy != outlook.Ailing
 		}
-		return !slices.ContainsFunc(view.Operators, counted) && view.Without.NodeScarce == view.Shards &&
+		return !slices.ContainsFunc(view.Operators, counted) && view.Without.NodeScarce == view.Shards && !view.Counted &&
 			err == nil && holding.Owes && !holding.Unchecked && holding.Copy == outlook.Ailing
 	})
 }

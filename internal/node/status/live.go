@@ -23,6 +23,7 @@ import (
 // It runs under the node's context, since a viewer who leaves must not spoil the shared reports.
 func (n *Node) view(w wish) (*web.View, outlook.Network) {
 	view := &web.View{Network: n.Network.Name, Operator: int(n.Self.Operator), Needed: n.Network.Majority(), Shards: n.Network.Shards}
+	w.counts = true
 	reports, network := n.networkReport(n.life, w)
 	own := reports[n.Self.Operator]
 	var total meter.Traffic
@@ -42,7 +43,7 @@ func (n *Node) view(w wish) (*web.View, outlook.Network) {
 	view.Refusals, view.Unvouched = network.Refusals(), n.unvouched(n.life)
 	view.Saved, view.Paid, view.Committed = total.Saved(), total.Paid(), total.Committed()
 	view.AckP50, view.AckP99 = total.AckMillis(0.5), total.AckMillis(0.99)
-	view.Counted = n.votes(own) && !own.partial && !view.Operators[view.Operator].Unsteady
+	view.Counted = n.votes(own) && !own.partial && !own.unsure && !view.Operators[view.Operator].Unsteady
 	view.Mailboxes = []web.Mailbox{}
 	for _, depth := range own.fullest {
 		view.Mailboxes = append(view.Mailboxes, web.Mailbox{Notes: depth.Notes, Estimate: depth.Copies, Address: &depth.Mailbox})

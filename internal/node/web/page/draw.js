@@ -121,8 +121,8 @@ const clock = (view) => new Date(view.at).toLocaleTimeString();
 // uncounted says why a view's mailboxes are not the network's, or returns "" if they are.
 function uncounted(view) {
   if (mayBeCutOff(view)) return "This operator reaches too few others.";
-  if (!view.mailboxes_counted) return "This operator is not up to date, or one of its nodes does not answer.";
   if (view.shards_without_majority > 0) return "There is no majority.";
+  if (!view.mailboxes_counted) return "This operator may not be up to date, or one of its nodes does not answer.";
   return view.root_error && known.root ? "The account cannot be read." : "";
 }
 
