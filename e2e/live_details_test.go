@@ -16,6 +16,7 @@ func TestLivePageTakesAPastedLinkAndShowsADeskThatHasYetToJoin(t *testing.T) {
 	b.fill("#token", n.liveLink())
 	b.click("#entry button")
 	b.shows("#account", "and 1 yet to join")
+	b.shows("#partitions li:last-child small", "3") // the fourth desk, though tellers come before it
 	equal(t, "tiles", b.count("#partitions li"), 4+len(n.tellerKeys()))
 }
 
@@ -25,6 +26,7 @@ func TestLivePageWarnsOfALowDiskAndCutsNoName(t *testing.T) {
 	b := phoneAt(t, n.liveLink())
 	b.shows("#verdict.good", "5 of 5")
 	b.shows("#operators .room", "iB")
+	b.shows("#operators .days", "too early")
 	b.shows("#account", "under one root")
 	equal(t, "a long name or the hash is cut", eval[bool](b, `{
 		document.querySelector("#partitions").classList.add("named");
@@ -34,12 +36,18 @@ func TestLivePageWarnsOfALowDiskAndCutsNoName(t *testing.T) {
 	eval[chromedp.Void](b, `{
 		const real = fetch;
 		window.fetch = async (...request) => {
+			if (request[0] !== "live.json") return real(...request);
 			const view = await (await real(...request)).json();
 			view.operators[1].disk_spare_bytes = 5 << 20;
+			Object.assign(view.operators[2], { disk_spare_bytes: 2 ** 36, disk_days_left: 3 });
+			view.operators[3].disk_too_early_to_tell = false;
 			return Response.json(view);
 		};
 	}`)
 	b.shows("#operators .card.warn", "its disk is nearly full")
 	b.shows("#operators .card.warn .room", "5.0 MiB")
+	b.shows("#operators .card.warn", "its disk fills within a week")
+	b.shows("#operators .days", "not filling")
 	b.shows("#verdict.warn", "5 of 5")
+	b.screenshot("disks")
 }

@@ -34,6 +34,7 @@ func TestLivePageOfACutOffNodeClaimsNoOutage(t *testing.T) {
 	b.shows("#verdict.bad", "This operator reaches nobody")
 	n.transfer("send", n.wallet, n.desk(0), 1)
 	equal(t, "it claims an outage", strings.Contains(b.text("body"), "o majority"), false)
+	b.shows("#others", "operator-1 (no answer)")
 	b.screenshot("cut-off")
 	b.click(fmt.Sprintf(`#others a[href*=%q]`, n.settings(1).Web.Address))
 	b.shows("#verdict", "Majority: 4 of 5")

@@ -70,7 +70,7 @@ func TestLivePageKeepsWhatItKnewAndMarksItAsOld(t *testing.T) {
 	n.sendThroughAll(n.deskAddress(1))
 	n.settle()
 	b := phoneAt(t, n.liveLink())
-	b.shows("#mailboxes", "desk 1\n1")
+	b.shows("#mailboxes:not(.stale)", "desk 1\n1")
 	b.screenshot("desks")
 	eventually(t, "direct notes are counted", func() bool {
 		n.leave(c, n.deskAddress(2), 1)

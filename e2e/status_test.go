@@ -112,7 +112,8 @@ func TestADeadTokenIsBlamedAndAGoodOneMendsThePage(t *testing.T) {
 	b.click("#entry button")
 	b.shows("#verdict.good", "5 of 5")
 	b.shows("#locked", "desks and auditors")
-	equal(t, "the old root, or a warning", b.text("#fold, #root-error, #uncounted"), "")
+	equal(t, "the old root, or its error", b.text("#fold, #root-error"), "")
+	b.hides("#uncounted")
 }
 
 func TestLargeNotesAreCountedOnceOrMarkedAsAnEstimate(t *testing.T) {
@@ -144,8 +145,9 @@ func TestLargeNotesAreCountedOnceOrMarkedAsAnEstimate(t *testing.T) {
 func TestLivePageNamesTheDesksAndMarksOneThatLeft(t *testing.T) {
 	n := newNetwork(t)
 	n.settle()
-	n.serveDirectory(0, "USD=2")
 	b := phoneAt(t, n.liveLink())
+	b.shows("#account", "under one root")
+	n.serveDirectory(0, "USD=2")
 	n.leave(n.library(), n.deskAddress(0), 2)
 	b.shows("#partitions", "<b>Harbour</b>")
 	b.shows("#mailboxes", "<b>Harbour</b>\n2")

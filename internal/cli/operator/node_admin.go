@@ -130,9 +130,11 @@ func lack(h admin.Holding) error {
 func storageText(view web.View) string {
 	text := "\nOPERATOR\tSTORE MIB\tARCHIVE MIB\tCHAINS OWED\tDAYS OF DISK\n"
 	for i, o := range view.Operators {
-		days, failing := "-", ""
+		days, failing := "not filling", ""
 		if o.DaysLeft != nil {
 			days = fmt.Sprint(*o.DaysLeft)
+		} else if o.TooEarly {
+			days = "too early"
 		}
 		if o.ArchiveFailing {
 			failing = " (failing)"

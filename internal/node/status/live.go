@@ -115,6 +115,9 @@ func plainly(err error) string {
 	if errors.Is(err, context.DeadlineExceeded) {
 		return "the operators did not answer in time"
 	}
+	if problem, declined := errors.AsType[*wire.Problem](err); declined && problem.Reason == wire.Denied {
+		return "the link's key may not read it, since it has left the account, has been replaced or was never a member"
+	}
 	return err.Error()
 }
 

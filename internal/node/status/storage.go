@@ -30,6 +30,7 @@ type storage struct {
 	failing       bool
 	spare         uint64 // bytes, until the fullest disk declines notes; noEnd before the first weighing
 	hoursLeft     uint64 // until the first disk is low, or noEnd
+	tooEarly      bool   // some disk has not been watched for long enough to tell
 }
 
 func (s *storage) Code(c *codec.Coder) {
@@ -39,15 +40,17 @@ func (s *storage) Code(c *codec.Coder) {
 	c.Bool(&s.failing)
 	codec.Uint(c, &s.spare)
 	codec.Uint(c, &s.hoursLeft)
+	c.Bool(&s.tooEarly)
 }
 
 func (s *storage) add(more *storage) {
+	s.tooEarly = s.tooEarly || more.tooEarly
 	s.hot, s.archived, s.owed = s.hot+more.hot, s.archived+more.archived, s.owed+more.owed
 	s.failing, s.spare, s.hoursLeft = s.failing || more.failing, min(s.spare, more.spare), min(s.hoursLeft, more.hoursLeft)
 }
 
 func (s *storage) forView() web.Storage {
-	view := web.Storage{HotBytes: s.hot, ArchiveBytes: s.archived, Owed: s.owed, ArchiveFailing: s.failing}
+	view := web.Storage{HotBytes: s.hot, ArchiveBytes: s.archived, Owed: s.owed, ArchiveFailing: s.failing, TooEarly: s.tooEarly}
 	if s.spare != noEnd {
 		view.SpareBytes = &s.spare
 	}
@@ -60,7 +63,7 @@ func (s *storage) forView() web.Storage {
 // storage joins the Core's figures to the last weighing.
 func (n *Node) storage(core *protocol.Core) storage {
 	f := core.Archive()
-	return storage{n.hotBytes.Load(), f.Bytes, uint64(f.Owed + f.Gone), f.Trouble != nil, n.spareBytes.Load(), n.hoursLeft.Load()}
+	return storage{n.hotBytes.Load(), f.Bytes, uint64(f.Owed + f.Gone), f.Trouble != nil, n.spareBytes.Load(), n.hoursLeft.Load(), !n.hasTrend.Load()}
 }
 
 // A trend is the disk's spare bytes at each trendStep, the oldest first.
@@ -93,7 +96,9 @@ func (n *Node) watchStorage() {
 		if used, spare, err := n.Disk.Usage(); err == nil {
 			n.hotBytes.Store(uint64(used))
 			n.spareBytes.Store(uint64(max(spare, 0)))
-			n.hoursLeft.Store(room.hoursLeft(spareAt{time.Now(), spare}))
+			now := time.Now()
+			n.hoursLeft.Store(room.hoursLeft(spareAt{now, spare}))
+			n.hasTrend.Store(now.Sub(room[0].at) >= trendLeast)
 		}
 		f := loop.Get(n.life, n.Loop, (*protocol.Core).Archive)
 		switch {

@@ -91,8 +91,9 @@ type Storage struct {
 	ArchiveBytes   uint64  `json:"archive_bytes"`
 	Owed           uint64  `json:"owed_chains"` // of which its archive has lost some history
 	ArchiveFailing bool    `json:"archive_failing"`
-	SpareBytes     *uint64 `json:"disk_spare_bytes"` // until the fullest disk declines notes; null if unknown
-	DaysLeft       *uint64 `json:"disk_days_left"`   // of the disk that fills first; null if none is known to fill
+	SpareBytes     *uint64 `json:"disk_spare_bytes"`       // until the fullest disk declines notes; null if unknown
+	DaysLeft       *uint64 `json:"disk_days_left"`         // of the disk that fills first; null if none is known to fill
+	TooEarly       bool    `json:"disk_too_early_to_tell"` // a node started too lately to know whether its disk fills
 }
 
 // A Mailbox is one in which notes wait.

@@ -42,7 +42,8 @@ function standing(operator, shards) {
   if (operator.unsteady) return ["warn", "voting, but catching up or stopping"];
   if (operator.disk_full) return ["warn", "voting, disk full"];
   if (operator.shards_without_room > 0) return ["warn", "voting, but too few others have room"];
-  if ((operator.disk_spare_bytes ?? Infinity) < LITTLE_ROOM || (operator.disk_days_left ?? Infinity) < FEW_DAYS) return ["warn", "voting, but its disk is nearly full"];
+  if ((operator.disk_spare_bytes ?? Infinity) < LITTLE_ROOM) return ["warn", "voting, but its disk is nearly full"];
+  if ((operator.disk_days_left ?? Infinity) < FEW_DAYS) return ["warn", "voting, but its disk fills within a week"];
   if (operator.owed_chains > 0) return ["warn", `voting, but its archive lacks history of ${count(operator.owed_chains)} of its chains`];
   return operator.archive_failing ? ["warn", "voting, but its archive fails"] : ["good", "voting"];
 }
@@ -87,8 +88,8 @@ function drawOperators(view) {
     say($("h3", card), operator.name);
     say($(".state", card), state);
     const figures = { lag: count(operator.lag), age: time(operator.root_age_ms), rate: count(operator.saved_per_s + operator.paid_per_s), nodes: count(operator.nodes) };
-    const days = operator.disk_days_left ?? null;
-    Object.assign(figures, { store: size(operator.store_bytes ?? 0), archive: size(operator.archive_bytes ?? 0), days: days === null ? "–" : count(days) });
+    const days = operator.disk_days_left ?? null, noDays = operator.disk_too_early_to_tell ? "too early" : "not filling";
+    Object.assign(figures, { store: size(operator.store_bytes ?? 0), archive: size(operator.archive_bytes ?? 0), days: days === null ? noDays : count(days) });
     figures.room = (operator.disk_spare_bytes ?? null) === null ? "–" : size(operator.disk_spare_bytes);
     // An operator cannot tell what it lacks in shards that it has not caught up in.
     if (!operator.voting) figures.lag = figures.age = "unknown";
@@ -129,8 +130,8 @@ function uncounted(view) {
 // deskOf describes the desk or teller at a place in the account.
 function deskOf(root, place, names) {
   const { address, left, teller } = root.desks[place];
-  const unnamed = teller ? `teller ${root.desks.slice(0, place).filter((other) => other.teller).length}` : `desk ${place}`;
-  return { left, teller, name: names.get(address) ?? unnamed };
+  const number = root.desks.slice(0, place).filter((other) => other.teller === teller).length;
+  return { left, name: names.get(address) ?? `${teller ? "teller" : "desk"} ${number}`, label: names.get(address) ?? `${teller ? "T" : ""}${number}` };
 }
 
 export const nameOf = (root, address, names) => {
@@ -176,8 +177,8 @@ function drawRoot(view, before, names) {
   const longest = Math.max(1, ...root.numbers);
   $("#partitions").style.setProperty("--digits", count(longest).length);
   list($("#partitions"), "#partition", root.numbers, (tile, number, desk) => {
-    const { name, left, teller } = deskOf(root, desk, names);
-    say($("small", tile), names.get(root.desks[desk].address) ?? (teller ? name.replace("teller ", "T") : String(desk)));
+    const { name, left, label } = deskOf(root, desk, names);
+    say($("small", tile), label);
     say($("b", tile), left ? "left" : count(number));
     tile.title = `${name} ${left ? "left" : "is"} at transition ${count(number)}`;
     tile.classList.toggle("left", left);

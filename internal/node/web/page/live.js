@@ -3,7 +3,7 @@ import { drawClose, noticeChains, readClose } from "./close.js";
 import { $, draw, drawAge, forget, mayBeCutOff, say, verdict } from "./draw.js";
 import { SPAN } from "./plot.js";
 
-const EVERY = 1000, PATIENCE = 5000;
+const EVERY = 1000, PATIENCE = 5000, NAMES_EVERY = 10_000;
 const OLD = 2500; // a view of this age is no longer shown as current
 // Only these are ever sent. Anything else could be a secret key that was pasted by mistake.
 const TOKEN = /^nr(token|view)1\.[\w-]+$/, PASS = /^[\w-]+$/, CLOSES = /^([\w-]{43}\.[\w-]{43}(\.\w+)?,?)+$/;
@@ -12,6 +12,7 @@ let samples = []; // the last minute's views, each with its time
 let viewer = null; // the access that they were read with
 let network = null;
 let names = null; // of the desks, by address
+let namesAt = 0; // when they were read
 let failure = null; // why the last request brought no view
 
 // A link's ticket and pass move to this tab's storage, out of the address bar and any screenshot.
@@ -51,7 +52,7 @@ function offerOthers(place) {
     const page = web.map((url) => new URL("./", url.replace(/^ws/, "http"))).find(({ host }) => host !== location.host);
     if (!page) continue;
     page.hash = new URLSearchParams({ token: sessionStorage.token ?? "", pass: sessionStorage.pass ?? "", closes: sessionStorage.closes ?? "" });
-    const textContent = answers === false && failure ? `${name} (was down)` : name;
+    const textContent = answers === false ? `${name} (${failure ? "was down" : "no answer"})` : name;
     links.push(Object.assign(document.createElement("a"), { href: page, textContent }));
   }
   // Links that are replaced lose the focus, and any click that has begun.
@@ -125,7 +126,7 @@ for (;;) {
   try {
     // It is read each time, so that no link takes the viewer's access to a seat's old holder.
     if (!document.hidden || !network) network = await (await fetch("network.json", { signal: AbortSignal.timeout(PATIENCE) })).json();
-    names ??= await fetchNames();
+    if (!names || (!document.hidden && Date.now() - namesAt > NAMES_EVERY)) [names, namesAt] = [await fetchNames(), Date.now()];
     if (!document.hidden) await refresh();
   } catch (error) {
     console.warn(error);
