@@ -84,6 +84,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 
 // In these seeds a desk works off a backlog, and its transitions are refused once.
 func TestADeskIsNotKeptFromAnIdleOperator(t *testing.T) {
+	try.Long(t)
 	for _, seed := range []uint64{41000, 56800} {
 		r := swarm.Run(seed, nil)
 		if err := cmp.Or(r.Err, r.Report.Unrecovered); err != nil {

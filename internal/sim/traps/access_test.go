@@ -12,6 +12,7 @@ import (
 	"noterelay.example/noterelay/internal/protocol/access"
 	"noterelay.example/noterelay/internal/sim"
 	"noterelay.example/noterelay/internal/sim/scene"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // A revoking is a revocation under way. Its spread is nil until it ends.
@@ -238,6 +239,7 @@ func TestAHandoverOutlivesItsFile(t *testing.T) {
 
 // Two operators lose or restore disks, and any node crashes or is cut off.
 func TestNoSafeRevocationIsMissedUnderRandomFaults(t *testing.T) {
+	try.Long(t)
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, n := fiveWith(t, sim.Config{Nodes: 2, Seed: seed})

@@ -7,6 +7,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func free(int) sim.Hardware { return sim.Hardware{} }
@@ -30,6 +31,7 @@ func TestPagesWaitForTheAskersCredit(t *testing.T) {
 }
 
 func TestASlowPeerIsSentLess(t *testing.T) {
+	try.Long(t)
 	c := newCrowd(t, free)
 	c.nodes = c.N[:4]
 	c.N[4].SetHardware(sim.Hardware{Note: 10 * time.Millisecond})

@@ -8,6 +8,7 @@ import (
 	"noterelay.example/noterelay/internal/sim"
 	"noterelay.example/noterelay/internal/sim/disk"
 	"noterelay.example/noterelay/internal/sim/scene"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // crowd commits a transition on each of more chains than fit a page of a feed.
@@ -142,6 +143,7 @@ func TestAPeerThatServesNothingDoesNotHoldUpACatchUp(t *testing.T) {
 }
 
 func TestPagesThatTakeSecondsAreNotAskedForOverAndOver(t *testing.T) {
+	try.Long(t)
 	for seed := range uint64(12) { // which decides whom the node asks, and where their pages end
 		pagesTakeSeconds(fiveWith(t, sim.Config{Seed: seed}))
 	}

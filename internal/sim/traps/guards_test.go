@@ -12,6 +12,7 @@ import (
 	"noterelay.example/noterelay/internal/outlook"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/sim"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // mayGiveUp is countsCopies once the nodes have had time to settle.
@@ -71,6 +72,7 @@ func TestAskersWhoKeepComingHoldUpNoListingOfASlowArchive(t *testing.T) {
 
 // Each disk that goes may leave an archive that is empty and down, so that its node cannot know what it owes. Another node misses the latest write.
 func TestGuardsCountOnlyCopiesThatHoldAllThatWasSaved(t *testing.T) {
+	try.Long(t)
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			p, _ := withPast(t, sim.Config{Nodes: 3})

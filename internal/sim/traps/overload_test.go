@@ -10,6 +10,7 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim"
 	"noterelay.example/noterelay/internal/sim/scene"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // These machines save about a thousand notes a second. The notes are large, so that few of them fill a node's window.
@@ -104,14 +105,17 @@ func overloadAndEase(t *testing.T, capacity int, machineOf func(operator int) si
 }
 
 func TestAnOverloadOfTheCPUsIsRefusedAndPasses(t *testing.T) {
+	try.Long(t)
 	overloadAndEase(t, 1000, func(int) sim.Hardware { return machine })
 }
 
 func TestAnOverloadOfTheLinksIsRefusedAndPasses(t *testing.T) {
+	try.Long(t)
 	overloadAndEase(t, 500, func(int) sim.Hardware { return sim.Hardware{Uplink: 100 * (noteSize + 1000)} })
 }
 
 func TestAnOverloadOfFarOperatorsIsRefusedAndPasses(t *testing.T) {
+	try.Long(t)
 	overloadAndEase(t, 1000, func(operator int) sim.Hardware {
 		far := machine
 		far.Place = time.Duration(operator) * 20 * time.Millisecond
@@ -120,6 +124,7 @@ func TestAnOverloadOfFarOperatorsIsRefusedAndPasses(t *testing.T) {
 }
 
 func TestASlowOperatorHoldsNobodyBackAndCatchesUp(t *testing.T) {
+	try.Long(t)
 	c := newCrowd(t, func(int) sim.Hardware { return machine })
 	c.nodes = c.N[:4]
 	before := c.offer(600, time.Second)
@@ -187,6 +192,7 @@ func TestAStandInThatMissedTheNewsSendsNoSecondCopy(t *testing.T) {
 }
 
 func TestLosingTheNearOperatorsCostsOnlyTheLongerWay(t *testing.T) {
+	try.Long(t)
 	c := newCrowd(t, func(operator int) sim.Hardware {
 		return sim.Hardware{Place: time.Duration(operator) * 10 * time.Millisecond}
 	})
@@ -209,6 +215,7 @@ func TestLosingTheNearOperatorsCostsOnlyTheLongerWay(t *testing.T) {
 
 // The majority sets the pace, so the slowest two fall ever further behind. Their catching up must not take the others' time.
 func TestALongOverloadOfUnequalMachinesKeepsItsRate(t *testing.T) {
+	try.Long(t)
 	c := newCrowd(t, func(operator int) sim.Hardware {
 		unequal := machine
 		unequal.Note += machine.Note * time.Duration(operator) / 8

@@ -12,6 +12,7 @@ import (
 	"noterelay.example/noterelay/internal/protocol/lane"
 	"noterelay.example/noterelay/internal/sim"
 	"noterelay.example/noterelay/internal/sim/scene"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func owes(n *sim.Node) bool { return n.Core.Archive().Owed > 0 }
@@ -172,6 +173,7 @@ func TestABaseHoldsTheBindingAndThePaymentsThatWait(t *testing.T) {
 
 // The second kept note is in the mailbox while the replica has the base, and lacks the page that consumes it.
 func TestASkipDeletesNoNoteThatIsToBeKept(t *testing.T) {
+	try.Long(t)
 	p, n := allHot(t)
 	p.Save(n[0], p.owner.Address)
 	p.postdated(p.owner.Address)
