@@ -1,10 +1,8 @@
 package client_test
 
 import (
-	"errors"
 	"fmt"
 	"net/netip"
-	"strings"
 	"testing"
 	"time"
 
@@ -50,38 +48,6 @@ func (w *world) keyOn(index uint32) client.Key {
 	}
 }
 
-func TestARepeatSaysThatItsPayeeHasAPaymentWhoseDebitIsLost(t *testing.T) {
-	w, ctx := newHalvedWorld(t), t.Context()
-	inGo, inTypeScript, payee := w.keyOn(restored), w.keyOn(restored), w.keyOn(spared)
-	for _, key := range []client.Key{inGo, inTypeScript} {
-		w.send(usd(key, 100))
-		w.receiveWith(key, client.WriterOptions{Accept: client.AcceptAll}, 1)
-	}
-	writer, phone := w.writer(w.client, inGo, client.WriterOptions{}), w.newDevice()
-	payments := map[string]client.Payment{"half": usd(payee, 7), "whole": usd(w.keyOn(restored), 1)}
-	w.losing(func() {
-		for id, p := range payments {
-			try.Value(writer.Pay(ctx, id, p))
-			phone.call("pay", inTypeScript, id, p)
-		}
-		w.eventually("the notes", func() bool { return len(try.All(w.client.Inbox(ctx, payee))) == 2 })
-	})
-	for id, p := range payments {
-		for _, r := range []client.Result{result(writer.Pay(ctx, id, p)), try.Value(writer.Lookup(id)).Result} {
-			expectLost(t, id, r)
-			if errors.Is(r.Err, client.ErrDelivered) != (id == "half") {
-				t.Errorf("of the payment that is lost %s, Go says %v", id, r.Err)
-			}
-		}
-	}
-	phone.call("reopen", inTypeScript, "", client.Payment{})
-	if answer := phone.ask("pay", inTypeScript, "half", payments["half"]); answer.Outcome != "in_doubt" || !strings.Contains(answer.Reason, "lost its debit") {
-		t.Errorf("TypeScript says %+v", answer)
-	}
-	phone.call("pay", inTypeScript, "whole", payments["whole"])
-	w.expectBalance(inTypeScript, 99)
-}
-
 // loseHalfOfAnOrder has a wallet pay a desk 40 of its 100, and then loses that on one node. The teller is on this one, and the others are not.
 func loseHalfOfAnOrder(t *testing.T, tellersNode uint32) (_ *treasury, wallet client.Key, _ client.Payment) {
 	w := newHalvedWorld(t)
@@ -95,18 +61,10 @@ func loseHalfOfAnOrder(t *testing.T, tellersNode uint32) (_ *treasury, wallet cl
 		tr.receive(wallet, 0)
 		try.OK(t, tr.tellerWriters[0].Close())
 	})
+	tr.reconcile(teller)
+	tr.reconcile(desk)
 	tr.runTeller(teller, client.WriterOptions{})
 	return tr, wallet, usd(desk, 40)
-}
-
-func TestKnownATellerPaysAgainAnOrderWhoseDebitIsLost(t *testing.T) {
-	tr, wallet, tea := loseHalfOfAnOrder(t, restored)
-	if fate := try.Value(tr.outbox(tr.client, wallet).Fate(t.Context(), "tea")); fate != client.Arrived {
-		t.Errorf("the lost verdict's fate is %v, so that known issue may be gone", fate)
-	}
-	expect(t, result(tr.device(wallet).Pay(t.Context(), "tea", tea)), client.Saved)
-	tr.receive(tr.desks[0], 1)
-	tr.expectBalance(tr.desks[0], deposit-100+2*40)
 }
 
 func TestKnownAWalletsRepeatSaysSavedOfALostNote(t *testing.T) {

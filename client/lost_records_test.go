@@ -48,6 +48,9 @@ func TestAnOrderIsNotPaidFromAnotherSourceIfItsRecordAndItsAdviceAreLost(t *test
 					expect(t, result(tr.device(key).Pay(ctx, w.lostID(key, "rent"), rent)), client.Saved)
 				}
 			})
+			for _, key := range keys {
+				w.reconcile(key)
+			}
 			tr.awaitUSD(inTypeScript, 1000)
 			if !creditIsLost {
 				tr.awaitUSD(inGo, 1000)

@@ -171,9 +171,6 @@ func (w *Writer) SetLimits(limits []Limit) error {
 	return w.writer.SetLimits(limits)
 }
 
-// ErrDelivered comes with ErrAstray if a payee has a note of the id. A new state folder must not repeat that id.
-var ErrDelivered = partition.ErrDelivered
-
 // Pay debits the partition and pays a note, in a transition shared with other
 // payments. The same id, the idempotency key, pays once; "" keeps no key. The chain carries the keys that it
 // has paid and refused, so both answers hold in every state folder. A keyed payment that the chain has

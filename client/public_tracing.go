@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"noterelay.example/noterelay/client/internal/partition"
 	"noterelay.example/noterelay/client/internal/tracing"
 )
 
@@ -20,8 +21,10 @@ func (c *Client) Fate(ctx context.Context, sent Sent) (Fate, error) {
 // Find asks the operators what key sent or paid under id, from any state folder. It may read
 // the key's whole chain. The Sent's To is zero unless the id has one note, and they know its mailbox.
 // They know nothing of a direct note under a key that an Outbox drew: that is ErrUnknownKey. A note that they have lost is in doubt.
+// So is an unknown id, with ErrUnreconciled, while the key has yet to answer for a recovery.
 func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
-	return tracing.Find(ctx, c.conn, key, id)
+	sent, err := tracing.Find(ctx, c.conn, key, id)
+	return partition.UnlessUnreconciled(ctx, c.conn, key, id, sent, err)
 }
 
 // Trace is Client.Trace for all of the chain's returns.

@@ -204,7 +204,9 @@ func foundWith(w *world, desks int, keys ...client.Key) *treasury {
 
 // runTeller has a teller work until it is closed. It has a Network of its own, so that a test may change whom the world's trusts.
 func (w *world) runTeller(key client.Key, options client.WriterOptions) *client.Writer {
-	c := try.Value(client.New(new(*w.Network), w.Token, patient))
+	unattended := patient
+	unattended.ReconcileAlone = true
+	c := try.Value(client.New(new(*w.Network), w.Token, unattended))
 	w.t.Cleanup(c.Close)
 	writer := w.open(c, key, options)
 	try.OK(w.t, writer.Claim(w.t.Context()))

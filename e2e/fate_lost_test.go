@@ -1,16 +1,12 @@
 package e2e
 
 import (
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 
-	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/protocol/placement"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -66,8 +62,8 @@ func TestALostPaymentIsNeitherWaitingNorSaved(t *testing.T) {
 
 	check := func() {
 		equal(t, "the payment that survived", n.fate(desk, "kept"), "waiting")
-		n.client("fate", "--key", desk, "--id", "lost").exits(2, "the network has lost")
-		pay("lost").exits(4, "a new --state")
+		n.client("fate", "--key", desk, "--id", "lost").exits(0, "the network has lost", "in doubt")
+		pay("lost").exits(4, "reconcile with this folder")
 	}
 	check()
 	state := t.TempDir()
@@ -200,99 +196,4 @@ func TestALostOrderIsPaidByItsRepeatAndOnlyOnce(t *testing.T) {
 	pay("kept")
 	pay("lost")
 	n.holds(n.wallet, 50)
-}
-
-func TestTheFolderThatPaidSaysNotToRepeatWhatItsPayeeHas(t *testing.T) {
-	u := newUser(t)
-	n := &network{u, filepath.Join(u.home, "net"), ""}
-	n.up("--desks", "1", "--tellers", "1", "--nodes-per-operator", "2", "--shards", "16")
-	net, drawn := try.Value(client.LoadNetwork(filepath.Join(n.dir, "network.toml"))), 0
-	walletOn := func(node uint32) string {
-		for {
-			drawn++
-			key := n.newWallet(fmt.Sprint(drawn, ".key"))
-			if placement.First(net.Shards, 2)[net.ShardOf(try.Value(client.ParseAddress(n.address(key))))].Node == node {
-				return key
-			}
-		}
-	}
-	payer, spared, restored := walletOn(0), walletOn(1), walletOn(0) // losing restores each operator's node 0
-	n.mint(payer, 100)
-	n.transfer("pay", payer, spared, 1, "--id", "kept")
-	n.losing(func() {
-		n.transfer("pay", payer, spared, 7, "--id", "half")
-		n.transfer("pay", payer, restored, 2, "--id", "lost")
-		eventually(t, "the note arrives", func() bool { return len(n.inbox(spared)) == 2 })
-	})
-
-	type answer struct{ Fate, Outcome string }
-	fate := func(id string) result { return n.client("fate", "--key", payer, "--id", id) }
-	equal(t, "the payment that survived", object[answer](fate("kept").exits(0)), answer{"waiting", "saved"})
-	equal(t, "the one with no debit", object[answer](fate("half").exits(0, "Do not repeat it")), answer{"waiting", "in_doubt"})
-	if lost := fate("lost"); strings.Contains(lost.stdout, "waiting") {
-		t.Errorf("of the one that is lost whole, fate says %s", lost.stdout)
-	}
-	n.startTransfer("pay", payer, spared, 7, "--id", "half").wait().exits(4, "do not repeat it")
-	n.transfer("pay", payer, spared, 7, "--id", "half", "--state", "new")
-	fate("half").exits(0, "paid twice")
-}
-
-// A running desk's folder does not yet say that its last transition is committed.
-func TestFateBesideARunningDeskTellsWhatARecoveryLost(t *testing.T) {
-	const desks = 32 // so that each node has some
-	u := newUser(t)
-	n := &network{u, filepath.Join(u.home, "net"), ""}
-	n.up("--desks", fmt.Sprint(desks), "--tellers", "1", "--nodes-per-operator", "2", "--shards", "16")
-	net, on := try.Value(client.LoadNetwork(filepath.Join(n.dir, "network.toml"))), map[uint32][]string{}
-	for i := range desks {
-		node := placement.First(net.Shards, 2)[net.ShardOf(n.deskAddress(i))].Node
-		on[node] = append(on[node], n.desk(i))
-	}
-	payee, lost := on[1][0], map[string][]string{on[0][0]: {"last"}, on[0][1]: {"first", "last"}}
-	for payer := range lost {
-		n.deposit(payer, 100)
-		n.startDesk(payer)
-		n.transfer("pay", payer, payee, 1, "--id", "kept")
-	}
-	n.losing(func() {
-		for payer, ids := range lost {
-			for _, id := range ids {
-				n.transfer("pay", payer, payee, 1, "--id", id)
-			}
-		}
-		eventually(t, "the notes arrive", func() bool { return len(n.inbox(payee)) == 5 })
-	})
-	for payer, ids := range lost {
-		equal(t, "the payment that survived", n.fate(payer, "kept"), "waiting")
-		for _, id := range ids {
-			n.client("fate", "--key", payer, "--id", id).exits(0, "Do not repeat it")
-		}
-	}
-}
-
-func TestTheFolderThatPaidAFileNamesARowThatItsPayeeHas(t *testing.T) {
-	n := newNetwork(t)
-	desk, file := n.desk(0), filepath.Join(t.TempDir(), "wages.csv")
-	try.OK(t, os.WriteFile(file, []byte("id,to,amount,asset\nr1,"+n.address(n.desk(1))+",4,USD\n"), 0o600))
-	n.fund(desk, 10)
-	n.client("pay", "--key", desk, "--file", file).exits(0)
-	n.losing(func() { n.transfer("pay", desk, n.desk(1), 1, "--id", "lost") })
-	n.client("pay", "--key", desk, "--file", file).exits(4, `Line 2, "r1": its payee has this payment`, "Keep each row")
-	n.client("fate", "--key", desk, "--id", "wages").exits(2, "a payout file by repeating its command here")
-}
-
-func TestTheFolderThatPaidALostFileSearchesForFewOfItsRows(t *testing.T) {
-	n := newNetwork(t)
-	desk, file := n.desk(0), filepath.Join(t.TempDir(), "wages.csv")
-	const count = 20_000 // a search for each would take over four minutes, at the pace that searches may have
-	payee := n.address(n.desk(1))
-	var text strings.Builder
-	for i := range count {
-		fmt.Fprintf(&text, "r%d,%s,1,USD\n", i, payee)
-	}
-	try.OK(t, os.WriteFile(file, []byte("id,to,amount,asset\n"+text.String()), 0o600))
-	n.fund(desk, count)
-	n.losing(func() { n.client("pay", "--key", desk, "--file", file).exits(0) })
-	repeat := n.client("pay", "--key", desk, "--file", file).exits(4, client.ErrAstray.Error())
-	equal(t, "a row is called delivered", strings.Contains(repeat.stderr, "its payee"), false)
 }

@@ -91,3 +91,5 @@ the runbook takes that for lost, and the page's user would then pay a sound orde
 An inquiry that names a `Ref` would spare the wallet that read, but the other teller would then need its own archive. This was not built.
 
 The runbook has payers compare with their payees before they repeat. That is no fix.
+
+A lost debit has since been [fixed by another rule](reconciling.md).

@@ -76,7 +76,7 @@ func (r *run) burst(ctx context.Context, count int, endLoad func()) error {
 func (r *run) newFlooder(count int) *flooder {
 	f := &flooder{key: client.GenerateKey(), results: make([]client.Result, count)}
 	// The timeout is short, so that it runs out while operators are still busy.
-	f.client = must(client.New(r.network, r.token, client.Options{Timeout: 2 * time.Second}))
+	f.client = must(client.New(r.network, r.token, client.Options{Timeout: 2 * time.Second, ReconcileAlone: true}))
 	for i := range count {
 		body := binary.BigEndian.AppendUint64(make([]byte, burstNote-8, burstNote), uint64(i))
 		f.notes = append(f.notes, client.Opaque(r.network, f.key.Address(), body))

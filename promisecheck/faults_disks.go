@@ -87,11 +87,11 @@ func (s *saboteur) spoilThree(ctx context.Context, operators []int) {
 	s.do(s.nodesOf(spoiled), s.start)
 	time.Sleep(s.outage / 2)
 	s.run.Outages = append(s.run.Outages, span{start, now()})
-	s.mergeDisks(operators, func() {})
+	s.mergeDisks(ctx, operators, func() {})
 }
 
-// mergeDisks runs `node recover` for every node, does something meanwhile, and waits until all have ended.
-func (s *saboteur) mergeDisks(operators []int, meanwhile func()) {
+// mergeDisks runs `node recover` for every node, does something meanwhile, and waits until all have ended. Members then reconcile.
+func (s *saboteur) mergeDisks(ctx context.Context, operators []int, meanwhile func()) {
 	nodes := s.nodesOf(operators)
 	results := make(chan error)
 	for _, n := range nodes {
@@ -103,5 +103,8 @@ func (s *saboteur) mergeDisks(operators []int, meanwhile func()) {
 	meanwhile()
 	for range nodes {
 		s.err = errors.Join(s.err, <-results)
+	}
+	if s.err == nil {
+		s.err = s.run.reconcileByHand(ctx)
 	}
 }

@@ -47,7 +47,7 @@ func (s *saboteur) recoverWithoutFirst(ctx context.Context, operators []int) {
 	start := now()
 	s.do(rest, setGrace(shortGrace))
 	s.do(slices.Concat(rest, s.nodesOf(behind)), s.start)
-	s.mergeDisks(operators, func() {
+	s.mergeDisks(ctx, operators, func() {
 		time.Sleep(s.outage)
 		s.do(first, s.start)
 		s.run.Partial = append(s.run.Partial, span{start, now()})

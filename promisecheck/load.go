@@ -40,6 +40,7 @@ type run struct {
 	parties     []*party
 
 	progress progress
+	byHand   sync.Map // from the key file of each member that the program runs, to its terminal
 	serial   atomic.Uint64
 	folders  atomic.Uint64
 	folderOf sync.Map       // from a writer to the folder that goes with it
@@ -93,8 +94,9 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+// dial makes a client. No fault loses a write, so its writers go on by themselves after a recovery.
 func (r *run) dial(via ...int) *client.Client {
-	return must(client.New(r.network, r.token, client.Options{Via: via}))
+	return must(client.New(r.network, r.token, client.Options{Via: via, ReconcileAlone: true}))
 }
 
 // dialTrusting makes a client whose wallets credit what an account's desks pay.
@@ -102,7 +104,7 @@ func (r *run) dialTrusting(account *client.Account) *client.Client {
 	network := must(client.LoadNetwork(r.networkFile))
 	network.Trusted = nil
 	network.Trust(account.ID(network), account.Tellers.Addresses)
-	return must(client.New(network, r.token, client.Options{}))
+	return must(client.New(network, r.token, client.Options{ReconcileAlone: true}))
 }
 
 func (r *run) close() {

@@ -88,7 +88,16 @@ func (t *terminal) startDesk(ctx context.Context, who int) error {
 		return err
 	}
 	t.desk = desk
+	t.byHand.Store(t.path("key"), t)
 	return t.script(ctx, []string{"desk", "status", "--key", t.path("key")})
+}
+
+// reconcileByHand does the runbook's step after a recovery, for the desks and tellers that wait for it.
+func (r *run) reconcileByHand(ctx context.Context) (err error) {
+	for path, t := range r.byHand.Range {
+		err = errors.Join(err, t.(*terminal).script(ctx, []string{"reconcile", "--key", path.(string)}))
+	}
+	return err
 }
 
 func (t *terminal) stopDesk() {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -81,6 +82,9 @@ func (c *counter) found() error {
 	if err == nil {
 		c.account = must(client.LoadAccount(path("account")))
 		c.client = c.dialTrusting(c.account)
+		for _, key := range must(filepath.Glob(path("tellers/*.key"))) {
+			c.byHand.Store(key, c.terminal)
+		}
 	}
 	return err
 }

@@ -43,6 +43,9 @@ func (a *Account) Size() int {
 
 // Index returns a partition's place in the account, or -1.
 func (a *Account) Index(partition Address) int {
+	if a == nil {
+		return -1
+	}
 	for i := range a.Partitions {
 		if p := &a.Partitions[i]; p[0] == partition[0] && *p == partition { // one byte rules out nearly all, without a call
 			return i
@@ -102,6 +105,14 @@ func (a *Account) AppendMarks(buf []uint64, id Hash, previous []uint64, stamps [
 		}
 	}
 	return buf
+}
+
+// MarkOf returns the last transition of the partition at an index from which the header's chain has consumed a note, or 0.
+func (h *Header) MarkOf(index int) uint64 {
+	if index < 0 || index >= len(h.Marks) {
+		return 0
+	}
+	return h.Marks[index]
 }
 
 // A Leaf is one partition's place in a root. Number 0 has zero hashes.

@@ -70,6 +70,8 @@ type Draft struct {
 	need Need
 
 	noteTime slip.Time // of the note that is being booked, by its sender's clock
+
+	readReconciled, rebooks bool // see hasRebooked
 }
 
 // Used is how much of its limits a draft has taken.
@@ -78,6 +80,7 @@ type Used struct {
 	Sealed    int  // bytes of outputs
 	Strangers int  // of Facts.Strangers
 	Unlists   bool // it has dropped balances of 0, so its change must be a checkpoint
+	Collected int  // how often a desk's credit went to its arrears
 	flowCount int
 	pageRoom  int // of Change, set aside for those flows
 }
@@ -196,6 +199,9 @@ func (d *Draft) set(key string, value []byte) {
 
 // send makes an output. Any of the treasury's money in it goes to a member.
 func (d *Draft) send(to format.Address, s slip.Slip) {
+	if r, is := s.(*slip.Return); is && d.causedSurvivor(&r.Payment, true) { // a lost transition has sent it
+		return
+	}
 	d.flowsOf(s, ToMember, to, 0)
 	d.output(to, s)
 }

@@ -55,6 +55,9 @@ func (d *Draft) credit(asset string, more amount, assets int) bool {
 		return false
 	}
 	d.setBalance(asset, d.Balances.Of(asset).Add(more))
+	if d.facts.Account != nil && d.hasRebooked() {
+		d.collectOwn(asset)
+	}
 	return true
 }
 

@@ -45,6 +45,7 @@ type Host struct {
 // A Status is what a host last knew.
 type Status struct {
 	Active, Ended bool
+	Unreconciled  bool      // it waits for that, after a recovery
 	Heard         time.Time // from a majority; zero until the host has caught up with the chain
 	Head          uint64
 	Stalled       time.Duration // that head has stood still beside a waiting note
@@ -115,13 +116,28 @@ func (h *Host) takeTurns(ctx context.Context, cause error) error {
 		if err := errors.Join(context.Cause(ctx), w.Close()); err != nil {
 			return err
 		}
-		if stopped != nil && !errors.Is(stopped, client.ErrFenced) {
+		if errors.Is(stopped, client.ErrUnreconciled) {
+			if err := h.awaitReconciled(ctx, stopped); err != nil {
+				return err
+			}
+			cause = nil
+		} else if stopped != nil && !errors.Is(stopped, client.ErrFenced) {
 			return stopped
 		}
 		if Lasts(cause) {
 			return cause
 		}
 	}
+}
+
+// awaitReconciled leaves the chain to whoever reconciles it.
+func (h *Host) awaitReconciled(ctx context.Context, cause error) error {
+	h.locked(func() { h.status.Unreconciled = true })
+	defer h.locked(func() { h.status.Unreconciled = false })
+	if h.OnStandby != nil {
+		h.OnStandby(cause)
+	}
+	return h.Client.AwaitReconciled(ctx, h.Key)
 }
 
 func (h *Host) open(ctx context.Context) (*client.Writer, error) {

@@ -20,6 +20,7 @@ export const obstacles: Partial<Record<Obstacle, string>> = {
   denied: "The operators no longer accept your access token. Enter another under “Key and token”.",
   recipient_full: "The recipient has too many notes waiting.",
   recipient_left: "That desk has left its treasury, and takes no more notes.",
+  unreconciled: "The network has lost data, so this wallet’s own balance must be checked before it pays again. Tell your operator.",
   disks_full: "The operators' disks are too full.",
   rival: "This wallet was used on another device at the same moment.",
   no_policy: "This network names no treasury to trust, so nothing can be collected. Tell your operator.",

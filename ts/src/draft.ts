@@ -17,6 +17,7 @@ import { encodeMovements, entryBytes, type Entry } from "./movements.js";
 import type { Network } from "./network.js";
 import type { Waiting } from "./opening.js";
 import { statePolicy, type Wishes } from "./policy.js";
+import { beginAfter } from "./reconciled.js";
 import { CameBack, Edits, Policy, records, type Register } from "./register.js";
 import { Unanswered } from "./request.js";
 import type { Origin } from "./route.js";
@@ -53,6 +54,8 @@ export interface Terms extends Wishes {
   maxReturns?: number;
   /** The operators take only small transitions that consume notes. */
   lowDisks?: boolean;
+  /** The mark of the last recovery. */
+  recovered?: bigint;
 }
 
 /** Returns the ids of the collected notes whose money has yet to go back. */
@@ -73,6 +76,8 @@ export class Draft {
   readonly #uncredited = new Map<string, NonNullable<StateChange["uncredited"]>[number]>();
   #entryBytes = 0;
   #released = 0;
+  /** It has credited a note from before the last recovery, which a lost transition may have spent. */
+  #creditsOld = false;
   #payout: Omit<Payout, "note"> | undefined;
 
   /** Begins with the conversion of what an earlier release has left in the chain. */
@@ -140,6 +145,7 @@ export class Draft {
     if (this.head.keep && incoming.discarded) this.#listUncredited(incoming.discarded, incoming.returned ?? false);
     if (incoming.declines) this.#edits.set(records.declined(note.from, hexToBytes(incoming.declines)), Uint8Array.of(1));
     const advised = advisedEntry(network, note);
+    this.#creditsOld ||= !advised && verdict.outcome === "credited" && incoming.time < (this.terms.recovered ?? 0n);
     if (advised) this.#enter(advised);
     else if (verdict.outcome === "suspended") this.#enter({ ...entryOf(incoming), kind: "suspended" });
     else if (incoming.amount > 0n && !incoming.treasury) this.#enter(entryOf(incoming));
@@ -254,8 +260,10 @@ export class Draft {
 
   /** Seals the outputs, and returns the signed transition with its change and the head that it makes. */
   async sign(): Promise<{ transition: Transition; change: StateChange; next: Head }> {
-    const { network, key, time, lowDisks = false } = this.terms;
+    const { network, key, time, lowDisks = false, recovered = 0n } = this.terms;
     const number = this.head.number + 1n;
+    const firstMoney = this.head.balances.size === 0 && this.#books.balances.size > 0;
+    if (recovered > 0n && firstMoney && !this.#creditsOld) beginAfter(this.#edits, recovered);
     const outputs: Note[] = [];
     for (const [index, { to, slip }] of this.#books.outputs.entries()) {
       outputs.push(await sealSlip(network, key, to, slip, { account: zeroHash, partition: key.address, number, index }, time));

@@ -25,6 +25,7 @@ export type Obstacle =
   | "over_limit"
   | "rival"
   | "interrupted"
+  | "unreconciled"
   | FailureClass;
 
 export function obstacleOf(error: Unanswered | Rejected): Obstacle {

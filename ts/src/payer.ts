@@ -12,6 +12,7 @@ import { isPaid, openChange, type Head, type Payout } from "./ledger.js";
 import type { Sent } from "./outbox.js";
 import { failed, refusedBefore, saved, unsent, type Obstacle, type Verdict } from "./outcome.js";
 import type { Pool } from "./pool.js";
+import { isRebooked, lacksRecovery, unreconciled, wasRebookedAs } from "./reconciled.js";
 import { reasons, reasonText } from "./slips/reasons.js";
 import { namesSource, refOf, type Source } from "./slips/source.js";
 import { unconfirmed, type Signed, type Writer } from "./writer.js";
@@ -76,6 +77,10 @@ export class Payer {
         const known = await this.#inChain(paying, head);
         if (known) return known;
         held &&= presumed !== undefined;
+        if (paying.order.amount > 0n && lacksRecovery(head, await this.writer.registerAt(head), this.chain.recovered)) {
+          if (presumed) return unconfirmed;
+          return paying.own ? { ...unreconciled, outcome: "refused" } : unreconciled;
+        }
         const recorded = await this.#reserve(paying);
         if (recorded?.outcome === "saved") return recorded;
         if (recorded ?? paying.barred) return await this.#refuse(paying, head, refusedBefore);
@@ -113,13 +118,14 @@ export class Payer {
       if (!last || last.header.number < number) return false;
       const [step = last] = last.header.number > number ? await this.chain.read(number) : [];
       const payout = openChange(network, key, step).payouts.find(isIt);
-      return payout !== undefined && stands(payout, number);
+      if (payout) return stands(payout, number);
     }
     const head = await this.chain.head();
     if (head.bound) return true; // the key has since become a desk's, whose own program answers for its ids
     const wanted = payoutOf(network, id, { ...payment, to: parseAddress(payment.to) });
     const payout = (await this.writer.registerAt(head)).payouts.get(bytesToHex(wanted.key));
-    return payout !== undefined && isIt(payout) && stands(payout, payout.number);
+    if (payout && isRebooked(payout)) return outcome === "saved";
+    return number === undefined && payout !== undefined && isIt(payout) && stands(payout, payout.number);
   }
 
   /** A recovery can keep a transition, and lose a note that this had delivered. Such a payment is in doubt for good. */
@@ -140,9 +146,14 @@ export class Payer {
   /** Returns the id's outcome, if any device has paid or refused it up to this head. */
   async #inChain({ id, order, header }: Paying, head: Head): Promise<Result | undefined> {
     const { key, terms } = payoutOf(this.pool.login.network, id, order);
-    const payout = (await this.writer.registerAt(head)).payouts.get(bytesToHex(key));
+    const register = await this.writer.registerAt(head);
+    const payout = register.payouts.get(bytesToHex(key));
     // A transition from before chains recorded their ids is known only by its header.
     if (!payout) return header && (await this.writer.committed(header, head)) ? saved : undefined;
+    if (isRebooked(payout)) {
+      check(wasRebookedAs(register, refOf(this.pool.login.network, this.pool.login.key, key), order), "id_reused", reused);
+      return { ...saved, noteID: bytesToHex(payout.note), recorded: true };
+    }
     check(equalBytes(payout.terms, isPaid(payout) ? terms : flipped(terms)), "id_reused", reused);
     if (!isPaid(payout)) return refusedBefore;
     const found = { ...saved, noteID: bytesToHex(payout.note), recorded: true };

@@ -81,7 +81,8 @@ export class Writer {
     const early = this.wishes.keyFile && !register.records.has(records.policy) ? await this.earlyPolicy() : undefined;
     const past = () => this.pastOf(head);
     const time = await this.pool.time();
-    return Draft.begin({ network, key, time, standing: standingsAt(this.pool), past, ...this.wishes, early, ...limits }, head, register);
+    const terms = { network, key, time, standing: standingsAt(this.pool), past, recovered: this.chain.recovered };
+    return Draft.begin({ ...terms, ...this.wishes, early, ...limits }, head, register);
   }
 
   /** Yields the chain's transitions from its start to a head. */

@@ -39,7 +39,8 @@ type Event struct {
 type Extras struct {
 	FirstRelease bool // it was stored by a program that recorded no debts
 
-	Refused    []string // the idempotency keys that it refuses; known only to the folder that wrote it
+	Refused    []string   // the idempotency keys that it refuses; known only to the folder that wrote it
+	Rebooked   []Rebooked // the survivors that it debits; known only until it is stored
 	Edits      register.Edits
 	Load       *kept.Load         // nil unless its writer has notes kept
 	Registered bool               // its change says that the chain has a register

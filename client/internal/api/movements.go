@@ -17,7 +17,7 @@ func (n *Incoming) Movement(trusted ...format.Hash) movement.Movement {
 	if m.Party != n.From {
 		m.Via = n.From
 	}
-	if n.Kind == KindReturn {
+	if n.Kind == KindReturn || n.Kind == KindTransfer { // by which its payer can rebook it
 		m.Ref = n.Ref
 	}
 	switch {

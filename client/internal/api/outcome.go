@@ -41,7 +41,7 @@ var (
 	ErrUnknownKey   = errors.New("no note was sent under this idempotency key")
 	ErrOverdraft    = ledger.ErrOverdraft
 	ErrFenced       = writer.ErrFenced
-	ErrAstray       = writer.ErrAstray // operators have lost a transition that the state folder has, so use a new folder
+	ErrAstray       = writer.ErrAstray // operators have lost a transition that the state folder has, so Reconcile with it
 	ErrAudit        = errors.New("the audit failed")
 	ErrEmptyRoot    = errors.New("the root is empty, so nothing was checked")
 	ErrTrimmed      = errors.New("the event log was trimmed past that transition")

@@ -134,12 +134,12 @@ func (d *Draft) Consume(note *api.Incoming) money.Verdict {
 		return d.consumeOpaque(note)
 	}
 	d.ListOutputs(false)
-	before := d.Balances.Of(note.Asset)
+	before, collected := d.Balances.Of(note.Asset), d.Collected
 	verdict := d.stepWith(api.BookingOf(note).Answers, func() money.Verdict { return d.book(api.BookingOf(note).Opened) })
 	if !verdict.Done() {
 		return verdict
 	}
-	passedOn := d.Account != nil && !d.Teller && note.Amount > 0 && d.Balances.Of(note.Asset) == before
+	passedOn := d.Account != nil && !d.Teller && note.Amount > 0 && d.Balances.Of(note.Asset) == before && d.Collected == collected
 	if note.Discarded == api.ReasonBounceSealed && api.BookingOf(note).Opened.Slip != nil { // its key came after the note was fetched
 		api.DescribeBounced(note, api.BookingOf(note).Opened.Slip)
 		passedOn = note.For != nil

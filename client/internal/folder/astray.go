@@ -2,6 +2,8 @@ package folder
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 
@@ -49,6 +51,36 @@ func CheckFurthest(ctx context.Context, c *remote.Conn, key format.Key, b *Book,
 		return writer.Astray(furthest.Number)
 	}
 	return err
+}
+
+// SetAsideIfAstray is SetStateAside for a folder that has a lost transition. For any other, or one that is in use, it returns "".
+func SetAsideIfAstray(ctx context.Context, c *remote.Conn, key format.Key, state string) (string, error) {
+	records, err := OpenRecords(ctx, c, key, state)
+	if err != nil {
+		return "", err
+	}
+	err = errors.Join(CheckFurthest(ctx, c, key, records.Book, 0), records.Close())
+	if !errors.Is(err, writer.ErrAstray) {
+		return "", err
+	}
+	store, err := c.OpenStore(ctx, state, key, "writer") // which waits for a writer that is about to stop
+	if errors.Is(err, statestore.ErrLocked) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	b, _, err := OpenBook(store, key.Address())
+	if err == nil {
+		err = CheckFurthest(ctx, c, key, b, 0) // another process may have done this meanwhile
+	}
+	if closeErr := store.Close(); !errors.Is(err, writer.ErrAstray) || closeErr != nil {
+		return "", errors.Join(err, closeErr)
+	}
+	aside, err := SetStateAside(c, key, state)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	return aside, err
 }
 
 // LastUnhashed returns the last payment and the last refusal that were inherited past the furthest transition, if any.

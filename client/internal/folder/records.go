@@ -121,6 +121,14 @@ func (r *Records) Unconfirmed(id string) *api.Event {
 	return nil
 }
 
+// AllUnconfirmed returns the events of all such transitions.
+func (r *Records) AllUnconfirmed() (events []*api.Event) {
+	for _, transition := range r.open {
+		events = append(events, transition.Event)
+	}
+	return events
+}
+
 // Knows reports whether the Writer has paid under id, or tried to.
 func (r *Records) Knows(id string) (bool, error) {
 	own, ownErr := r.Book.Store.Get(layout.IDPrefix + id)

@@ -22,7 +22,11 @@ import (
 // MovementAt is Movement for a desk of an account, or with none for a wallet that trusts some.
 func MovementAt(n *api.Incoming, account format.Hash, trusted []format.Hash) movement.Movement {
 	if account == (format.Hash{}) {
-		return n.Movement(trusted...)
+		m := n.Movement(trusted...)
+		if !n.Direct() && (n.Kind == api.KindTransfer || n.Kind == api.KindReturn) {
+			m.Place = &movement.Place{Number: n.Stamp.Number, Index: n.Stamp.Index}
+		}
+		return m
 	}
 	m := n.Movement(account)
 	if api.ByDesk(n) && n.Stamp.Account == account && !n.Declines() && n.Kind != api.KindAdvice {

@@ -101,6 +101,8 @@ func (w *Writer) Lookup(id string) (Settlement, error) {
 			return Settlement{Result: api.DoubtError(format.NoteID{}, err)}, nil
 		case paid != nil:
 			r = payoutResult(id, paid, nil, folder.RefusedLongAgo)
+		case !found && errors.Is(w.Err(), api.ErrUnreconciled):
+			return Settlement{Result: api.DoubtError(format.NoteID{}, w.Err())}, nil
 		case !found:
 			return Settlement{}, fmt.Errorf("%w: %.80q", api.ErrUnknownKey, id)
 		}

@@ -44,6 +44,8 @@ type drafting struct {
 	writer  *Writer
 	draft   *booking.Draft
 	pending *folder.Pending
+
+	reconciled money.Reconciled
 }
 
 // Draft implements writer.Host.
@@ -63,9 +65,10 @@ func (w host) Draft() writer.Draft {
 			go w.askForNotes(w.intake.CurrentPass(), taken.Asides)
 		}
 	}
+	w.draftAnswer(d)
 	w.reserveQueued()
 	w.checkQueued()
-	return drafting{w.Writer, d, p}
+	return drafting{w.Writer, d, p, money.ReconciledIn(d.Get(money.ReconciledKey))}
 }
 
 // Pay implements writer.Draft.
@@ -73,6 +76,9 @@ func (d drafting) Pay(p *writer.Payment) (fits bool, err error) {
 	batch := p.Content.([]api.Outgoing)
 	if !d.writer.mayPay(p) || d.writer.duties.conversion.shares.due {
 		return false, nil // those behind it wait too, so that payments keep their order
+	}
+	if d.holdsBack(p, batch) {
+		return false, nil
 	}
 	if d.writer.Leaving.final {
 		return true, errStandsStill
@@ -97,7 +103,9 @@ func (d drafting) empty() bool {
 // End implements writer.Draft.
 func (d drafting) End() (*writer.Transition, error) {
 	w, p, now := d.writer, d.pending, d.writer.Core.Now
-	w.draftLast(d.draft)
+	if !w.reconciling {
+		w.draftLast(d.draft)
+	}
 	p.Moves = d.draft.Needed
 	w.askForDraft(d.draft)
 	if d.draft.Spoilt() != nil || d.empty() && !w.mustWrite(now) && w.untilBookmark(now) > 0 {

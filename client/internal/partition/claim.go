@@ -80,8 +80,12 @@ func (w *Writer) mustBind() bool { return w.account.Load() != nil && w.tip().Num
 
 // Read implements writer.Host.
 func (w host) Read(c *writer.CatchUp) {
+	mark, reconciling := w.Core.Recovered(), w.reconciling
 	go func() {
 		err := w.retraced.try(func() error { return w.catchUp(c) })
+		if err == nil && mark > 0 && !reconciling {
+			err = w.answerAlone(c, mark)
+		}
 		w.Later(func() { w.Core.CaughtUp(err) })
 	}()
 }
@@ -133,6 +137,7 @@ func (w host) Claimed(c *writer.CatchUp, unchanged bool) {
 		w.restartIntake()
 	}
 	w.bind(c.Account)
+	w.stopIfUnreconciled()
 	w.rememberKeeping()
 	if w.Book.Gap.Opened.Load() {
 		w.Filling.Do(func() { go w.keepFillingGap() })

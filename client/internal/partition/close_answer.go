@@ -30,6 +30,8 @@ func (e excuse) Error() string { return string(e) }
 
 const (
 	errNotesWait excuse = "it has yet to consume notes that were paid before the root"
+	// Colleagues count the notes of lost transitions by their numbers, and such a root has those without the debits.
+	errRootAmidLoss excuse = "the root is from before it had reconciled, so the close must start again at a new one"
 	// Such a root may lack the members whose masks hide this one's opening position.
 	errRootTooOld excuse = "the root is from before its upgrade, so the close must start again at a new one"
 )
@@ -126,6 +128,10 @@ func (w *Writer) answerAt(ctx context.Context, call *books.Call) (*books.Answer,
 	}
 	if err != nil {
 		return nil, err
+	}
+	value, err := w.Book.Register.Get(money.ReconciledKey)
+	if r := money.ReconciledIn(value); err != nil || r.From < at && at < r.Through {
+		return nil, cmp.Or(err, error(errRootAmidLoss))
 	}
 	now, err := w.readFlows(ctx, cut)
 	if err != nil || now.since > at+1 {

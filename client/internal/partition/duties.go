@@ -51,6 +51,8 @@ type duties struct {
 	conversion conversion
 	teller     tellerDuties
 	errands    []*errand
+	answersFor uint64 // the mark of a recovery in which the writer has found nothing lost
+	skipTo     uint64 // the number that empty transitions must reach
 
 	releaseAt     time.Time // when to look for held returns; zero if there are none
 	returns       returnPace
@@ -115,11 +117,11 @@ func (w *Writer) urgePolicy() {
 // mustWrite reports whether a transition is due even with no note or payment. A lone chain is not
 // begun for its policy alone, since a key whose chain has begun can never join an account.
 func (w *Writer) mustWrite(now time.Time) bool {
-	if w.untilStep(now) == 0 || w.untilBeat(now) <= 0 {
+	if w.untilStep(now) == 0 || w.untilBeat(now) <= 0 || w.tip().Number < w.duties.skipTo {
 		return true
 	}
 	mustState := (w.duties.policyDue || w.duties.keepDue || w.duties.limitsDue) && w.duties.policyUrgent || w.mustResume()
-	return w.mustBind() || w.mustNameRecovery() || w.Leaving.due() || mustState && w.tip().Number > 0 && now.After(w.duties.lowDisksUntil)
+	return w.mustBind() || w.mustAnswer() || w.mustNameRecovery() || w.Leaving.due() || mustState && w.tip().Number > 0 && now.After(w.duties.lowDisksUntil)
 }
 
 // isTeller reports whether the roster names this writer's key as a teller. It is known once the chain is claimed.
@@ -156,7 +158,9 @@ func (w *Writer) beginDraft(now time.Time, tip *api.Event) *booking.Draft {
 	w.draftLeaving(d)
 	w.draftShares(d)
 	w.draftErrands(now, d)
-	w.beginReturns(now, d)
+	if !w.reconciling { // a lost transition may have sent them
+		w.beginReturns(now, d)
+	}
 	return d
 }
 

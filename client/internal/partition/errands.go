@@ -56,7 +56,7 @@ func (w *Writer) draftErrands(now time.Time, d *booking.Draft) {
 		if e.in != nil || e.done || now.Before(e.notBefore) {
 			continue
 		}
-		if w.Leaving.final {
+		if w.Leaving.final && !w.reconciling {
 			e.verdict.Outcome, e.err = money.Refused, api.Invalid(errStandsStill)
 		} else {
 			e.verdict = d.Step(func() money.Verdict { return e.rule(d) })

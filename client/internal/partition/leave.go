@@ -23,8 +23,13 @@ func CheckWoundUp(ctx context.Context, c *remote.Conn, key format.Key) error {
 
 // withScratchWriter gives use a writer with a temporary folder. A running desk locks its own, and a register can outgrow memory.
 func withScratchWriter(ctx context.Context, c *remote.Conn, key format.Key, use func(*Writer) error) error {
-	folder, _ := os.MkdirTemp("", "noterelay-leave-") // where there can be none, as in many containers, "" is memory
-	w, err := OpenWriter(ctx, c, key, WriterOptions{State: folder})
+	return withScratchWriterOf(ctx, c, key, WriterOptions{}, use)
+}
+
+func withScratchWriterOf(ctx context.Context, c *remote.Conn, key format.Key, options WriterOptions, use func(*Writer) error) error {
+	folder, _ := os.MkdirTemp("", "noterelay-scratch-") // where there can be none, as in many containers, "" is memory
+	options.State = folder
+	w, err := OpenWriter(ctx, c, key, options)
 	if err == nil {
 		err = errors.Join(use(w), w.Close())
 	}

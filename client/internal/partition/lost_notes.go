@@ -10,6 +10,7 @@ import (
 	"noterelay.example/noterelay/client/internal/history"
 	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/tracing"
+	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 )
@@ -22,7 +23,11 @@ func (w *Writer) tellUnlessLost(batch []api.Outgoing, saved api.Result, tell fun
 		if len(batch) > 1 {
 			s = w.withForgottenNotes(w.Client.Pool.Life(), id, w.withNotes(id, saved))
 		}
-		tell(w.settleUnlessLost(id, s, batch).Result)
+		if r, rebooked := w.rebookedResult(batch); rebooked && r.Outcome != writer.Saved {
+			tell(api.ResultOf(r))
+		} else {
+			tell(w.settleUnlessLost(id, s, batch).Result)
+		}
 		w.repeats.searching.Add(-1)
 		w.Post(nil)
 	}()

@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"cmp"
+
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/folder"
 	"noterelay.example/noterelay/client/internal/history"
@@ -42,6 +44,13 @@ func RecordMovements(p *folder.Pending, net *format.Network, account *format.Acc
 		if out := &p.Relayed[i]; api.UnsealedOf(out).Debits {
 			record.Movements = append(record.Movements, movement.Movement{Kind: movement.Paid, Party: out.Via, Asset: out.Asset, Amount: out.Amount})
 		}
+	}
+	for _, r := range api.ExtrasOf(p.Event).Rebooked {
+		m := movement.Movement{Kind: movement.Paid, Party: cmp.Or(r.Payee, r.To), Asset: r.Asset, Amount: r.Amount, Ref: r.Ref}
+		if teller {
+			m.Party = r.To
+		}
+		record.Movements = append(record.Movements, m)
 	}
 	return record.Encode(desks)
 }

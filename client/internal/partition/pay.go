@@ -113,12 +113,9 @@ func (w *Writer) Enqueue(batch []api.Outgoing, done func(api.Result)) {
 		}
 	}
 	ended := func(r writer.Result) {
-		switch {
-		case next.Recalled:
+		if next.Recalled {
 			w.tellAgain(next.ID, r, tell)
-		case r.Outcome == writer.InDoubt && errors.Is(r.Cause, writer.ErrAstray) && w.openLegs()[next.ID] != nil:
-			w.tellAstray(repeat{id: next.ID, asked: w.Core.Now, tell: tell}, r.Cause)
-		default:
+		} else {
 			tell(r)
 		}
 	}

@@ -79,9 +79,6 @@ func (w *Writer) PayRows(ctx context.Context, rows []Row, begin func() error, pr
 	if err == nil {
 		err = run.plan(ctx, rows, account)
 	}
-	if errors.Is(err, writer.ErrAstray) {
-		err = withSearch(err, w.checkRowsUndelivered(ctx, rows))
-	}
 	if err != nil {
 		return Payout{Open: len(rows)}, fmt.Errorf("%w: %w", api.ErrInDoubt, remote.IDUnchecked(err))
 	}

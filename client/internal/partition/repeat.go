@@ -84,13 +84,7 @@ func (w *Writer) endRepeats(count int, err error) {
 	if err == nil && w.recheck.End > 0 {
 		w.reviseRepeats(r.waiting[:count])
 	}
-	if errors.Is(err, writer.ErrAstray) {
-		for _, waiting := range r.take(count) {
-			w.tellAstray(waiting, err)
-		}
-	} else {
-		r.end(count, err)
-	}
+	r.end(count, err)
 	if len(r.waiting) > 0 {
 		w.checkRepeats()
 	}

@@ -35,6 +35,11 @@ func (w *Writer) sign(p *folder.Pending, tip *api.Event, account *format.Account
 	p.Time = time.UnixMilli(w.Client.Now().UnixMilli())
 	change := ledger.Change{Balances: p.Balances, Payouts: payouts(p, net), Edits: p.Repeated, Movements: RecordMovements(p, net, account)}
 	p.Repeated = nil
+	for _, r := range api.ExtrasOf(p.Event).Rebooked {
+		if r.Payout != nil {
+			change.Payouts = append(change.Payouts, *r.Payout)
+		}
+	}
 	for key, value := range api.ExtrasOf(p.Event).Edits {
 		change.Edits = append(change.Edits, ledger.Edit{Key: key, Value: value})
 	}

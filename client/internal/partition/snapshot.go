@@ -26,7 +26,7 @@ func (w *Writer) draftSnapshot(d *booking.Draft, number uint64, consumed int) (l
 	}
 	d.Load(ledger.ScheduleKey, &schedule)
 	room := schedule.Room(number, consumed)
-	if room == 0 || d.LowDisks || d.Change > booking.MaxSizeForNotes-ledger.MaxSnapshot {
+	if room == 0 || w.reconciling || d.LowDisks || d.Change > booking.MaxSizeForNotes-ledger.MaxSnapshot {
 		return schedule.Last, nil
 	}
 	repeated, size, err := w.snapshot(d, room)

@@ -149,7 +149,7 @@ func payoutResult(id string, paid *ledger.PastPayout, terms *format.Hash, reason
 	if paid.Refuses() {
 		result = writer.Result{Outcome: writer.Refused, Cause: api.ClosedKey(reason)}
 	}
-	if terms == nil {
+	if terms == nil || paid.Terms == [16]byte{} { // a rebooked payment has none, and rebookedResult judges its repeat
 		return result
 	}
 	wanted := *terms

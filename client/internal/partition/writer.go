@@ -43,6 +43,7 @@ import (
 //	orders.go    a wallet's payments from its accounts, which pass the loop by; source.go binds their ids, and ask.go waits for the teller
 //	collect.go   reading a wallet's advices; purse.go is what it knows of them, and clearing.go consumes them
 //	repeat.go    asking the chain before such an outcome is given again; astray.go compares the two, and lost_notes.go looks for the notes
+//	unreconciled.go  stopping after a recovery; reconcile.go ends that
 //	refuse.go    refusing their idempotency keys, for every state folder
 //	reserve.go   keeping their idempotency keys apart from those of direct notes
 //	build.go     the next transition; draft.go and outputs.go have internal/money book it, and sign.go seals it
@@ -154,12 +155,13 @@ type Writer struct {
 	following sync.Once
 
 	// The loop's own.
-	Core       *writer.Machine
-	confirming sync.Once
-	Filling    sync.Once
-	Checking   bool // the ids of some payments are being looked up
-	repeats    repeats
-	wasAhead   bool // the register was, of a claim
+	Core        *writer.Machine
+	confirming  sync.Once
+	Filling     sync.Once
+	Checking    bool // the ids of some payments are being looked up
+	repeats     repeats
+	reconciling bool // it serves Reconcile, and sends no money
+	wasAhead    bool // the register was, of a claim
 
 	Archiving  history.Archiving
 	asking     asking

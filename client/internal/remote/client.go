@@ -46,6 +46,10 @@ type Options struct {
 	OnSent func()
 	// OnPosted, if set, is told how the write of each note ended that the library sent to a teller. It must not block.
 	OnPosted func(api.Posted)
+	// ReconcileAlone has Writers answer for a recovery by themselves, and go on, if no payee shows a lost transition. It is
+	// off by default, since a payment that an outsider has consumed shows nowhere, and its repeat would then pay again.
+	// Turn it on if your keys pay only members and wallets, or never repeat an id from before a recovery. See journal/reconciling.md.
+	ReconcileAlone bool
 	// Now replaces the network's time, which dates a Writer's transitions and payments, for tests.
 	Now func() time.Time
 	// Dial replaces the TCP dialer. TLS runs on top of it.
@@ -59,6 +63,8 @@ type Conn struct {
 	Via  bool
 	// FakeNow is Options.Now.
 	FakeNow func() time.Time
+
+	ReconcileAlone bool
 
 	OnPosted func(api.Posted)
 	Answers  mailbox.LastAnswers
@@ -100,6 +106,7 @@ func New(network *format.Network, token format.Token, options Options) (*Conn, e
 		Timeout: cmp.Or(options.Timeout, defaultTimeout), ResendEvery: options.ResendEvery, Resends: options.Resends, OnBusy: options.OnBusy,
 	}
 	c := &Conn{Net: network, Via: len(options.Via) > 0, FakeNow: options.Now, OnPosted: options.OnPosted}
+	c.ReconcileAlone = options.ReconcileAlone
 	c.Pool = link.New(config, link.Access{Token: token, Holder: options.Holder}, link.Hooks{Dial: options.Dial, OnSent: options.OnSent})
 	return c, nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/partition"
 	"noterelay.example/noterelay/client/internal/tracing"
 )
 
@@ -61,6 +62,9 @@ func (o *Outbox) find(ctx context.Context, id string, after uint64) (api.Sent, e
 		}
 	}
 	anywhere, err := tracing.FindAfter(ctx, o.Client, o.Key, id, after)
+	if hereErr != nil {
+		anywhere, err = partition.UnlessUnreconciled(ctx, o.Client, o.Key, id, anywhere, err)
+	}
 	if hereErr == nil && (errors.Is(err, api.ErrUnknownKey) || err == nil && anywhere.NoteID == here.NoteID && anywhere.Outcome != api.Refused) {
 		return here, nil
 	}

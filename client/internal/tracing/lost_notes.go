@@ -27,6 +27,9 @@ type Delivery struct {
 func DeliveriesOf(account *format.Account, paid []api.Outgoing) (all []Delivery) {
 	taken := map[format.Address]bool{}
 	for _, p := range slices.Backward(paid) {
+		if api.StandsIn(p.NoteID) { // it was rebooked from its payee's chain
+			continue
+		}
 		mailboxes := []format.Address{cmp.Or(p.Via, p.To)}
 		if p.Via == (format.Address{}) && account != nil && len(account.Tellers.Addresses) > 0 {
 			mailboxes = append(mailboxes, slip.WalletOf(p.To).Home(account.Tellers.Addresses))

@@ -39,15 +39,21 @@ func Trace(ctx context.Context, c *remote.Conn, key format.Key, after uint64, le
 			return err
 		}
 		api.TrailOf(leg).ViaDesk = leg.Ref == slip.Ref{} && !leg.Direct() && slices.Contains(c.Net.Trusted, via.Account)
-		leg.Fate, err = Fate(ctx, c, sent)
+		leg.Fate = api.Consumed // as one is that was rebooked from its payee's chain
+		if !api.StandsIn(leg.NoteID) {
+			leg.Fate, err = Fate(ctx, c, sent)
+		}
 		if err == nil {
 			err = traceAtHome(ctx, c, key, leg)
 		}
 		if err != nil {
 			return err
 		}
-		leg.Saved = leg.Fate != api.Unknown
-		if via.Closed && leg.Fate == api.Waiting {
+		unread := via.Closed && leg.Fate == api.Waiting
+		if !unread || !leg.Direct() { // such a direct note may have been refused before it spread, so only its receipt tells
+			leg.Saved = leg.Fate != api.Unknown
+		}
+		if unread {
 			leg.Fate, leg.Reason = api.Returned, api.ReasonDeskLeft
 		}
 		if leg.Fate == api.Consumed && leg.Via != leg.To {

@@ -166,5 +166,8 @@ func paidUnder(ctx context.Context, c *remote.Conn, key format.Key, id string, n
 	if err != nil {
 		return nil, err
 	}
+	if rebooked := rebookedUnder(c, key, id, past, posting.Movements); rebooked != nil {
+		return rebooked, nil
+	}
 	return slices.DeleteFunc(posting.Movements, func(m movement.Movement) bool { return m.ID != id }), nil
 }

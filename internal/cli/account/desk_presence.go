@@ -50,6 +50,12 @@ func runDesk(s *session.Session, cfg deskd.Config) error {
 		warnIfUnprotected(s, cfg.Log)
 	}
 	err := deskd.Run(ctx, cfg)
+	for again := err != nil; again; {
+		if again, err = outwaitRecovery(s, &cfg, here, err); again {
+			cfg.Writer.Began = time.Now() // after the claim that reconciled
+			err = deskd.Run(ctx, cfg)
+		}
+	}
 	stop()
 	retrying.Wait()
 	if announced && !errors.Is(err, client.ErrFenced) { // a desk that fenced it may not have announced itself yet

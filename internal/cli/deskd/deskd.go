@@ -308,6 +308,7 @@ func (d *desk) publishRefusals(ctx context.Context) {
 // watchForRival stops an idle desk that has been replaced. It would otherwise
 // learn that only from its next write, and until then serve old balances.
 func (d *desk) watchForRival(ctx context.Context) error {
+	var answeredFor uint64 // the last recovery
 	for pause.For(ctx, rivalCheck) {
 		head, err := d.Client.Head(ctx, d.Key, d.Key.Address()) // an outage is for the writer to outlast
 		if err == nil || errors.Is(err, client.ErrBusy) {       // a busy network is not a lost one
@@ -315,6 +316,11 @@ func (d *desk) watchForRival(ctx context.Context) error {
 		}
 		if err == nil && !d.signed.mayHold(head.Number, head.Hash(d.Client.Network())) && head.Number > d.writer.State().Number {
 			return client.ErrFenced
+		}
+		if mark, err := d.Client.RecoveryMark(ctx, d.Key); err == nil && mark > answeredFor {
+			if d.writer.Confirm(ctx) == nil { // a new claim stops a writer that must be reconciled
+				answeredFor = mark
+			}
 		}
 		d.mentionFull() // here, since a desk that is full may commit nothing
 	}

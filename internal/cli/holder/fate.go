@@ -110,15 +110,15 @@ func emitFate(cmd *cobra.Command, found foundNote) error {
 	answer.Returned = answer.Fate == client.Returned || answer.Fate == client.PartlyReturned
 	lost := found.Outcome == client.Saved && slices.ContainsFunc(found.legs, func(leg client.Leg) bool { return !leg.Saved && leg.Fate == client.Unknown })
 	switch {
-	case found.undebited:
-		answer.Outcome = client.InDoubt
-		command.Progress(cmd, "The network has lost its debit, and a payee has its note. Do not repeat it: that pays again. See \"Too many old disks\" in docs/runbook.md.")
+	case errors.Is(found.Err, client.ErrUnreconciled):
+		command.Progress(cmd, "It is in doubt: the network may have lost its debit, and kept its note. Run 'noterelay reconcile', and ask again.")
 	case lost && found.legs[0].Direct():
 		answer.Outcome = client.InDoubt
 		command.Progress(cmd, "The network has lost it. Repeating its command with this --id sends it again.")
 	case lost:
 		answer.Outcome = client.InDoubt
 		command.Progress(cmd, "The network has lost its note, and the chain still has its debit. See \"Too many old disks\" in docs/runbook.md.")
+	case answer.Fate == client.Returned && found.legs[0].Direct() && !found.legs[0].Saved: // a desk that has left holds it
 	case answer.Fate != client.Unknown, answer.Reason != "":
 		answer.Outcome = client.Saved
 	case found.Outcome == client.Saved:
@@ -138,8 +138,6 @@ type foundNote struct {
 	viaDesks bool // a wallet paid it under an earlier release
 	// astray says that the events have a transition which the chain has lost, so that they prove nothing.
 	astray bool
-	// undebited says that such a transition paid it, and that a note has outlasted that. Its legs have their fates.
-	undebited bool
 }
 
 func trace(s *session.Session, records *client.Records, outbox *client.Outbox, id string) (foundNote, error) {
@@ -150,7 +148,9 @@ func trace(s *session.Session, records *client.Records, outbox *client.Outbox, i
 			found, err = refund, refundErr
 		}
 	}
-	if err == nil && !found.undebited {
+	if err == nil && errors.Is(found.Err, client.ErrUnreconciled) {
+		found.legs[0].Fate = client.Unknown
+	} else if err == nil {
 		err = records.Trace(s.Cmd.Context(), found.legs)
 	}
 	if err == nil && found.NoteID != (client.NoteID{}) && !found.astray {
@@ -172,17 +172,9 @@ func find(s *session.Session, records *client.Records, outbox *client.Outbox, id
 		}
 	}
 	astray, err := s.Lacks(s.Cmd.Context(), s.Key, records.Last())
-	switch {
-	case astray:
-		found, err = findLost(s, records, outbox, id)
-		if !found.undebited {
-			command.Progress(s.Cmd, "Only the operators are asked, since %v.", errFolderAstray)
-		}
-		found.astray = true
-		return found, err
-	case err == nil && records.Unconfirmed(id) != nil:
-		return findLost(s, records, outbox, id)
-	case err == nil:
+	if astray {
+		return findBeyondFolder(s, records, outbox, id)
+	} else if err == nil {
 		found, err = findPaid(records, id)
 	}
 	if len(found.legs) > 0 || err != nil {
@@ -199,43 +191,15 @@ func findAtOperators(s *session.Session, records *client.Records, outbox *client
 	return foundOf(sent), err
 }
 
-// findLost is find for a folder with a transition that the chain lacks. Only that folder knows the notes which may be left of it.
-// A note is delivered only after its commit, so the chain is asked second.
-func findLost(s *session.Session, records *client.Records, outbox *client.Outbox, id string) (foundNote, error) {
-	here, err := findDelivered(s, records, id)
-	if err != nil {
-		return here, err
-	}
+// findBeyondFolder is find for a folder with a transition that the chain lacks. Only reconciling tells what is left of that.
+func findBeyondFolder(s *session.Session, records *client.Records, outbox *client.Outbox, id string) (foundNote, error) {
+	command.Progress(s.Cmd, "Only the operators are asked, since %v.", errFolderAstray)
 	found, err := findAtOperators(s, records, outbox, id)
-	switch {
-	case here.legs == nil, err != nil && !errors.Is(err, client.ErrUnknownKey):
-	case found.Outcome != client.Saved:
-		here.astray, here.undebited = true, true
-		return here, nil
-	case found.NoteID != here.NoteID:
-		command.Progress(s.Cmd, "It was paid twice: a payee also has the note %v, whose debit is lost.", here.NoteID)
+	if known, _ := records.Knows(id); known && (errors.Is(err, client.ErrUnknownKey) || err == nil && found.Outcome == client.InDoubt) {
+		found, err = foundOf(client.Sent{ID: id, Result: client.Result{Outcome: client.InDoubt, Err: client.ErrUnreconciled}}), nil
 	}
+	found.astray = true
 	return found, err
-}
-
-// findDelivered returns the folder's payment under an id, with each note's fate, unless the operators have none of those.
-func findDelivered(s *session.Session, records *client.Records, id string) (found foundNote, _ error) {
-	event, err := records.EventOf(id)
-	event = cmp.Or(event, records.Unconfirmed(id))
-	if event == nil || err != nil {
-		return found, err
-	}
-	found.addLegs(deskd.EventOf(event), id)
-	for i, leg := range found.legs {
-		found.legs[i].Fate, err = s.Fate(s.Cmd.Context(), client.Sent{To: leg.Via, Result: client.Result{NoteID: leg.NoteID}})
-		if err != nil {
-			return foundNote{}, err
-		}
-	}
-	if !slices.ContainsFunc(found.legs, func(leg client.Leg) bool { return leg.Fate != client.Unknown }) {
-		return foundNote{}, nil
-	}
-	return found, nil
 }
 
 // findPaid looks for a payment that the folder knows.

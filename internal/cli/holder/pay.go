@@ -90,15 +90,12 @@ func payAsWriter(s *session.Session, o *order, accountFile string) (client.Resul
 	switch {
 	case result.Advice != nil:
 		_, _ = writer.Collect(s.Cmd.Context()) // only so that the next command finds the verdict, and few advices wait
-	case errors.Is(err, client.ErrAstray) && !errors.Is(err, client.ErrDelivered):
-		err = fmt.Errorf("%w. %s", err, astrayAdvice)
 	case err == nil && !o.drawn && writer.HasClaimed():
 		s.PublishRefusals(writer)
 	}
 	return result, err
 }
 
-const astrayAdvice = "Check the latest payments with 'fate' from this folder, and a payout file by repeating its command here, since 'fate' does not know a run's id. " +
-	"Then use a new --state, and repeat there those that were not found"
+const astrayAdvice = "Run 'noterelay reconcile' with this --state, and repeat nothing in another folder before that"
 
 var errFolderAstray = errors.New("this state folder has a transition that the network has lost. " + astrayAdvice)

@@ -72,11 +72,7 @@ func payFile(s *session.Session, path string) error {
 	err = command.Emit(s.Cmd, told, text.String())
 	switch told.Outcome {
 	case client.InDoubt.String():
-		advice := "Repeat the command: it pays only what is left"
-		if strings.Contains(told.Error, client.ErrDelivered.Error()) { // a running desk gives only the words
-			advice = "Keep each row that its payee has out of any repeat in another state folder"
-		}
-		return command.ExitWith(command.StatusInDoubt, errors.New(told.Error+"\n"+advice))
+		return command.ExitWith(command.StatusInDoubt, errors.New(told.Error+"\nRepeat the command: it pays only what is left"))
 	case client.Refused.String():
 		return command.ExitWith(command.StatusRefused, errors.New("the refused rows will never be paid under their ids. Put only those in a new file, with new ids"))
 	}

@@ -19,12 +19,17 @@ func (s *Session) WithRecords(read func(*client.Records) error) error {
 	return s.withRecordsIn(state, read)
 }
 
+// LatestStateDir returns the folder of the key's desk if that runs here, and otherwise --state.
+func (s *Session) LatestStateDir() (string, error) {
+	if desk, _ := s.FindDesk(); desk != nil && s.MayRead(desk) {
+		return desk.State, nil
+	}
+	return s.Flags.StateDir()
+}
+
 // WithLatestRecords reads the folder that historyTo does, with all that is committed. That may include what the chain has lost.
 func (s *Session) WithLatestRecords(read func(*client.Records) error) (err error) {
-	state, err := s.Flags.StateDir()
-	if desk, _ := s.FindDesk(); desk != nil && s.MayRead(desk) {
-		state, err = desk.State, nil
-	}
+	state, err := s.LatestStateDir()
 	if err != nil {
 		return err
 	}

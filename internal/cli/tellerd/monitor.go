@@ -44,6 +44,8 @@ func describe(s teller.Status) (role string, healthy bool) {
 	switch {
 	case s.Ended:
 		return "given up", false
+	case s.Unreconciled:
+		return "unreconciled", false
 	case s.Heard.IsZero():
 		return "starting", false
 	case time.Since(s.Heard) > troubleAfter:

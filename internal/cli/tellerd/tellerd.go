@@ -41,9 +41,12 @@ func Run(ctx context.Context, config Config) error {
 			log.Info("active", "transition", w.State().Number)
 		}
 		host.OnStandby = func(cause error) {
-			if cause == nil {
+			switch {
+			case cause == nil:
 				log.Info("standing by")
-			} else {
+			case errors.Is(cause, client.ErrUnreconciled):
+				log.Error("waiting until 'noterelay reconcile' has run with this teller's key", "cause", cause)
+			default:
 				log.Warn("standing by", "cause", cause)
 			}
 		}

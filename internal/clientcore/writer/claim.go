@@ -21,7 +21,8 @@ var ErrAstray = errors.New("was the network restored from an old copy?")
 
 // Astray returns ErrAstray for the transition with this number.
 func Astray(number uint64) error {
-	return fmt.Errorf("the state folder has transition %d, which the network's chain does not: %w Then use a new folder", number, ErrAstray)
+	return fmt.Errorf("the state folder has transition %d, which the network's chain does not: %w "+
+		"Then reconcile with this folder, and repeat nothing in another before that", number, ErrAstray)
 }
 
 // A phase is how far a claim has come.
@@ -253,14 +254,14 @@ func (m *Machine) checkClaimed(answer pool.Answer) (*wire.Claimed, error) {
 // compare finds out whether the chain ends in a transition that this writer knows, and otherwise has the rest read.
 func (m *Machine) compare(claimed *wire.Claimed) {
 	c, head := &m.claim, claimed.Head.Certificate
-	first := m.confirmedAt == 0
+	first, news := m.confirmedAt == 0, claimed.Recovered > m.checkedFor
 	c.recovered = max(c.recovered, claimed.Recovered)
 	base, tip := c.known[0], c.known[len(c.known)-1]
 	c.catchUp = &CatchUp{Head: head.Number, Account: claimed.Account}
 	switch {
 	case slices.ContainsFunc(c.known, func(known format.Leaf) bool { return known.Number == head.Number && known.Hash == head.Hash }):
 		c.phase, c.catchUp.Headers = caughtUp, claimed.Head.Headers
-		if m.Unchecked || first && claimed.Account != nil { // the account may have changed, though the chain has not
+		if m.Unchecked || news || first && claimed.Account != nil { // the account may have changed, though the chain has not
 			c.phase, c.catchUp.From = reading, head.Number+1
 			m.host.Read(c.catchUp)
 		}
@@ -305,6 +306,9 @@ func (m *Machine) adopt() {
 	c.phase, c.catchUp = unclaimed, nil
 	m.Learn(found.Headers)
 	m.dropBeaten()
+	if m.confirmedAt == 0 && c.recovered > 0 && len(m.pipeline) > 0 && m.pipeline[0].made > 0 {
+		m.drop(0, nil) // it was presumed, and so drafted with no word of the recovery
+	}
 	if found.Head == 0 {
 		m.dropFirstKeys()
 	}
@@ -327,6 +331,11 @@ func (m *Machine) adopt() {
 	unchanged := c.probing && !found.Foreign
 	c.phase, c.probing = held, false
 	m.route.picked, m.route.failures, m.route.notBefore = false, 0, time.Time{}
-	m.progress, m.confirmedAt = m.Now, c.made
+	m.progress, m.confirmedAt, m.checkedFor = m.Now, c.made, c.recovered
 	m.host.Claimed(found, unchanged)
+	if m.err != nil && c.recovered > 0 { // they may have committed before the recovery, and the folder must go on showing that
+		for _, t := range m.pipeline {
+			t.doubt = true
+		}
+	}
 }

@@ -103,6 +103,7 @@ type Machine struct {
 
 	moments     moment
 	confirmedAt moment    // no other writer had claimed the chain by then
+	checkedFor  uint64    // the last recovery after which the host has Read
 	disksFull   time.Time // when the operators last said so
 	progress    time.Time // of the last commit, or step of a catch-up
 	closing     time.Time // when Close was called

@@ -39,8 +39,8 @@ type Movement struct {
 	Direct bool           // it came by a direct note
 	Via    format.Address // the desk that passed it on to this key
 	Payee  format.Address // to whom this desk passed it on
-	Place  *Place         // of a note from this desk's own account
-	Ref    slip.Ref       // of an advice, a return, or a payment with no ID
+	Place  *Place         // of a note from this desk's own account, or of a payment to a lone key
+	Ref    slip.Ref       // of an advice, a payment or a return that came, or a payment with no ID
 
 	// The rest is what an advice told a wallet. That money moved in its account in Treasury, and not in its own balance.
 	Treasury     format.Hash

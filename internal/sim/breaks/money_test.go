@@ -51,6 +51,15 @@ var tellerRules = []breakage{
 	inEconomy("an order is paid past its guard", "paid what it must refuse", "guard.go", "if g.others > guard.Seen {", "if false {"),
 	inEconomy("a device's own payments stop its orders", "false verdict", "guard.go", "if g.device != guard.Device {", "if true {"),
 
+	// Rebook
+	inEconomy("a survivor is rebooked twice", "wrong rebooking", "rebook.go", "if d.get(key) != nil || ", "if "),
+	inEconomy("a survivor has no flow", "wrong rebooking", "rebook.go", "\t\td.countSurvivor(&s)\n", ""),
+	inEconomy("a rebooked order has no verdict", "wrong rebooking", "rebook.go", "d.get(key) == nil {\n\t\td.put(key, &pastVerdict", "false {\n\t\td.put(key, &pastVerdict"),
+	inEconomy("an order does not settle its survivor", "wrong rebooking", "teller.go", "d.causedSurvivor(&p, false) {", "d.causedSurvivor(&p, false) && false {"),
+	inEconomy("a return that survived is sent again", "paid again after a recovery", "draft.go", "is && d.causedSurvivor(&r.Payment, true)", "is && d.causedSurvivor(&r.Payment, true) && false"),
+	inEconomy("a desk's arrears are never collected", "wrong rebooking", "sums.go", "\t\td.collectOwn(asset)\n", ""),
+	inEconomy("an account's arrears are never collected", "wrong rebooking", "teller.go", "\t\td.collect(a, advice.Asset)\n", ""),
+
 	// Expire
 	inEconomy("an order has no deadline", "paid what it must refuse", "teller.go", "case d.facts.Now > o.Deadline:", "case false:"),
 	inEconomy("a late repeat is called expired", "rewritten", "teller.go", "first, found := load[pastVerdict](d, key); found {", "first, found := load[pastVerdict](d, key); found && d.facts.Now <= o.Deadline {"),

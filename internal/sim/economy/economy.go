@@ -103,14 +103,15 @@ func (p *party) treasuryID() (id format.Hash) {
 type economy struct {
 	Config
 	retail
-	rand   *rand.Rand
-	net    *format.Network
-	relay  relay
-	oracle *oracle
-	closes closes
-	now    time.Duration
-	calm   bool // the faults have ended
-	counts map[string]int
+	rand       *rand.Rand
+	net        *format.Network
+	relay      relay
+	oracle     *oracle
+	closes     closes
+	recoveries recoveries
+	now        time.Duration
+	calm       bool // the faults have ended
+	counts     map[string]int
 
 	parties   []*party
 	byAddress map[format.Address]*party
@@ -145,6 +146,7 @@ func Run(config Config) (counts map[string]int, err error) {
 		e.startProtocol()
 	}
 	e.closes = closes{rand: rand.New(rand.NewPCG(config.Seed, 3)), last: map[*party]*books.Cut{}, openings: map[*party]sums{}}
+	e.recoveries = recoveries{rand.New(rand.NewPCG(config.Seed, 4)), map[*party]*twin{}}
 	if config.Retail {
 		e.now, e.sales, e.limited.Limits = retailStart, map[saleName]*sale{}, deskLimits
 	}

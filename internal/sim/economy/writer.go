@@ -207,6 +207,7 @@ func (e *economy) commit(p *party, rivals ...*transition) {
 	p.number++
 	e.moving = append(e.moving, t.outputs...)
 	if t.Draft == nil {
+		e.tendTwin(p, t)
 		return
 	}
 	p.balances = t.Balances
@@ -230,6 +231,7 @@ func (e *economy) commit(p *party, rivals ...*transition) {
 		_, _ = fmt.Fprintf(e.Trace, "%v %v: %v\n", e.now, p, t)
 	}
 	e.oracle.committed(p, t)
+	e.tendTwin(p, t)
 }
 
 // keysOf returns the keys of some tables, in order.

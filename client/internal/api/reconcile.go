@@ -1,0 +1,72 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/format/slip"
+)
+
+// ErrUnreconciled stops a payer whose chain has not answered for the network's last recovery. Client.Reconcile ends that.
+var ErrUnreconciled = errors.New("the network was recovered from old disks, " +
+	"so this key pays nothing until 'noterelay reconcile' has run with it")
+
+// A Survivor is a payment's note, or a return, as its recipient has it.
+type Survivor struct {
+	Number uint64         `json:"number"` // of the payer's transition
+	Ref    slip.Ref       `json:"ref"`
+	Asset  string         `json:"asset"`
+	Amount uint64         `json:"amount,string"`
+	Return bool           `json:"return,omitempty"`
+	To     format.Address `json:"to"` // the mailbox
+	// A teller's chain keeps neither Payer nor Payee, and no chain keeps NoteID.
+	Payer  format.Address `json:"payer,omitzero"`
+	Payee  format.Address `json:"payee,omitzero"`
+	NoteID format.NoteID  `json:"note_id,omitzero"`
+}
+
+// A Listing is what one key has of another's transitions, in its mailbox and its chain.
+type Listing struct {
+	By    format.Address `json:"by"`
+	Of    format.Address `json:"of"`
+	After uint64         `json:"after"` // it leaves out the transitions up to this one
+	Mark  uint64         `json:"mark"`  // of the last recovery before it was made
+	// Partial says that other money came too, such as a sweep, or a note that an earlier release consumed.
+	Partial bool       `json:"partial,omitempty"`
+	Rows    []Survivor `json:"rows"`
+}
+
+// Check returns an ErrInvalid unless a payer can book the listing, after the recovery with this mark.
+func (l *Listing) Check(payer format.Address, mark uint64) error {
+	switch {
+	case l.Of != payer:
+		return Invalid(fmt.Errorf("the rows of %v are about %v, and not about this key", l.By, l.Of))
+	case l.Mark < mark:
+		return Invalid(fmt.Errorf("the rows of %v are from before the last recovery: have it list them again", l.By))
+	}
+	for i, row := range l.Rows {
+		err := errors.Join(seal.CheckAddress(row.To), ledger.CheckAsset(row.Asset, 1))
+		if row.Payer != (format.Address{}) {
+			err = errors.Join(err, seal.CheckAddress(row.Payer), seal.CheckAddress(row.Payee))
+		}
+		if row.To != l.By || row.Amount == 0 || row.Ref == (slip.Ref{}) {
+			err = errors.New("it lacks an amount or a ref, or is another key's")
+		}
+		if err != nil {
+			return Invalid(fmt.Errorf("row %d of %v: %w", i+1, l.By, err))
+		}
+	}
+	return nil
+}
+
+// A Rebooked is a survivor that a transition debits, with what the chain records of its id.
+type Rebooked struct {
+	Survivor
+	Payout *ledger.Payout // nil if the chain has that id, or it is a wallet's
+}
+
+// StandsIn reports an id from NoteIDOf, for which no operator has a note.
+func StandsIn(id format.NoteID) bool { return id != format.NoteID{} && id == NoteIDOf(slip.Ref(id[:])) }

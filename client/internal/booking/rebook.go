@@ -1,0 +1,24 @@
+package booking
+
+import (
+	"cmp"
+
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/internal/format/movement"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/money"
+)
+
+// RebookSurvivor books a note that has outlasted its transition, and has the chain record the debit and the id.
+func (d *Draft) RebookSurvivor(r api.Rebooked) money.Verdict {
+	payment := slip.Payment{Payer: r.Payer, Payee: r.Payee, Ref: r.Ref, Asset: r.Asset, Amount: r.Amount}
+	verdict := d.Rebook(money.Survivor{Payment: payment, Mailbox: r.To, Return: r.Return})
+	if verdict.Outcome == money.Paid {
+		if r.Payout != nil { // one with no note would be a refusal
+			r.Payout.Note = cmp.Or(r.Payout.Note, api.NoteIDOf(r.Ref))
+		}
+		d.Change += PayoutBytes + movement.MaxBytes + len(r.Asset)
+		api.ExtrasOf(d.Event).Rebooked = append(api.ExtrasOf(d.Event).Rebooked, r)
+	}
+	return verdict
+}

@@ -1,0 +1,167 @@
+package holder
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/cli/command"
+	"noterelay.example/noterelay/internal/cli/session"
+)
+
+func ReconcileCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "reconcile --key FILE [--rows FILE]... | --key FILE --list-for ADDRESS",
+		Short: "Let a key pay again after the network was recovered from old disks",
+		Long: `A recovery can lose a payer's last transitions, and keep the notes that those paid. So after one,
+each desk and teller waits until this has run with its key. So does a key with a balance of its own,
+such as a bank. A wallet's account at a teller needs nothing.
+
+If nothing shows a loss, this needs no more than the key. Otherwise it looks for the notes that
+--state has paid. If that folder does not know them all, it names the payees to ask, writes nothing,
+and exits with 4. Each of those runs this with --list-for, and sends back what that prints.
+
+Each payment that has survived is then debited, and its id counts as paid. No new note is made.
+If --state has lost transitions, its history is set aside. A running desk or teller goes on by itself.
+It is safe to repeat this, also with rows that come late. See "Too many old disks" in docs/runbook.md.`,
+		Example: "  noterelay reconcile --key net/desks/0.key",
+	}
+	files := cmd.Flags().StringArray("rows", nil, "a `file` that a payee has printed with --list-for; may be repeated")
+	var options client.ReconcileOptions
+	cmd.Flags().BoolVar(&options.GiveUp, "give-up", false, "go on without the payees that have not answered; a repeat of their payments pays again")
+	cmd.Flags().BoolVar(&options.DryRun, "dry-run", false, "print what would be booked, and write nothing")
+	account := cmd.Flags().String("account", "", "the account `file`, for a member whose whole chain is lost")
+	payer := cmd.Flags().String("list-for", "", "as a payee, print what this key has from the payer with this `address`")
+	after := cmd.Flags().Uint64("after", 0, "with --list-for, leave out the payer's transitions up to this `number`")
+	session.AddTakeOverFlag(cmd)
+	for _, own := range []string{"rows", "give-up", "dry-run", "account"} {
+		cmd.MarkFlagsMutuallyExclusive("list-for", own)
+	}
+	return session.AsKeyHolder(cmd, "the payer, or with --list-for a payee", func(s *session.Session) (err error) {
+		switch {
+		case cmd.Flag("list-for").Changed:
+			return listSurvivors(s, *payer, *after)
+		case cmd.Flag("after").Changed:
+			return command.FlagError("after", errors.New("it needs --list-for"))
+		case *account != "":
+			var joining client.WriterOptions
+			if joining.Account, err = command.AccountInput.Read(*account); err != nil {
+				return command.FlagError("account", err)
+			} else if err := s.ProtectNewDesk(&joining); err != nil {
+				return err
+			}
+			options.Account, options.Recovery = joining.Account, joining.Recovery
+		}
+		if options.Listings, err = readListings(*files); err != nil {
+			return command.FlagError("rows", err)
+		}
+		return reconcile(s, options)
+	})
+}
+
+func listSurvivors(s *session.Session, of string, after uint64) error {
+	payer, err := client.ParseAddress(of)
+	if err != nil {
+		return command.FlagError("list-for", err)
+	}
+	listing, err := s.ListSurvivors(s.Cmd.Context(), s.Key, payer, after)
+	if err != nil {
+		return err
+	}
+	if listing.Partial {
+		command.Progress(s.Cmd, "Other money may have come too, which cannot be rebooked: a sweep, a leaving desk's books, or a note that an earlier release consumed.")
+	}
+	return command.WriteJSON(s.Cmd.OutOrStdout(), listing)
+}
+
+func readListings(paths []string) (all []client.Listing, _ error) {
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		decoder, before := json.NewDecoder(bytes.NewReader(text)), len(all)
+		decoder.DisallowUnknownFields()
+		for {
+			var listing client.Listing
+			if err := decoder.Decode(&listing); errors.Is(err, io.EOF) && len(all) > before {
+				break
+			} else if err != nil {
+				return nil, fmt.Errorf("%s is not what 'reconcile --list-for' prints: %w", path, err)
+			}
+			all = append(all, listing)
+		}
+	}
+	return all, nil
+}
+
+func reconcile(s *session.Session, options client.ReconcileOptions) (err error) {
+	if options.State, err = s.LatestStateDir(); err != nil {
+		return err
+	}
+	options.BeforeFencing = s.SpareRunningDesk
+	done, err := s.Reconcile(s.Cmd.Context(), s.Key, options)
+	switch {
+	case errors.Is(err, client.ErrUnheard):
+		if command.WantsJSON(s.Cmd) {
+			_ = command.Emit(s.Cmd, done, "") // the error says it too
+		}
+		return command.ExitWith(command.StatusInDoubt, fmt.Errorf("%w:%s", err, whomToAsk(s.Key.Address(), &done)))
+	case err != nil:
+		return err
+	}
+	return command.Emit(s.Cmd, done, describeReconciled(&done, options.DryRun))
+}
+
+func whomToAsk(payer client.Address, done *client.Reconciled) string {
+	var text strings.Builder
+	for _, h := range done.Unheard {
+		if h.Number > 0 {
+			fmt.Fprintf(&text, "\n  %v has a note of transition %d", h.Address, h.Number)
+		} else {
+			fmt.Fprintf(&text, "\n  %v may have consumed one", h.Address)
+		}
+	}
+	fmt.Fprintf(&text, "\nNothing was written. Give the --state that wrote those transitions, or have each of these run"+
+		"\n  noterelay reconcile --key ITS-KEY --list-for %v --after %d > rows.json"+
+		"\nand give each file as --rows. To go on without some of them, add --give-up", payer, done.After)
+	return text.String()
+}
+
+func describeReconciled(done *client.Reconciled, dryRun bool) string {
+	var lines []string
+	rebooked := "rebooked"
+	if dryRun {
+		rebooked = "survived"
+	}
+	list := func(what string, rows []client.Survivor) {
+		for _, row := range rows {
+			lines = append(lines, fmt.Sprintf("%s\t%d %s\t%v\t%v", what, row.Amount, command.Printable(row.Asset), row.To, row.Ref))
+		}
+	}
+	list(rebooked, done.Rebooked)
+	list("awaited", done.Awaited)
+	for _, h := range done.Unheard {
+		lines = append(lines, fmt.Sprintf("unheard\t%v", h.Address))
+	}
+	if done.SetAside != "" {
+		lines = append(lines, fmt.Sprintf("The state folder had lost transitions. Its history is now in %s.", command.Printable(done.SetAside)))
+	}
+	switch {
+	case !done.Needed:
+		lines = append(lines, "This key has nothing to reconcile.")
+	case dryRun:
+		lines = append(lines, "Nothing was written.")
+	default:
+		lines = append(lines, "Reconciled. A note that a bank or another outsider has consumed shows nowhere: "+
+			"if this key paid one just before the loss, get its rows before you repeat that.")
+	}
+	return strings.Join(lines, "\n")
+}

@@ -1,0 +1,178 @@
+package money
+
+import (
+	"crypto/sha256"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/slip"
+)
+
+// A survivor is a note that has outlasted the transition which paid it. Rebooking does what that transition did, but for
+// the note. The note's flow counts at once. Its money leaves the books as soon as it is there, and its owner is known.
+// Until then no flow explains that money, so a close shows it as a change of the opening position.
+
+const (
+	survivorPrefix = ReconciledKey + "s" // a rebooked for each survivor
+	arrearsPrefix  = ReconciledKey + "a" // a ledger.Sum for each owner and asset
+)
+
+// A Survivor is such a note, as its recipient has it.
+type Survivor struct {
+	// Payment has no Payer and no Payee if only a teller's chain tells of it.
+	slip.Payment
+	Mailbox format.Address // that it went to
+	Return  bool           // it sent the Payment back
+}
+
+// A rebooked is the record of a Survivor.
+type rebooked struct {
+	payee  format.Address
+	asset  string
+	amount uint64
+	open   bool // it waits for the order or the note that caused it
+}
+
+func (r *rebooked) Code(c *codec.Coder) {
+	r.payee.Code(c)
+	c.Text(&r.asset, ledger.MaxAsset)
+	codec.Uint(c, &r.amount)
+	c.Bool(&r.open)
+}
+
+func (r *rebooked) is(p *slip.Payment) bool {
+	return r.asset == p.Asset && r.amount == p.Amount && (r.payee == p.Payee || r.payee == format.Address{})
+}
+
+func survivorKey(ref slip.Ref, isReturn bool) string {
+	return survivorPrefix + string(append(ref[:], flagIf(isReturn, 1)))
+}
+
+func arrearsKey(owner slip.Wallet, asset string) string {
+	return arrearsPrefix + string(owner[:]) + asset
+}
+
+// Rebook books a survivor once, however often it is given. It is Paid if its payer is debited, Suspended if it
+// must wait for its cause to come again, and Read if it was rebooked before.
+func (d *Draft) Rebook(s Survivor) Verdict {
+	return d.step(paymentRoom, func() Verdict {
+		f, key := d.facts, survivorKey(s.Ref, s.Return)
+		if d.get(key) != nil || !s.Return && d.get(settledKey(s.Ref)) != nil { // the chain has it, as a payment out of suspense
+			return Verdict{}
+		}
+		record := rebooked{payee: s.Payee, asset: s.Asset, amount: s.Amount}
+		switch {
+		case s.Return, f.isTeller() && s.Payer == format.Address{}:
+			record.open = true
+		case f.isTeller() && f.keeps(slip.WalletOf(s.Payer)) && s.Payer != f.Self:
+			d.rebookOrder(s.Payer, &slip.Order{Ref: s.Ref, Payee: s.Payee, Asset: s.Asset, Amount: s.Amount})
+		case f.isTeller(), s.Payer != f.Self && s.Payer != format.Address{}:
+			return because(Refused, slip.Misrouted)
+		case f.Account != nil:
+			d.add(arrearsKey(slip.WalletOf(f.Self), s.Asset), amountOf(&s.Payment))
+			d.collectOwn(s.Asset)
+		case !d.debit(s.Asset, amountOf(&s.Payment)): // a lone key can consume its funding first
+			return because(Refused, slip.LowBalance)
+		}
+		d.countSurvivor(&s)
+		d.put(key, &record)
+		if r := d.reconciled(); !r.Rebooked {
+			r.Rebooked, d.readReconciled, d.rebooks = true, true, true
+			d.put(ReconciledKey, &r)
+		}
+		if record.open {
+			return Verdict{Outcome: Suspended}
+		}
+		return Verdict{Outcome: Paid}
+	})
+}
+
+// countSurvivor notes the flow that the recipient's books have too. A return to an outsider was never the treasury's money.
+func (d *Draft) countSurvivor(s *Survivor) {
+	sum := amountOf(&s.Payment)
+	if d.facts.inRoster(s.Mailbox) {
+		d.flow(ToMember, s.Mailbox, 0, s.Asset, sum)
+	} else if !s.Return {
+		d.add(d.payoutKey(d.facts.Self, &s.Payment), sum)
+		d.flow(PaidOut, s.Mailbox, 0, s.Asset, sum)
+	}
+}
+
+// rebookOrder debits an account for an order whose transfer exists. No deadline, limit or balance can refuse it any more.
+func (d *Draft) rebookOrder(from format.Address, o *slip.Order) {
+	a := d.account(slip.WalletOf(from))
+	d.add(arrearsKey(a.wallet, o.Asset), amount{Lo: o.Amount})
+	d.collect(a, o.Asset)
+	if key := verdictKey(a.wallet, o.Ref); d.get(key) == nil {
+		d.put(key, &pastVerdict{bareFingerprint(from, o), slip.None, a.Number + 1})
+	}
+	a.Holder, a.Funded, a.Latest = &from, true, max(a.Latest, o.Ref.Time())
+	d.enter(a, nil, slip.Advice{
+		Event: slip.Paid, Ref: o.Ref, Party: o.Payee, Asset: o.Asset, Amount: ledger.Sum{Lo: o.Amount}, Terms: o.Terms(),
+	})
+}
+
+// bareFingerprint is that of a rebooked order, whose enclosure only its payee could open.
+func bareFingerprint(from format.Address, o *slip.Order) fingerprint {
+	digest := sha256.Sum256(codec.Encode(new(o.Payment(from))))
+	return fingerprint(digest[:])
+}
+
+// causedSurvivor reports whether a survivor has waited for this payment or its return, and ends that wait.
+func (d *Draft) causedSurvivor(p *slip.Payment, isReturn bool) bool {
+	if !d.hasRebooked() {
+		return false
+	}
+	key := survivorKey(p.Ref, isReturn)
+	record, _ := load[rebooked](d, key)
+	if !record.open || !record.is(p) {
+		return false
+	}
+	record.open = false
+	d.put(key, &record)
+	return true
+}
+
+// collect takes an account's arrears out of its balance, as far as that goes. The caller stores the account.
+func (d *Draft) collect(a *account, asset string) {
+	if sum := d.takeArrears(a.wallet, asset, a.Balances.Of(asset)); !sum.IsZero() {
+		d.debitAccount(a, asset, sum)
+	}
+}
+
+// collectOwn is collect for a desk's balance.
+func (d *Draft) collectOwn(asset string) {
+	if sum := d.takeArrears(slip.WalletOf(d.facts.Self), asset, d.Balances.Of(asset)); !sum.IsZero() {
+		d.debit(asset, sum)
+		d.Collected++
+	}
+}
+
+func (d *Draft) takeArrears(owner slip.Wallet, asset string, most amount) amount {
+	key := arrearsKey(owner, asset)
+	sum := d.sum(key)
+	if sum.Cmp(most) > 0 {
+		sum = most
+	}
+	if !sum.IsZero() {
+		d.take(key, sum)
+	}
+	return sum
+}
+
+// Survived counts the payments of a batch that were rebooked. With differs, one of their Refs paid something else.
+func Survived(register Register, batch []Payment) (count int, differs bool, _ error) {
+	for _, p := range batch {
+		value, err := register.Get(survivorKey(p.Ref, false))
+		if err != nil {
+			return 0, false, err
+		}
+		var record rebooked
+		if value != nil && codec.Decode(value, &record) == nil {
+			count++
+			differs = differs || !record.is(&slip.Payment{Payee: p.To, Asset: p.Asset, Amount: p.Amount})
+		}
+	}
+	return count, differs, nil
+}

@@ -1,0 +1,164 @@
+package economy
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/money"
+)
+
+// Now and then a member gets a twin from which a recovery has taken its last transitions. The twin rebooks the notes that
+// those paid, and consumes again what they consumed. It must then have the member's money and flows, and have paid nobody anew.
+
+// recoveries is the state of that.
+type recoveries struct {
+	rand  *rand.Rand // of its own, so that a twin changes no run
+	twins map[*party]*twin
+}
+
+type twin struct {
+	party
+	lost []*transition
+}
+
+// tendTwin follows each commit.
+func (e *economy) tendTwin(p *party, t *transition) {
+	r := &e.recoveries
+	switch w := r.twins[p]; {
+	case w != nil && (t.Draft == nil || slices.ContainsFunc(t.steps, func(s step) bool { return !canLose(p, s) })):
+		delete(r.twins, p)
+	case w != nil:
+		w.lost = append(w.lost, t)
+		e.recover(p, &twin{w.copy(), w.lost})
+	case p.treasury != nil && !p.forges && !p.recovered && p.register[money.FlowTable] != nil && r.rand.IntN(4) == 0:
+		r.twins[p] = &twin{party: p.copy()}
+	}
+}
+
+// copy returns a chain with nothing archived.
+func (p *party) copy() party {
+	c := *p
+	c.balances, c.register, c.archive = slices.Clone(p.balances), maps.Clone(p.register), nil
+	maps.Copy(c.register, p.archive)
+	return c
+}
+
+// canLose reports a step whose money all comes to the same place when it is rebooked or taken again.
+func canLose(p *party, s step) bool {
+	if s.arrival == nil {
+		return s.batch != nil
+	}
+	note, paid := &s.arrival.note, len(survivorsOf(s)) > 0
+	switch note.Slip.(type) {
+	case *slip.Order:
+		return note.Bounce == nil && (paid || s.verdict.Outcome == money.Refused)
+	case *slip.Transfer:
+		return note.Bounce == nil && (s.verdict.Outcome == money.Credited || paid && !p.isTeller())
+	}
+	return note.Plain != nil && note.Stamp == nil
+}
+
+func survivorsOf(s step) (all []money.Survivor) {
+	for _, l := range s.outputs {
+		if t, is := l.slip.(*slip.Transfer); is && t.Amount > 0 {
+			all = append(all, money.Survivor{Payment: t.Payment, Mailbox: l.to.address})
+		} else if r, is := l.slip.(*slip.Return); is {
+			all = append(all, money.Survivor{Payment: r.Payment, Mailbox: l.to.address, Return: true})
+		}
+	}
+	return all
+}
+
+func (e *economy) recover(p *party, w *twin) {
+	var survivors []money.Survivor
+	for _, t := range w.lost {
+		for _, s := range t.steps {
+			survivors = append(survivors, survivorsOf(s)...)
+		}
+	}
+	refs := map[slip.Ref]bool{}
+	for _, s := range survivors {
+		if refs[s.Ref] { // a forger has used another's
+			return
+		}
+		refs[s.Ref] = true
+	}
+	for _, i := range e.recoveries.rand.Perm(2 * len(survivors)) { // each is listed twice
+		s := survivors[i/2]
+		if i/2%2 == 0 && w.treasury.IsTeller(s.Mailbox) { // as that teller's chain tells of it
+			s.Payer, s.Payee = format.Address{}, format.Address{}
+		}
+		verdict := w.step(w.lost[len(w.lost)-1], func(d *money.Draft) money.Verdict { return d.Rebook(s) })
+		e.counts["survivor "+verdict.Outcome.String()]++
+	}
+	for _, t := range w.lost {
+		for _, s := range t.steps {
+			if s.arrival != nil && s.verdict.Outcome != money.Refused {
+				w.step(t, func(d *money.Draft) money.Verdict { return d.Book(new(s.arrival.note)) })
+			}
+		}
+	}
+	surplus := w.books()
+	for entry, amount := range p.books() {
+		surplus[entry] -= amount
+	}
+	for entry, amount := range surplus {
+		if amount != 0 {
+			fail("wrong rebooking", "%v has %d too much in %+.8x, having lost %v", p, amount, entry, w.lost)
+		}
+	}
+}
+
+// step commits a rule with the facts of a lost transition, but once every deadline has passed.
+func (w *twin) step(lost *transition, rule func(*money.Draft) money.Verdict) money.Verdict {
+	facts := *lost.facts
+	facts.Now, facts.Unread, facts.Strangers = facts.Now+slip.Time(10*orderLife.Milliseconds()), false, 1
+	facts.Full, facts.MayReturn = func(format.Address) bool { return false }, func(format.Address, bool) bool { return true }
+	d := money.NewDraft(&facts, w.register, w.balances)
+	verdict := rule(d)
+	for _, out := range d.Outputs {
+		switch out.Slip.(type) {
+		case *slip.Transfer, *slip.Return:
+			fail("paid again after a recovery", "%v makes %T%+v, having lost %v", &w.party, out.Slip, out.Slip, w.lost)
+		}
+	}
+	w.number++
+	d.RecordFlows(w.number, foldEvery)
+	w.balances = d.Balances
+	maps.Copy(w.register, d.Edits)
+	return verdict
+}
+
+// A bookEntry names one of a member's amounts: its balance, a wallet's, or the sum of a channel's flows.
+type bookEntry struct {
+	account string
+	channel money.Channel
+}
+
+func (p *party) books() map[bookEntry]int64 {
+	all := map[bookEntry]int64{}
+	for asset, amount := range sumsOf(p.balances) {
+		all[bookEntry{"own", money.Channel{Asset: asset}}] = amount
+	}
+	for _, key := range p.keysOf(money.AccountTable) {
+		var a money.Account
+		_ = codec.Decode(p.register[key], &a) // the oracle checks that
+		for asset, amount := range sumsOf(a.Balances) {
+			all[bookEntry{key, money.Channel{Asset: asset}}] = amount
+		}
+	}
+	for _, key := range p.keysOf(money.FlowTable) {
+		for _, f := range money.FlowsIn(p.treasury.Account, key, p.register[key]) {
+			amount := int64(f.Sum.Lo)
+			if f.Way == money.OpeningOut {
+				f.Way, amount = money.OpeningIn, -amount
+			}
+			all[bookEntry{channel: f.Channel}] += amount
+		}
+	}
+	return all
+}

@@ -1,0 +1,35 @@
+# A recovery stops each payer once
+
+**Problem.** `node recover` merges each shard by itself, so it can keep a note and lose its debit. A repeat in a new folder then paid again, and so did a killed desk's own folder.
+A teller paid again with nobody asking, since the order was back in its mailbox. [Earlier tries](half-recovered-payments.md) had the payee turn the second credit down, or the old folder search for its notes.
+
+That entry says that a new folder cannot tell. It can: a waiting note's stamp and a colleague's marks both name a transition that the chain lacks.
+
+**Chosen.** Every payer stops at the recovery's mark, until `reconcile` has booked the survivors. [The rules](../docs/internals/reconciling.md) are short, and the searches of Go's repeats, of `fate` and of payout files are gone.
+
+| Question | Chosen | Instead of |
+| --- | --- | --- |
+| What stops | All of a member's writes | Only unknown ids. That misses the teller, which pays with no id from anyone, and a desk that sends a payment back twice. |
+| A lone key | Only payments from its own balance, and only if it ever had one | All its writes, which would stop two million wallets from collecting. Or only keys whose chain shows a payment: the lost one may be the first. |
+| Who goes on | A person's command | Each writer, if nobody is ahead. A payout that a bank has consumed shows nowhere, so that is `ReconcileAlone`, and off. The independent check turns it on: its faults lose nothing, and its dozen stories hold writers throughout. |
+| The evidence | A listing that the payee's key makes | Its statement. That lacks the stamps, the notes that wait, and any sign that it is whole or newer than the mark. |
+| Who writes | A writer with an empty folder | The key's own, whose folder may be ahead of the chain, or locked by a desk that waits |
+| A debit over the balance | Arrears | Consuming the funding first. A teller would have to take credits and leave orders, and a lost deposit would stop a desk for good. |
+| The lost numbers | Empty transitions | Using them again. A close counts a note by its stamp's number, so the payee would count what the payer had not yet booked. And no root could hold a colleague whose marks point past the chain. |
+| A wallet's payment to another teller | It waits for its order | Tellers recording payer and payee, at 64 bytes a credit. A teller's chain would then say whom each wallet dealt with. |
+
+**Cost.** A chain keeps the `Ref` of each payment that it consumes, which is 16 bytes, and a lone key's also the stamp's place. A draft reads one more record. A running desk asks for the mark once a second. None of that was timed.
+
+## Wrong guesses
+
+- A killed desk's open transition seemed safe in its folder. But the claim cleared its doubt, and the repeat that the stop ended then dropped it, with the only record of that note. A claim that follows a recovery settles no doubt.
+- A late row seemed to need only its note's time, to tell it from a new payment with the same number. A chain keeps no such time, and late rows are mostly a bank's consumed ones. So the payer's own transition of that number decides.
+- A wallet's first write is signed before it hears of the mark. Sent again after the claim, it would have passed the stop. It is now drafted anew.
+
+## What is left
+
+- What nobody lists stays lost: a debit whose payee is unheard, and a note whose debit stands.
+- If a wallet's order to another teller's wallet is lost too, and is never repeated, that wallet keeps the money. The close shows it.
+- Sweeps, a leaving desk's books and what a desk passed on are not rebooked. A payment out of suspense is debited from a desk's balance. Rebooked payments count against no daily limit and no sale.
+- A payout file's row is taken for paid if its id was rebooked, whatever its amount now says.
+- TypeScript stops as Go does, and needs the command to go on. It keeps its search for a stored payment's note, since `reconcile` cannot read a browser's store.

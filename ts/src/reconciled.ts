@@ -1,0 +1,40 @@
+// A recovery can lose the end of a chain, and keep notes which that had paid. So a key pays nothing from its own balance
+// until its chain has answered for the last recovery. The command `noterelay reconcile` does that, and rebooks those notes.
+import { equalBytes } from "@noble/curves/utils.js";
+import { bool, encode, struct, text, u64 } from "./codec.js";
+import { Address, zeroHash } from "./format.js";
+import type { Order } from "./keyed.js";
+import type { Head, Payout } from "./ledger.js";
+import type { Verdict } from "./outcome.js";
+import { Edits, recordName, type Register } from "./register.js";
+
+const Reconciled = struct({ mark: u64, from: u64, through: u64, open: bool, rebooked: bool });
+const Rebooked = struct({ payee: Address, asset: text(32), amount: u64, open: bool });
+const reconciledKey = recordName("R");
+
+export const unreconciled: Verdict = {
+  outcome: "in_doubt",
+  reason:
+    "the network was recovered from old disks, so this key pays nothing from its own balance until `noterelay reconcile` has run with it",
+  obstacle: "unreconciled",
+};
+
+/** A chain lists each asset that it has ever held, so one with no balance has never paid. */
+export function lacksRecovery({ balances }: Head, register: Register, mark: bigint): boolean {
+  const record = new Edits(register).read(reconciledKey, Reconciled);
+  return record?.open === true || (balances.size > 0 && (record?.mark ?? 0n) < mark);
+}
+
+/** Answers for a recovery in a chain that had nothing to pay with before it. */
+export function beginAfter(edits: Edits, mark: bigint): void {
+  edits.set(reconciledKey, encode(Reconciled, { mark, from: 0n, through: 0n, open: false, rebooked: false }));
+}
+
+/** A rebooked payment's terms are not known, since they cover its memo. */
+export const isRebooked = ({ terms }: Payout): boolean => terms.every((byte) => byte === 0);
+
+/** Reports whether the payment that was rebooked under a ref is this one. */
+export function wasRebookedAs(register: Register, ref: Uint8Array, { to, asset, amount }: Order): boolean {
+  const record = new Edits(register).read(recordName("Rs", ref, Uint8Array.of(0)), Rebooked);
+  return record?.asset === asset && record.amount === amount && [to, zeroHash].some((payee) => equalBytes(payee, record.payee));
+}
