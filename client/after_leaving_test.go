@@ -3,28 +3,43 @@ package client_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-func TestADepositThatAClosedDeskHoldsIsSavedOnlyIfThatWasAbandoned(t *testing.T) {
+// To a folder with no receipt, such a note looks like one that was refused while a minority had it, and has spread since.
+func TestADepositThatAClosedDeskHoldsIsSavedOnlyByItsReceipt(t *testing.T) {
 	tr, ctx := newTreasury(newWorld(t), 3), t.Context()
-	send := func(desk client.Key) client.Result { // from a new folder
-		return result(tr.outbox(tr.client, tr.bank).Send(ctx, desk.Address().String(), usd(desk, 5)))
-	}
-	for _, want := range []client.Outcome{client.Saved, client.InDoubt} {
+	for _, leaving := range []bool{false, true} {
 		last := len(tr.desks) - 1
-		desk := tr.desks[last]
-		expect(t, send(desk), client.Saved)
-		if want == client.InDoubt { // as if the note had reached a majority only after the desk's last look
+		desk, first := tr.desks[last], tr.outbox(tr.client, tr.bank)
+		ids := []string{desk.Address().String(), keyed.DrawID(time.Now())}
+		for _, id := range ids {
+			expect(t, result(first.Send(ctx, id, usd(desk, 5))), client.Saved)
+		}
+		if leaving {
 			try.OK(t, tr.device(desk).StateLeaving(ctx, tr.desks[0].Address()))
 		}
 		tr.amend(func(r *client.Roster) { r.Threshold, r.Left = 1, append(r.Left, desk.Address()) }, tr.desks...)
 		tr.desks = tr.desks[:last]
-		tr.eventually("the closing", func() bool { return try.Value(tr.client.HasLeft(ctx, desk.Address())) })
-		tr.eventually("the outcome "+want.String(), func() bool { return send(desk).Outcome == want }) // an operator may lag
+		for _, id := range ids {
+			var repeated client.Result
+			tr.eventually("the doubt", func() bool { // an operator may lag
+				repeated = result(tr.outbox(tr.client, tr.bank).Send(ctx, id, usd(desk, 5)))
+				return repeated.Outcome == client.InDoubt
+			})
+			legs := []client.Leg{(&client.Sent{To: desk.Address(), Result: repeated}).Leg()}
+			tr.eventually("the closing", func() bool { return try.Value(tr.client.HasLeft(ctx, desk.Address())) })
+			try.OK(t, tr.client.Trace(ctx, tr.bank, 0, legs))
+			if legs[0].Saved {
+				t.Errorf("it is traced as %+v", legs[0])
+			}
+			expect(t, result(first.Send(ctx, id, usd(desk, 5))), client.Saved)
+		}
 	}
 }
 
@@ -49,14 +64,4 @@ func TestAHandOverThatFailsLeavesTheLimitsInForce(t *testing.T) {
 		t.Fatal("it has handed over to a stranger")
 	}
 	expect(t, result(desk.Pay(ctx, "", usd(tr.desks[1], 2))), client.Refused, slip.OverPaymentLimit)
-}
-
-func TestKnownASavedDepositToADeskThatWasAbandonedWhileLeavingIsInDoubt(t *testing.T) {
-	tr, ctx := newTreasury(newWorld(t), 2), t.Context()
-	desk := tr.desks[1]
-	send := func() client.Result { return result(tr.outbox(tr.client, tr.bank).Send(ctx, "deposit", usd(desk, 5))) } // from a new folder
-	expect(t, send(), client.Saved)
-	try.OK(t, tr.device(desk).StateLeaving(ctx, tr.desks[0].Address()))
-	tr.amend(func(r *client.Roster) { r.Threshold, r.Left = 1, append(r.Left, desk.Address()) }, tr.desks...)
-	tr.eventually("the doubt", func() bool { return send().Outcome == client.InDoubt })
 }

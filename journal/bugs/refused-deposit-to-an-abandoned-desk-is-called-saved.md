@@ -16,3 +16,6 @@
 
 **What is left.** A drawn id is never refused on record, since not every sender reads one. A folder that repeats the id between another's search and its record can still hear `saved`.
 And by the code, the command `fate` prints the outcome `saved` with the fate `returned` once the note has spread.
+
+**Those have one fix.** A note that a closed desk holds unconsumed is called saved only by the folder that has its receipt. So a saved deposit to an abandoned desk is in doubt in other folders again,
+which is true, since nothing there tells it from a refused one. `TestADepositThatAClosedDeskHoldsIsSavedOnlyByItsReceipt` shows it.

@@ -4,6 +4,7 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
 import { check } from "./errors.js";
 import type { Note, Receipt } from "./format.js";
+import { standingsAt } from "./heirs.js";
 import {
   drawnAt,
   isBound,
@@ -167,7 +168,9 @@ export class Sender {
 
   /** A note that this store cannot send is saved if the operators have it. */
   async #lookUp(to: Uint8Array, note: Uint8Array, otherwise: Verdict): Promise<Result> {
-    return { ...((await search(this.pool, to, note)) ? saved : otherwise), noteID: bytesToHex(note) };
+    const { closed } = await standingsAt(this.pool)(to); // such a desk may hold a note that was refused, and has spread since
+    const found = await search(this.pool, to, note);
+    return { ...(found === "consumed" || (found && !closed) ? saved : otherwise), noteID: bytesToHex(note) };
   }
 
   /** `again` says that the note may have been saved before. */

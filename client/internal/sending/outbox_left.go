@@ -10,24 +10,31 @@ import (
 	"noterelay.example/noterelay/internal/format/keyed"
 )
 
-var errRecipientLeft = errors.New("the recipient is a desk that has left its account, and never had this note")
+var (
+	errRecipientLeft = errors.New("the recipient is a desk that has left its account, and never had this note")
+	errLeftUnread    = errors.New("the recipient is a desk that has left its account, and nobody will credit this note")
+)
 
-// settleAtLeaver refuses a note whose recipient has left without it, whoever else has sent it.
-// A desk that hands over consumes every note that was saved. So one that it still holds stays in doubt: it may have
-// reached a majority only once nobody could credit it. A desk that was abandoned consumes nothing, and what it holds is saved.
-func settleAtLeaver(ctx context.Context, c *remote.Conn, note *format.Note, doubt api.Result) api.Result {
+// settleAtLeaver gives the outcome of a note with no receipt, if its recipient has left, and otherwise the one that it is given.
+// A note that such a desk holds unconsumed stays in doubt. A minority may have had it when it was refused, and spread it since.
+func settleAtLeaver(ctx context.Context, c *remote.Conn, note *format.Note, otherwise api.Result) api.Result {
 	desk, err := c.Standing(ctx, note.To, true)
-	if err != nil || !desk.Closed { // without an answer, it stays in doubt
-		return doubt
+	if err == nil && !desk.Closed || err != nil && otherwise.Outcome == api.InDoubt {
+		return otherwise
 	}
-	switch fate, err := c.Search(ctx, note.To, note.ID, api.Payer{}); {
+	fate := api.Waiting
+	if err == nil {
+		fate, err = c.Search(ctx, note.To, note.ID, api.Payer{})
+	}
+	switch {
 	case err != nil:
+		return api.DoubtError(note.ID, err)
 	case fate == api.Unknown:
 		return api.RefusalError(note.ID, errRecipientLeft)
-	case fate == api.Consumed, desk.Leaving == nil:
+	case fate == api.Consumed:
 		return api.Result{Outcome: api.Saved, NoteID: note.ID}
 	}
-	return doubt
+	return api.DoubtError(note.ID, errLeftUnread)
 }
 
 // recordMissed makes such a refusal the key's last record, even after a repeat's. A minority may hold the note, and it would pass for saved once it had spread.

@@ -48,7 +48,7 @@ func (o *Outbox) RecordAndSend(ctx context.Context, id string, l *folder.Letter)
 func (o *Outbox) giveWay(ctx context.Context, id string, l *folder.Letter, last *remote.IDRecord) api.Result {
 	switch err := tracing.Confirm(ctx, o.Client, l.Note.To, l.Note.ID); {
 	case err == nil:
-		return o.conclude(id, l, api.Result{Outcome: api.Saved, NoteID: l.Note.ID})
+		return o.concludeHeld(ctx, id, l)
 	case !errors.Is(err, tracing.ErrNotHeld):
 		return api.DoubtError(l.Note.ID, err)
 	case last.Paid || last.Terms != l.Fingerprint: // one operator may still have it, so this is no refusal
@@ -143,5 +143,10 @@ func (o *Outbox) followSealed(ctx context.Context, id string, l *folder.Letter, 
 	if fate, err := o.Client.Search(ctx, last.To, last.Note, api.Payer{}); fate == api.Unknown {
 		return api.DoubtError(last.Note, errors.Join(err, errors.New("only the state folder that first sent it can send it again")))
 	}
-	return o.conclude(id, l, api.Result{Outcome: api.Saved, NoteID: last.Note})
+	return o.concludeHeld(ctx, id, l)
+}
+
+// concludeHeld ends a letter whose note a search has found.
+func (o *Outbox) concludeHeld(ctx context.Context, id string, l *folder.Letter) api.Result {
+	return o.conclude(id, l, settleAtLeaver(ctx, o.Client, &l.Note, api.Result{Outcome: api.Saved, NoteID: l.Note.ID}))
 }
