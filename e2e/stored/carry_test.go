@@ -14,7 +14,11 @@ func (w *world) tally(name, folder string) (*client.Tally, error) {
 	records := try.Value(w.client.OpenRecords(ctx, key, folder))
 	defer func() { check(records.Close()) }()
 	check(records.Refresh(ctx))
-	return client.TallyOf(w.account(), try.Value(w.client.Head(ctx, key, key.Address())).Number, records)
+	tally, err := client.TallyOf(w.account(), try.Value(w.client.Head(ctx, key, key.Address())).Number, records)
+	if err == nil { // the treasury does not name its bank
+		tally.Deposited = slices.DeleteFunc(slices.Clone(tally.Credited), func(d client.Debt) bool { return d.Wallet != w.key("bank").Address() })
+	}
+	return tally, err
 }
 
 // carryOver is the upgrade's step for what rates paid with no record of a debt.
