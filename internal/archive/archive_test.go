@@ -83,9 +83,9 @@ func TestAServiceThatTakesNoConditionAndNeedsAChecksumStoresEachFileOnce(t *test
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
 		switch {
-		case r.Method == http.MethodHead && stored.Load() == 0:
-			w.WriteHeader(http.StatusNotFound)
-		case r.Method == http.MethodHead:
+		case r.Method == http.MethodGet && stored.Load() == 0:
+			http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
+		case r.Method == http.MethodGet:
 		case r.Header.Get("If-None-Match") != "":
 			http.Error(w, "<Error><Code>NotImplemented</Code></Error>", http.StatusNotImplemented)
 		case r.Header.Get("Content-Md5") != base64.StdEncoding.EncodeToString(sum[:]):

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,13 +71,11 @@ func inOurTerms(err error) error {
 // Create asks only for what every service has: some refuse a conditional write, and some one with no checksum.
 // So it looks first. Two writers of one pack have the same bytes, and of two marks the loser sees the other at its next look.
 func (s *s3) Create(name string, data []byte) error {
+	if _, err := s.Read(name, 0, 1); !errors.Is(err, fs.ErrNotExist) { // the answer to a HEAD could be a proxy's
+		return cmp.Or(err, fs.ErrExist)
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), writeWithin)
 	defer cancel()
-	if _, err := s.client.StatObject(ctx, s.bucket, s.key(name), minio.StatObjectOptions{}); err == nil {
-		return fs.ErrExist
-	} else if minio.ToErrorResponse(err).Code != minio.NoSuchKey {
-		return err
-	}
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
 	_, err := s.client.Client.PutObject(ctx, s.bucket, s.key(name), bytes.NewReader(data), int64(len(data)), options)
 	return err
