@@ -90,7 +90,7 @@ func TestANewBankCannotSpendWhatItWasPaid(t *testing.T) {
 			if accept {
 				options.Accept = client.AcceptFrom(tr.account.ID(tr.Network))
 			}
-			tr.pay(bank, usd(shop, 500)) // from its own balance
+			tr.pay(bank, ownUSD(shop, 500))
 			if second := tr.receiveWith(shop, options, 1)[0]; !second.Returned {
 				t.Fatalf("the shop took it for a deposit: %+v", second)
 			}

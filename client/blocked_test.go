@@ -2,18 +2,18 @@ package client_test
 
 import (
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-func TestATellerAdvisesAgainOnceAMailboxHasRoom(t *testing.T) {
+func TestATellerAnswersAgainOnceAMailboxHasRoom(t *testing.T) {
 	tr, wallet, want, _ := overfill(t)
 	tr.runTeller(tr.tellers[0], client.WriterOptions{}).BlockForAnHour(wallet.Address())
-	tr.pay(tr.desks[0], usd(wallet, 1))
-	tr.awaitUSD(tr.tellers[0], want+1)
-	tr.eventually("the right balance", func() bool {
+	device, tea := tr.open(tr.connect(client.Options{Timeout: 2 * time.Second}), wallet, client.WriterOptions{}), usd(tr.desks[0], 1)
+	tr.eventually("a verdict", func() bool {
 		tr.receive(wallet, 0)
-		return try.Value(tr.client.Balance(t.Context(), wallet)).Balances.Of("USD").Equals64(want + 1)
+		return result(device.Pay(t.Context(), "tea", tea)).Outcome == client.Saved
 	})
+	tr.awaitUSD(wallet, want-1)
 }

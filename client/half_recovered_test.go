@@ -5,7 +5,6 @@ import (
 	"os"
 	"slices"
 	"testing"
-	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
@@ -13,7 +12,6 @@ import (
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/money"
-	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/node/admin"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
@@ -120,16 +118,12 @@ func TestAnOrderWhoseRecordIsLostIsNotPaidFromAnotherSource(t *testing.T) {
 	tr.expectBalance(key, 1000)
 }
 
-func anHourAhead() time.Time { return time.Now().Add(time.Hour) }
-
 func TestAVerdictThatARecoveryMayHaveLostAnswersNoRepeat(t *testing.T) {
-	w := newWorld(t, withWeb, func(c *node.Config) { c.WallClock = anHourAhead }) // so that all advices are from before it
-	w.recoverFromThreeLostDisks()
-	tr := newTreasury(w, 1)
+	tr := newTreasury(newWorld(t, withWeb), 1)
 	key, phone := tr.paidWallet(100), tr.newDevice()
-	for range 2 {
-		phone.call("pay", key, "tea", usd(tr.desks[0], 1))
-	}
+	phone.call("pay", key, "tea", usd(tr.desks[0], 1))
+	tr.markRecovery()
+	phone.call("pay", key, "tea", usd(tr.desks[0], 1))
 	tr.eventually("the teller's answer to the repeat", func() bool {
 		return slices.ContainsFunc(try.All(tr.client.Inbox(t.Context(), key)), func(n client.Incoming) bool { return n.Advice != nil && n.Advice.Repeat })
 	})

@@ -133,7 +133,7 @@ func TestAPayoutEndsItsMoney(t *testing.T) {
 	tr.pay(desk, usd(tr.bank, deposit))
 	tr.receive(tr.bank, 1)
 	try.OK(t, tr.client.CheckWoundUp(t.Context(), desk))
-	tr.pay(tr.bank, usd(other, deposit))
+	tr.pay(tr.bank, ownUSD(other, deposit))
 	if note := tr.receiveWith(other, client.WriterOptions{Credit: &client.Policy{}}, 1)[0]; !note.Returned {
 		t.Fatalf("a desk that lists nobody took %+v", note)
 	}

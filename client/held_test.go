@@ -29,7 +29,7 @@ func TestAFullPayerBlocksNoMailboxAndLosesNothing(t *testing.T) {
 		writer := tr.writer(tr.client, payer, client.WriterOptions{})
 		results := make(chan client.Result, count)
 		for range count {
-			writer.PayAsync("", usd(desk, 1), func(r client.Result) { results <- r })
+			writer.PayAsync("", ownUSD(desk, 1), func(r client.Result) { results <- r })
 		}
 		for range count {
 			expect(t, <-results, client.Saved)
@@ -91,7 +91,7 @@ func TestADeskThatHoldsAReturnHandsNothingOver(t *testing.T) {
 	tr := newTreasury(newWorld(t, func(c *node.Config) { c.MailboxQuota = 64 << 10 }), 2)
 	desk, heir, stranger := tr.desks[0], tr.desks[1], tr.funded(70)
 	tr.clog(desk, stranger)
-	tr.pay(stranger, usd(desk, 70))
+	tr.pay(stranger, ownUSD(desk, 70))
 	tr.inbox(desk, 1)
 	writer := tr.open(tr.client, desk, client.WriterOptions{})
 	try.OK(t, writer.Receive(t.Context()))

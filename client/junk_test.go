@@ -82,7 +82,7 @@ func TestAForgerWaitsForItsReturnsAndNobodyElseDoes(t *testing.T) {
 	forger := client.GenerateKey()
 	tr.forge(forger, slices.Repeat([]forgery{{to: desk.Address(), amount: 1}}, forged)...)
 	tr.inbox(desk, forged)
-	tr.pay(mistaken, usd(desk, 5))
+	tr.pay(mistaken, ownUSD(desk, 5))
 
 	var returned atomic.Int64
 	count := client.WriterOptions{OnCommit: func(e *client.Event) { returned.Add(int64(len(e.Relayed))) }}

@@ -259,7 +259,7 @@ func TestAStrangersFullMailboxKeepsNoDeskFromLeaving(t *testing.T) {
 	tr.pay(desk, usd(wallet, 100))
 	tr.receive(wallet, 1)
 	tr.clog(desk, stranger)
-	tr.pay(stranger, usd(desk, 70))
+	tr.pay(stranger, ownUSD(desk, 70))
 	tr.inbox(desk, 1)
 	tr.succeed(desk, heir)
 	tr.pay(wallet, usd(heir, 100))

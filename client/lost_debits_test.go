@@ -67,14 +67,16 @@ func loseHalfOfAnOrder(t *testing.T, tellersNode uint32) (_ *treasury, wallet cl
 	return tr, wallet, usd(desk, 40)
 }
 
-func TestKnownAWalletsRepeatSaysSavedOfALostNote(t *testing.T) {
+func TestAWalletsRepeatOfALostNoteIsFlagged(t *testing.T) {
 	tr, wallet, tea := loseHalfOfAnOrder(t, spared)
-	expect(t, result(tr.device(wallet).Pay(t.Context(), "tea", tea)), client.Saved)
+	if repeat := try.Value(tr.device(wallet).Pay(t.Context(), "tea", tea)); !repeat.BeforeRecovery {
+		t.Errorf("the repeat gives %+v", repeat)
+	}
+	tr.expectFlagged(wallet, "tea")
 	tr.receive(tr.desks[0], 0)
 	tr.expectBalance(tr.desks[0], deposit-100)
 }
 
-// Only the nodes that have lost something know of a recovery, and the teller's have not.
 func TestAnOrderIsNotPaidFromAnotherSourceIfOnlyItsRecordsNodeIsRestored(t *testing.T) {
 	w, ctx := newHalvedWorld(t), t.Context()
 	desk, key := w.keyOn(spared), w.keyOn(spared)
@@ -137,7 +139,7 @@ func TestAWalletWhoseFirstAdviceIsLostAsksItsTeller(t *testing.T) {
 	}
 }
 
-func TestKnownAWalletWhoseFirstAdviceIsLostShowsNothingAWeekLater(t *testing.T) {
+func TestAWalletWhoseFirstAdviceIsLostShowsItsMoneyAWeekLater(t *testing.T) {
 	w := newHalvedWorld(t)
 	desk, wallet := w.keyOn(spared), w.keyOn(restored)
 	tr := foundWith(w, 1, desk, w.keyOn(spared))
@@ -147,7 +149,7 @@ func TestKnownAWalletWhoseFirstAdviceIsLostShowsNothingAWeekLater(t *testing.T) 
 	})
 	later := patient
 	later.Now = func() time.Time { return time.Now().Add(8 * 24 * time.Hour) }
-	if got := try.Value(tr.connect(later).Balance(t.Context(), wallet)); got.Balances.Of("USD").Equals64(500) || got.MayBeOld {
-		t.Errorf("it shows %+v, so take this bug off the known issues", got)
+	if got := try.Value(tr.connect(later).Balance(t.Context(), wallet)); !got.Balances.Of("USD").Equals64(500) && !got.MayBeOld {
+		t.Errorf("it shows %+v", got)
 	}
 }

@@ -39,9 +39,9 @@ func TestARepeatWhoseRecordOutlastsARecoveryNeedsNoHistory(t *testing.T) {
 	tr.expectBalance(key, 1000)
 }
 
-func TestKnownAWalletsNewIDNeedsItsHistoryAfterARecovery(t *testing.T) {
+func TestAWalletsNewIDNeedsNoHistoryAfterARecovery(t *testing.T) {
 	tr := newTreasury(newWorld(t), 1)
 	key := tr.walletWithNoPast()
 	tr.recoverFromThreeLostDisks()
-	expect(t, result(tr.device(key).Pay(t.Context(), "June", usd(client.GenerateKey(), 500))), client.InDoubt) // which only its own balance covers
+	expect(t, result(tr.device(key).Pay(t.Context(), "June", usd(client.GenerateKey(), 100))), client.Saved)
 }

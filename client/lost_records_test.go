@@ -62,14 +62,6 @@ func TestAnOrderIsNotPaidFromAnotherSourceIfItsRecordAndItsAdviceAreLost(t *test
 					t.Errorf("wallet %d has %v after its repeat", i, got)
 				}
 			}
-			if creditIsLost {
-				return
-			}
-			// The repeat has made the history whole, so a new id has its choice again.
-			expect(t, result(tr.device(inGo).Pay(ctx, w.lostID(inGo, "tea"), rent)), client.Saved)
-			tr.newDevice().call("pay", inTypeScript, w.lostID(inTypeScript, "tea"), rent)
-			tr.expectBalance(inGo, 900)
-			tr.expectBalance(inTypeScript, 900)
 		})
 	}
 }

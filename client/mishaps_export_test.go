@@ -13,7 +13,7 @@ func lastRecovery(ctx context.Context, c *remote.Conn, teller, wallet Address) s
 	return wallets.MishapsOf(ctx, c, teller, wallet).Recovered
 }
 
-// LastRecovery returns when a wallet takes the operators to have last recovered.
-func (c *Client) LastRecovery(ctx context.Context, teller, wallet Address) slip.Time {
+// AssumedRecovery returns when a wallet takes the operators to have last recovered.
+func (c *Client) AssumedRecovery(ctx context.Context, teller, wallet Address) slip.Time {
 	return lastRecovery(ctx, c.conn, teller, wallet)
 }

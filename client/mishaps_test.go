@@ -12,7 +12,7 @@ import (
 func TestAWalletAssumesARecoveryUnlessAnOperatorSaysOtherwise(t *testing.T) {
 	w, advised := newWorld(t), slip.At(time.Now())
 	doubts := func(c *client.Client) bool {
-		return money.MayBeLost(advised, c.LastRecovery(t.Context(), client.GenerateKey().Address(), client.GenerateKey().Address()))
+		return money.MayBeLost(advised, c.AssumedRecovery(t.Context(), client.GenerateKey().Address(), client.GenerateKey().Address()))
 	}
 	if doubts(w.client) {
 		t.Error("an advice is doubted, though the operators know of no recovery")

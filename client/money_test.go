@@ -16,7 +16,7 @@ import (
 func TestAnUncreditedPaymentGoesBackToItsPayer(t *testing.T) {
 	tr := newTreasury(newWorld(t), 1)
 	desk, outsider := tr.desks[0], tr.funded(70)
-	paid := try.Value(tr.open(tr.client, outsider, client.WriterOptions{}).Pay(t.Context(), "bill", usd(desk, 70)))
+	paid := try.Value(tr.open(tr.client, outsider, client.WriterOptions{}).Pay(t.Context(), "bill", ownUSD(desk, 70)))
 	tr.expectBalance(outsider, 0)
 
 	turnedDown := tr.receive(desk, 1)[0]
@@ -71,7 +71,7 @@ func TestAWalletCreditsOnlyWhatATrustedDeskPaid(t *testing.T) {
 		t.Fatalf("with nobody named: %v", err)
 	}
 	tr := newTreasury(w, 1)
-	tr.pay(tr.funded(70), usd(wallet, 70))
+	tr.pay(tr.funded(70), ownUSD(wallet, 70))
 	tr.sendFrom(tr.desks[0], usd(wallet, 800))
 	tr.pay(tr.desks[0], usd(wallet, 5))
 	if !slices.ContainsFunc(tr.receive(wallet, 4), func(n client.Incoming) bool { return string(n.Memo) == "a prize" }) {
@@ -109,7 +109,10 @@ func TestMoreReturnsThanATransitionHolds(t *testing.T) {
 	tr := newTreasury(newWorld(t), 1)
 	outsider := tr.funded(count)
 	payer := tr.writer(tr.client, outsider, client.WriterOptions{})
-	results := payAll(payer, tr.desks[0], count)
+	results := make(chan client.Result, count)
+	for i := range count {
+		payer.PayAsync(fmt.Sprint(i), ownUSD(tr.desks[0], 1), func(r client.Result) { results <- r })
+	}
 	for range count {
 		expect(t, <-results, client.Saved)
 	}

@@ -98,19 +98,19 @@ func TestAnIDStaysWithItsFirstSource(t *testing.T) {
 	tr.send(usd(wallet, 100))
 	try.OK(t, tr.writer(tr.client, wallet, client.WriterOptions{}).Receive(t.Context()))
 	fromAccount, fromOwn := []string{"first", client.NewPayID()}, []string{"second", client.NewPayID()}
-	pay := func(ids []string, ordered bool) {
+	pay := func(ids []string, source client.Funds, ordered bool) {
 		for _, id := range ids {
-			if paid := expect(t, result(tr.device(wallet).Pay(t.Context(), id, usd(friend, 5))), client.Saved); (paid.Advice != nil) != ordered {
+			if paid := expect(t, result(tr.device(wallet).Pay(t.Context(), id, from(source, usd(friend, 5)))), client.Saved); (paid.Advice != nil) != ordered {
 				t.Fatalf("%s was paid from the other source", id)
 			}
 		}
 	}
-	pay(fromAccount, true)
-	pay(fromOwn, false)
-	pay(fromAccount, true) // although only the own balance could pay it now
+	pay(fromAccount, client.Funds{}, true)
+	pay(fromOwn, client.OwnBalance, false)
+	pay(fromAccount, client.OwnBalance, true) // although only the own balance could pay it now
 	tr.pay(tr.desks[0], usd(wallet, 50))
 	tr.awaitUSD(wallet, 140)
-	pay(fromOwn, false)
+	pay(fromOwn, client.Funds{}, false)
 	tr.expectBalance(wallet, 140)
 }
 

@@ -10,8 +10,8 @@ import (
 func TestALoneKeyPaysNoTellerThatItKnows(t *testing.T) {
 	w := newWorld(t, withWeb)
 	teller, payer := newTreasury(w, 1).tellers[0], w.funded(100)
-	w.refuses(payer, usd(teller, 5), slip.PayeeIsTeller)
-	if answer := w.newDevice().ask("pay", payer, "tip", usd(teller, 5)); answer.Outcome != "refused" || !strings.Contains(answer.Reason, "a teller's") {
+	w.refuses(payer, ownUSD(teller, 5), slip.PayeeIsTeller)
+	if answer := w.newDevice().ask("pay", payer, "tip", ownUSD(teller, 5)); answer.Outcome != "refused" || !strings.Contains(answer.Reason, "a teller's") {
 		t.Errorf("TypeScript says %+v", answer)
 	}
 	w.expectBalance(payer, 100)

@@ -52,6 +52,19 @@ const (
 // A Payment is what a note carries. With an Amount of 0 it is a message, and needs no Asset.
 type Payment = api.Payment
 
+// Funds name the one source that a lone key pays from. The zero value is the default: the key's account in the
+// network file's first treasury with tellers, or with no such treasury its own balance. Balances never choose.
+type Funds = api.Funds
+
+// OwnBalance is what the key's own chain holds.
+var OwnBalance = api.OwnBalance
+
+// AccountIn returns the key's account at its teller in a treasury.
+func AccountIn(treasury Hash) Funds { return api.AccountIn(treasury) }
+
+// ParseFunds reads a treasury's id, or "own".
+func ParseFunds(text string) (Funds, error) { return api.ParseFunds(text) }
+
 // An Incoming is a note as its recipient sees it.
 type Incoming = api.Incoming
 

@@ -285,14 +285,13 @@ func (c *Client) AmendAndAbandon(ctx context.Context, key Key, p *Proposal, appr
 }
 
 // NewID draws an idempotency key under which this key can pay p, and nothing else. A wallet's Pay then reads no chain, and writes none.
-// It asks nobody, and picks the account or the key's own balance by what this state last saw. With nothing saved, that is the account.
-// So use ChooseID for a key that may be a desk's, or may have money of its own. Among several treasuries the choice depends
-// on the payee, so it is then NewPayID, and Pay chooses, at the cost of a write that ChooseID saves.
+// The key names the source that p.From gives. NewID asks nobody, so use ChooseID for a key that may be a desk's.
+// Among several treasuries with no p.From it is NewPayID, since Pay must then check that the payee takes the default's money.
 func (w *Writer) NewID(p Payment) string {
 	return w.writer.NewID(p)
 }
 
-// ChooseID is NewID that first asks the operators what the key has, and whether the payee is a desk of one of its treasuries.
+// ChooseID is NewID that first asks the operators whether the key is a desk's, and checks the source.
 func (w *Writer) ChooseID(ctx context.Context, p Payment) (string, error) {
 	return w.writer.ChooseID(ctx, p)
 }

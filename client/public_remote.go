@@ -221,6 +221,16 @@ func (c *Client) Status(ctx context.Context) Status {
 	return c.conn.Status(ctx)
 }
 
+// LastRecovery returns when the operators last recovered from lost disks, as a majority of those with a key's shard have it.
+// Whatever is dated before that may have been lost, whole or in half. It is the zero time if they never did.
+func (c *Client) LastRecovery(ctx context.Context, key Address) (time.Time, error) {
+	recovered, err := c.conn.LastRecovery(ctx, key)
+	if recovered == 0 {
+		return time.Time{}, err
+	}
+	return time.UnixMilli(int64(recovered)), nil
+}
+
 // HasMail reports whether a note waits for key. It is far cheaper than Inbox.
 func (c *Client) HasMail(ctx context.Context, key Key) (bool, error) {
 	return c.conn.HasMail(ctx, key)

@@ -14,8 +14,7 @@ func TestAWalletKnowsThatItsMailboxIsFullHoweverSmallTheQuota(t *testing.T) {
 	wallet, tea, phone := tr.paidWallet(100), usd(tr.desks[0], 1), tr.newDevice()
 	tr.pay(tr.desks[0], client.Payment{To: wallet.Address(), Asset: "USD", Amount: 1, Memo: make([]byte, quota)})
 	tr.inbox(wallet, 2)
-	expect(t, result(tr.device(wallet).Pay(t.Context(), "tea", tea)), client.Saved)
-	phone.call("pay", wallet, "more tea", tea)
+	tr.pay(tr.desks[0], usd(wallet, 1))                         // whose advice waits for room
 	tr.eventually("a balance that is called old", func() bool { // once every operator has heard that the advices wait
 		return try.Value(tr.client.Balance(t.Context(), wallet)).MayBeOld && phone.call("balance", wallet, "", tea).MayBeOld
 	})

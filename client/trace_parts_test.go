@@ -11,10 +11,10 @@ import (
 func TestAPaymentIsReturnedOnlyOnceAllOfItIsBack(t *testing.T) {
 	tr := newTreasury(newWorld(t, withWeb), 2)
 	phone := tr.newDevice()
-	for _, payer := range []client.Key{tr.paidWallet(100), tr.funded(100)} {
+	for source, payer := range map[client.Funds]client.Key{{}: tr.paidWallet(100), client.OwnBalance: tr.funded(100)} {
 		bank := client.GenerateKey()
 		tr.nameBank(bank)
-		phone.call("pay", payer, "cash", usd(bank, 100))
+		phone.call("pay", payer, "cash", from(source, usd(bank, 100)))
 		back := slipBack(tr.receiveWith(bank, client.WriterOptions{Accept: client.AcceptAll}, 1)[0])
 		back.Amount = 50
 		for i, want := range []client.Fate{client.PartlyReturned, client.Returned} {

@@ -41,6 +41,8 @@ type deviceAnswer struct {
 	MayBeOld        bool
 	Unlisted        bool
 	Unclaimed       bool
+	BeforeRecovery  bool
+	Treasuries      []client.Hash
 	Parts           []client.Part
 	Credited        []uint64
 	Fates           []client.Fate
@@ -72,6 +74,11 @@ func (w *world) newDevice() *device {
 func (d *device) ask(name string, key client.Key, id string, p client.Payment) (answer deviceAnswer) {
 	d.t.Helper()
 	request := map[string]any{"call": name, "seed": fmt.Sprintf("%x", key.Seed()), "id": id, "to": p.To, "amount": fmt.Sprint(p.Amount)}
+	if p.From == client.OwnBalance {
+		request["from"] = "own"
+	} else if p.From != (client.Funds{}) {
+		request["from"] = p.From.Treasury()
+	}
 	try.OK(d.t, d.requests.Encode(request))
 	try.OK(d.t, d.answers.Decode(&answer))
 	return answer

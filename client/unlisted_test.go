@@ -18,11 +18,8 @@ func TestANetworkFileFromBeforeTheTellersConsumesNoAdvice(t *testing.T) {
 	wallet, late := tr.paidWallet(100), tr.distrustful(tr.Network.Trusted...)
 	c := late.client
 
-	_, balance := c.Balance(t.Context(), wallet)
-	for _, err := range []error{balance, late.open(c, wallet, client.WriterOptions{}).Receive(t.Context())} {
-		if !errors.Is(err, client.ErrInvalid) {
-			t.Errorf("Go says %v", err)
-		}
+	if err := late.open(c, wallet, client.WriterOptions{}).Receive(t.Context()); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("Go says %v", err)
 	}
 	if answer := late.newDevice().ask("collect", wallet, "", client.Payment{}); answer.Outcome != "refused" || !strings.Contains(answer.Reason, "tellers") {
 		t.Errorf("TypeScript says %+v", answer)
@@ -94,40 +91,15 @@ func TestADeviceThatKnowsNoTellersDoesNotPayADrawnIDAgain(t *testing.T) {
 	tr.expectBalance(wallet, 140)
 }
 
-func TestANetworkFileThatLacksTheTreasuryCallsNoWalletEmptyAndClosesNoID(t *testing.T) {
+func TestANetworkFileFromBeforeTheTellersMarksTheBalanceAndClosesNoID(t *testing.T) {
 	tr := newTreasury(newWorld(t, withWeb), 1)
-	wallet, p, left := tr.paidWallet(100), usd(tr.desks[0], 1), uint64(99)
+	wallet, p, late := tr.paidWallet(100), usd(tr.desks[0], 1), tr.distrustful(tr.Network.Trusted...)
 	expect(t, result(tr.device(wallet).Pay(t.Context(), "paid", p)), client.Saved)
-	for _, where := range []string{"mailbox", "chain"} {
-		for _, trusted := range [][]client.Hash{nil, tr.Network.Trusted} {
-			if where == "chain" {
-				tr.expectBalance(wallet, left) // so the last verdict is there to consume
-				tr.receiveAll(wallet)
-			}
-			late, id := tr.distrustful(trusted...), fmt.Sprint(where, len(trusted))
-			writer, phone := late.open(late.client, wallet, client.WriterOptions{}), late.newDevice()
-			_, balance := late.client.Balance(t.Context(), wallet)
-			_, payment := writer.Pay(t.Context(), id, p)
-			if !errors.Is(balance, client.ErrInvalid) || !errors.Is(payment, client.ErrInvalid) {
-				t.Errorf("%s: Go says %v, and %v", id, balance, payment)
-			}
-			expect(t, result(writer.Pay(t.Context(), "paid", p)), client.InDoubt)
-			try.OK(t, writer.Close())
-			for _, call := range []string{"balance", "pay"} {
-				if answer := phone.ask(call, wallet, id, p); !strings.Contains(answer.Rejected, "network file") {
-					t.Errorf("%s: TypeScript's %s says %+v", id, call, answer)
-				}
-			}
-			if answer := phone.ask("pay", wallet, "paid", p); answer.Outcome != "in_doubt" {
-				t.Errorf("%s: TypeScript's repeat says %+v", id, answer)
-			}
-			late.expectBalance(client.GenerateKey(), 0)
-			phone.call("balance", client.GenerateKey(), "", p)
-
-			expect(t, result(tr.device(wallet).Pay(t.Context(), id, p)), client.Saved)
-			left--
-		}
+	late.expectOldFile(wallet, "new", p)
+	for _, pay := range payers {
+		pay.expect(late, wallet, "paid", p, "in_doubt")
 	}
+	expect(t, result(tr.device(wallet).Pay(t.Context(), "new", p)), client.Saved)
 }
 
 func (tr *treasury) receiveAll(wallet client.Key) {

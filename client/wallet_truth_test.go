@@ -17,18 +17,6 @@ func withOnlyOneOfTwo(t *testing.T) (listed, unlisted *treasury, narrow *world) 
 	return listed, unlisted, narrow
 }
 
-func TestOtherMoneyDoesNotHideAnUnlistedTreasury(t *testing.T) {
-	listed, unlisted, narrow := withOnlyOneOfTwo(t)
-	wallet := unlisted.paidWallet(100)
-	listed.sendFrom(listed.bank, client.Payment{To: listed.desks[0].Address(), Asset: "EUR", Amount: 1})
-	listed.receive(listed.desks[0], 1)
-	listed.pay(listed.desks[0], client.Payment{To: wallet.Address(), Asset: "EUR", Amount: 1})
-	narrow.eventually("the cent", func() bool {
-		return try.Value(narrow.client.Balance(t.Context(), wallet)).Balances.Of("EUR").Equals64(1)
-	})
-	narrow.expectWrongFile(wallet, "rent", usd(client.GenerateKey(), 5), true)
-}
-
 func TestASilentTellerMakesNoWalletLookEmpty(t *testing.T) {
 	_, tr, narrow := withOnlyOneOfTwo(t)
 	wallet := tr.paidWallet(100)

@@ -16,52 +16,6 @@ func (w *world) junk(key client.Key, count int) {
 	}
 }
 
-// hiddenWages returns a wallet with 10 in one treasury and 500 in a second, which the start of its mailbox does not show.
-func hiddenWages(t *testing.T, behindJunk bool) (first, second *treasury, wallet client.Key) {
-	w := newWorld(t, withWeb)
-	second, first = found(w, 1, 1), found(w, 1, 1)
-	old := try.Value(client.New(new(*w.Network), w.Token, patient))
-	defer old.Close()
-	w.Network.Trusted = append(w.Network.Trusted, second.account.ID(w.Network))
-	wallet, notes := first.paidWallet(10), 2
-	if behindJunk {
-		w.junk(wallet, 15)
-		notes += 15
-	}
-	w.pay(second.desks[0], usd(wallet, 500))
-	w.inbox(wallet, notes)
-	if !behindJunk {
-		try.OK(t, w.open(old, wallet, client.WriterOptions{}).Receive(t.Context()))
-	}
-	return first, second, wallet
-}
-
-func TestAnIDIsBoundToTheSourceThatHasTheMoney(t *testing.T) {
-	for _, behindJunk := range []bool{true, false} {
-		tr, _, wallet := hiddenWages(t, behindJunk)
-		rent := usd(client.GenerateKey(), 200)
-		var paid client.Result
-		tr.eventually("an outcome", func() bool { // a teller may be too slow for one inquiry
-			paid, _ = tr.device(wallet).Pay(t.Context(), "rent", rent)
-			return paid.Outcome != client.InDoubt
-		})
-		expect(t, paid, client.Saved)
-	}
-}
-
-func TestNoIDIsBoundWhileASilentTellerMayHaveTheMoney(t *testing.T) {
-	first, second, wallet := hiddenWages(t, false)
-	tea, rent := usd(client.GenerateKey(), 10), usd(client.GenerateKey(), 200)
-	try.OK(t, second.tellerWriters[0].Close())
-	for range 2 { // the repeat finds too little for it, and needs no choice
-		expect(t, result(first.device(wallet).Pay(t.Context(), "tea", tea)), client.Saved)
-	}
-	expect(t, result(first.device(wallet).Pay(t.Context(), "rent", rent)), client.InDoubt, client.ErrTellerSilent)
-	second.runTeller(second.tellers[0], client.WriterOptions{})
-	first.awaitUSD(wallet, 500)
-	expect(t, result(first.device(wallet).Pay(t.Context(), "rent", rent)), client.Saved)
-}
-
 func TestAReplacedDeskDoesNotOmitItsStandbysRefund(t *testing.T) {
 	tr := newTreasury(newWorld(t), 2)
 	expect(t, tr.payRequest(tr.paidWallet(100), tr.request(tr.client, "lamp")), client.Saved)
@@ -92,27 +46,4 @@ func TestTypeScriptDecidesNothingByTheStartOfAMailbox(t *testing.T) {
 	if again := tr.newDevice().ask("payUnlessPaid", wallet, "lamp", lamp); again.Rejected == "" {
 		t.Errorf("after another device has paid it says %+v", again)
 	}
-}
-
-func TestTypeScriptAsksTheTellersBeforeItBindsAnID(t *testing.T) {
-	tr, _, wallet := hiddenWages(t, false)
-	phone, rent := tr.newDevice(), usd(client.GenerateKey(), 200)
-	tr.eventually("an outcome", func() bool { return phone.ask("pay", wallet, "rent", rent).Outcome != "in_doubt" })
-	phone.call("pay", wallet, "rent", rent)
-}
-
-func TestNoIDIsBoundWhileWagesWaitForASilentTeller(t *testing.T) {
-	w, rent := newWorld(t, withWeb), usd(client.GenerateKey(), 200)
-	second, first := found(w, 1, 1), found(w, 1, 1)
-	w.Network.Trusted = append(w.Network.Trusted, second.account.ID(w.Network))
-	wallet := first.paidWallet(10)
-	try.OK(t, second.tellerWriters[0].Close())
-	w.pay(second.desks[0], usd(wallet, 500))
-	expect(t, result(first.device(wallet).Pay(t.Context(), "rent", rent)), client.InDoubt, client.ErrTellerSilent)
-	if answer := w.newDevice().ask("pay", wallet, "rent", rent); answer.Outcome != "in_doubt" {
-		t.Errorf("TypeScript says %+v", answer)
-	}
-	second.runTeller(second.tellers[0], client.WriterOptions{})
-	w.awaitUSD(wallet, 510)
-	expect(t, result(first.device(wallet).Pay(t.Context(), "rent", rent)), client.Saved)
 }

@@ -3,23 +3,21 @@ package client_test
 import (
 	"errors"
 	"slices"
-	"strings"
 	"testing"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-// expectWrongFile has both clients try a payment, which must ask for the new network file. A balance that is short must say so.
-func (w *world) expectWrongFile(wallet client.Key, id string, p client.Payment, isShort bool) {
+// expectOldFile has both clients try a payment, which must ask for the new network file. Each must mark its balance too.
+func (w *world) expectOldFile(wallet client.Key, id string, p client.Payment) {
 	w.t.Helper()
-	ctx, device, phone := w.t.Context(), w.open(w.client, wallet, client.WriterOptions{}), w.newDevice()
-	expect(w.t, result(device.Pay(ctx, id, p)), client.Refused, client.ErrInvalid)
-	if answer := phone.ask("pay", wallet, id, p); !strings.Contains(answer.Rejected, "network file") {
-		w.t.Errorf("TypeScript says %+v", answer)
+	for _, pay := range payers {
+		pay.expect(w, wallet, id, p, "rejected", "network file")
 	}
-	marks := []bool{try.Value(w.client.Balance(ctx, wallet)).Unlisted, try.Value(device.Collect(ctx)).Unlisted, phone.call("balance", wallet, "", p).Unlisted}
-	if isShort && slices.Contains(marks, false) {
+	ctx, device := w.t.Context(), w.open(w.client, wallet, client.WriterOptions{})
+	marks := []bool{try.Value(w.client.Balance(ctx, wallet)).Unlisted, try.Value(device.Collect(ctx)).Unlisted, w.newDevice().call("balance", wallet, "", p).Unlisted}
+	if slices.Contains(marks, false) {
 		w.t.Errorf("Balance, Collect and TypeScript mark it as %v", marks)
 	}
 }
@@ -32,28 +30,10 @@ func TestAnOldNetworkFileHidesNoSweptMoney(t *testing.T) {
 		tr.receive(tr.desks[0], 0)
 		return try.Value(tr.client.Balance(t.Context(), tr.home(wallet))).Balances.Of("USD").Equals64(100)
 	})
-	old.expectWrongFile(wallet, "rent", rent, false)
+	old.expectOldFile(wallet, "rent", rent)
 	old.pay(wallet, usd(tr.bank, 5)) // which takes the shares out of the key's own balance
-	old.expectWrongFile(wallet, "rent", rent, true)
+	old.expectOldFile(wallet, "rent", rent)
 	expect(t, result(tr.device(wallet).Pay(t.Context(), "rent", rent)), client.Saved)
-}
-
-func TestAnotherTreasurysNetworkFileCallsNoWalletEmpty(t *testing.T) {
-	w := newWorld(t, withWeb)
-	elsewhere, tr := found(w, 1, 1), found(w, 1, 1)
-	id := elsewhere.account.ID(w.Network)
-	wallet, rent, other := tr.paidWallet(100), usd(client.GenerateKey(), 50), tr.distrustful(id)
-	other.Network.Tellers = map[client.Hash][]client.Address{id: w.Network.Tellers[id]}
-	other.expectWrongFile(wallet, "rent", rent, true)
-	expect(t, result(tr.device(wallet).Pay(t.Context(), "rent", rent)), client.Saved)
-	expect(t, result(other.open(other.client, wallet, client.WriterOptions{}).Pay(t.Context(), "rent", rent)), client.InDoubt)
-
-	w.pay(elsewhere.desks[0], usd(wallet, 7)) // a stranger's advice stops no wallet that has money
-	w.Network.Trusted = append(w.Network.Trusted, id)
-	w.awaitUSD(wallet, 57)
-	other.expectBalance(wallet, 7)
-	try.Value(other.open(other.client, wallet, client.WriterOptions{}).Pay(t.Context(), "tea", usd(elsewhere.desks[0], 3)))
-	other.newDevice().call("pay", wallet, "cake", usd(elsewhere.desks[0], 3))
 }
 
 func TestANetworkFileThatLacksAnIDsTreasuryDoesNotDenyItsPayment(t *testing.T) {
@@ -67,34 +47,32 @@ func TestANetworkFileThatLacksAnIDsTreasuryDoesNotDenyItsPayment(t *testing.T) {
 	}
 }
 
-// walletWithACent returns a wallet that has 100 in one treasury, and a world whose network file lists only another, where it has 1.
-func walletWithACent(t *testing.T) (*treasury, *world, client.Key) {
-	w := newWorld(t, withWeb)
-	elsewhere, tr := found(w, 1, 1), found(w, 1, 1)
-	id := elsewhere.account.ID(w.Network)
-	wallet, other := tr.paidWallet(100), tr.distrustful(id)
-	other.Network.Tellers = map[client.Hash][]client.Address{id: w.Network.Tellers[id]}
-	w.pay(elsewhere.desks[0], usd(wallet, 1))
-	other.awaitUSD(wallet, 1)
-	return tr, other, wallet
+func TestEachBalanceAndRefusalOfAnotherTreasurysFileNamesThatTreasury(t *testing.T) {
+	listed, unlisted, narrow := withOnlyOneOfTwo(t)
+	wallet, rent, ctx := unlisted.paidWallet(100), usd(client.GenerateKey(), 50), t.Context()
+	here, there := listed.account.ID(narrow.Network), unlisted.account.ID(narrow.Network)
+	listed.pay(listed.desks[0], usd(wallet, 1))
+	narrow.awaitUSD(wallet, 1)
+	narrow.receive(wallet, 0) // which consumes every sign of the other account
+
+	inGo, inTypeScript := try.Value(narrow.client.Balance(ctx, wallet)).Treasuries, narrow.newDevice().call("balance", wallet, "", rent).Treasuries
+	if want := []client.Hash{here}; !slices.Equal(inGo, want) || !slices.Equal(inTypeScript, want) {
+		t.Errorf("the balances are of %v and %v", inGo, inTypeScript)
+	}
+	for name, pay := range payers {
+		pay.expect(narrow, wallet, "default "+name, rent, "refused", here)
+		pay.expect(narrow, wallet, name, from(client.AccountIn(there), rent), "rejected", there)
+		pay.expect(unlisted.world, wallet, name, from(client.AccountIn(there), rent), "saved")
+		pay.expect(narrow, wallet, name, rent, "in_doubt")
+	}
+	narrow.expectBalance(wallet, 1)
 }
 
-func TestACentInAListedTreasuryHidesNoOtherMoney(t *testing.T) {
-	tr, other, wallet := walletWithACent(t)
-	rent := usd(client.GenerateKey(), 50)
-	other.expectWrongFile(wallet, "rent", rent, true)
-	try.OK(t, tr.device(wallet).Receive(t.Context()))
-	other.expectWrongFile(wallet, "rent", rent, true)
-	other.newDevice().call("pay", wallet, "sweet", usd(client.GenerateKey(), 1))
-	expect(t, result(tr.device(wallet).Pay(t.Context(), "rent", rent)), client.Saved)
-}
-
-func TestKnownACentHidesMoneyWhoseAdvicesTheWrongFileConsumed(t *testing.T) {
-	tr, other, wallet := walletWithACent(t)
-	ctx, device := t.Context(), other.open(other.client, wallet, client.WriterOptions{})
-	tr.eventually("an overdraft with no mark", func() bool { // an advice may come late
-		try.OK(t, device.Receive(ctx))
-		_, err := device.Pay(ctx, "rent", usd(client.GenerateKey(), 50))
-		return errors.Is(err, client.ErrOverdraft) && !try.Value(other.client.Balance(ctx, wallet)).Unlisted
-	})
+func TestAViewOfAnotherDeviceMarksTheBalance(t *testing.T) {
+	_, tr, narrow := withOnlyOneOfTwo(t)
+	wallet := tr.paidWallet(100)
+	tr.receiveAll(wallet)
+	if !try.Value(narrow.client.Balance(t.Context(), wallet)).Unlisted || !narrow.newDevice().call("balance", wallet, "", client.Payment{}).Unlisted {
+		t.Error("a balance leaves out what the chain shows, with no mark")
+	}
 }

@@ -122,8 +122,8 @@ func TestAStateFolderThatCannotBeWrittenLeavesAWriteInDoubt(t *testing.T) {
 	n.fund(n.wallet, 5)
 	n.env = append(n.env, "NOTERELAY_NETWORK=net/network.toml", "NOTERELAY_TOKEN=net/token", "MEMO="+strings.Repeat("x", 100_000))
 	var ids []string
-	for _, command := range []string{"send", "pay"} {
-		line := "noterelay " + command + " --json --timeout 90s --key wallet.key --to " + n.address(n.desk(0)) + ` --amount 5 --asset USD --memo "$MEMO" --id a-` + command + " --state " + command
+	for command, source := range map[string]string{"send": "", "pay": " --from own"} {
+		line := "noterelay " + command + source + " --json --timeout 90s --key wallet.key --to " + n.address(n.desk(0)) + ` --amount 5 --asset USD --memo "$MEMO" --id a-` + command + " --state " + command
 		got := n.runScript("with small files", "ulimit -f 64; "+line).exits(4, "file too large", `--id "a-`)
 		equal(t, "outcome", object[outcome](got).Outcome, "in_doubt")
 		ids = append(ids, object[outcome](n.runScript("with room", line).exits(0)).NoteID)

@@ -112,7 +112,7 @@ func TestAFolderWithALostTransitionStopsHoweverLongTheChainGrows(t *testing.T) {
 	n := newNetwork(t)
 	desk, shop := n.desk(0), n.newWallet("shop.key")
 	pay := func(key, id, state string) result {
-		return n.client("pay", "--key", key, "--to", n.address(shop), "--amount", "1", "--asset", "USD", "--id", id, "--state", state)
+		return n.client("pay", "--key", key, "--to", n.address(shop), "--amount", "1", "--asset", "USD", "--from", "own", "--id", id, "--state", state)
 	}
 	prepare := func(state string) result { return n.client("desk", "prepare", "--key", desk, "--state", state) }
 	n.fund(n.wallet, 10)

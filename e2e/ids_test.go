@@ -25,6 +25,7 @@ func (n *network) waiting(key string, ids ...string) {
 func (n *network) fundWallet(amount uint64, state string) {
 	n.run("keygen", "--out", "bank.key").exits(0)
 	n.transfer("send", "bank.key", n.wallet, amount)
+	n.paysFromOwn(n.wallet)
 	n.client("receive", "--key", n.wallet, "--credit-from", n.address("bank.key"), "--state", state).exits(0)
 }
 

@@ -232,6 +232,9 @@ func (n *network) address(key string) string {
 // startTransfer starts a send or a pay of US dollars between two keys.
 func (n *network) startTransfer(command, from, to string, amount uint64, flags ...string) *process {
 	n.Helper()
+	if command == "pay" && !strings.Contains(from, "desks") && n.sourceOf(from) != "" {
+		flags = orDefaults(flags, "--from", n.sourceOf(from))
+	}
 	return n.startClient(command, orDefaults(flags, "--key", from, "--to", n.address(to), "--amount", fmt.Sprint(amount), "--asset", "USD")...)
 }
 
@@ -253,6 +256,7 @@ func (n *network) fund(key string, amount uint64) {
 			path = filepath.Join(n.home, key)
 		}
 		try.OK(n.T, os.WriteFile(path, []byte(readText(n.T, path)+"\n# credit-from: "+n.address(n.wallet)+"\n"), 0o600))
+		n.paysFromOwn(key)
 	}
 	n.receive(key, n.transfer("send", n.wallet, key, amount))
 }

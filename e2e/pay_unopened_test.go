@@ -27,7 +27,7 @@ func TestAPaymentThatMayBeARepeatIsInDoubtIfOnlyItsOwnShardIsDown(t *testing.T) 
 	n.fund(key, 100)
 	bank, file := n.address(n.bankKey()), filepath.Join(t.TempDir(), "wages.csv")
 	try.OK(t, os.WriteFile(file, []byte("id,to,amount,asset\nwages,"+bank+",20,USD\n"), 0o600))
-	payment, payout := []string{"--to", bank, "--asset", "USD", "--amount", "30", "--id", "rent"}, []string{"--file", file}
+	payment, payout := []string{"--to", bank, "--asset", "USD", "--amount", "30", "--from", "own", "--id", "rent"}, []string{"--file", file}
 	request := []string{"--request", n.request("lamp", "10")}
 	pay := func(flags ...string) result { return n.client("pay", append(flags, "--key", key)...) }
 	pay(payment...).exits(0)

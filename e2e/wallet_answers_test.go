@@ -71,6 +71,7 @@ func TestTheWalletPageFindsAReturnBehindTheNotesThatItLists(t *testing.T) {
 		note := try.Value(client.Seal(c.Network(), client.GenerateKey(), client.Payment{To: try.Value(client.LoadKey(n.wallet)).Address()}))
 		try.OK(t, c.SendNotes(t.Context(), note)[0].Err)
 	}
+	b.paysFrom(1)
 	b.pays("#pay", n.address(friend), "500", "", "Saved") // from its own balance, which nobody else believes
 	b.shows("#activity .state", "Waiting")
 	eventually(t, "it has arrived", func() bool { return len(n.inbox(friend)) == 1 })

@@ -25,7 +25,7 @@ func TestTheBrowserClientForgetsTheRegisterOfLostTransitions(t *testing.T) {
 			}
 			n.losing(func() { pay("lost 1", "lost 2", "lost 3") })
 			for i := range c.later {
-				n.client("pay", "--key", n.wallet, "--to", n.address(friend), "--amount", "1", "--asset", "USD", "--id", fmt.Sprint("later ", i)).exits(0)
+				n.client("pay", "--key", n.wallet, "--to", n.address(friend), "--amount", "1", "--asset", "USD", "--from", "own", "--id", fmt.Sprint("later ", i)).exits(0)
 			}
 			equal(t, "an id that another device paid after the loss", pay("later 0"), fmt.Sprint("saved ", 70-c.kept-c.later))
 		})

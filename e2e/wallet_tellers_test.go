@@ -173,12 +173,15 @@ func TestTheWalletPageSpendsTheMoneyOfTwoTreasuries(t *testing.T) {
 	b := n.restoredAt(0, n.wallet)
 	b.shows("#activity .state", "Received\nReceived")
 	b.shows("#balances", "120.00 USD")
+	b.paysFrom(1)
 	b.pays("#pay", n.address(far), "10", "", "Saved") // which that desk takes only in its own treasury's money
+	b.paysFrom(0)
 	n.collects(far, 1_000)
 	b.shows("#balances", "110.00 USD")
 	b.enters("#pay", n.address(shop), "110", "")
 	b.shows("#payment .notice", "at most 70.00 USD")
 	b.pays("#pay", n.address(shop), "70", "", "Saved")
+	b.shows("#balances", "40.00 USD") // which leaves one source to pay from
 	b.pays("#pay", n.address(shop), "40", "", "Saved")
 	n.awaitBalance(shop, 11_000)
 	b.shows("#balances", "Nothing left")

@@ -91,6 +91,7 @@ func (n *network) arrives(key, id string) string {
 func script[T any](n *network, b *browser, function, key, payee string, args ...any) T {
 	n.Helper()
 	login := map[string]string{"token": readText(n.T, filepath.Join(n.dir, "token")), "secret": readText(n.T, key), "to": n.address(payee)}
+	login["from"] = n.sourceOf(key)
 	list, err := json.Marshal(append([]any{login}, args...))
 	try.OK(n.T, err)
 	eval[chromedp.Void](b, readText(n.T, "testdata/wallet.js"))
@@ -108,6 +109,7 @@ func TestTheBrowserClientSettlesWritesLeftInDoubt(t *testing.T) {
 		n, b := walletPage(t)
 		n.client("receive", "--key", n.wallet, "--credit-from", n.address(n.wallet)).exits(0)
 		n.transfer("send", n.wallet, n.wallet, 100)
+		n.paysFromOwn(n.wallet)
 		settlesDoubts(n, b)
 	})
 }
@@ -192,7 +194,7 @@ func TestTheTwoClientsReadEachOthersSnapshots(t *testing.T) {
 	byGo := func(id string) string {
 		w := try.Value(c.OpenWriter(t.Context(), key, client.WriterOptions{}))
 		defer func() { try.OK(t, w.Close()) }()
-		return try.Value(w.Pay(t.Context(), id, client.Payment{To: desk.Address(), Asset: "USD", Amount: 1})).NoteID.String()
+		return try.Value(w.Pay(t.Context(), id, client.Payment{To: desk.Address(), Asset: "USD", Amount: 1, From: client.OwnBalance})).NoteID.String()
 	}
 	byBrowser := func(id string) string {
 		return script[map[string]string](n, b, "fresh", n.wallet, n.desk(0), "pay", id, 1)["note_id"]

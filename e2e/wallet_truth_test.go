@@ -279,7 +279,7 @@ func TestTheWalletPagesErrorsGiveTheNextStep(t *testing.T) {
 	b.shows("#waiting", "2 notes")
 	b.shows("#inbox", "Ask the sender")
 	b.shows("#balances", "110.00 USD")
-	fails(desk, "105", "one payment can be at most 100.00 USD")
+	fails(desk, "105", "this one can pay at most 100.00 USD")
 	fails(desk, "120", "Press Collect first, to add the 50.00 USD")
 	eval[chromedp.Void](b, `void (document.querySelector("#memo").value = "m".repeat(300_000))`)
 	fails(desk, "1", "Shorten it")

@@ -29,6 +29,7 @@ func (n *network) collects(key string, want uint64, flags ...string) {
 // mint gives a wallet money in its own balance, which no treasury stands behind.
 func (n *network) mint(key string, amount uint64) {
 	n.Helper()
+	n.paysFromOwn(key)
 	before, _ := n.balance(key)
 	n.transfer("send", key, key, amount)
 	n.collects(key, before+amount, "--credit-from", n.address(key))
@@ -96,6 +97,7 @@ func TestTheWalletPageCreditsNoStrangerAndShowsWhatComesBack(t *testing.T) {
 	// The wallet's account lacks this much, so the stranger returns both payments. Each client credits the other's.
 	n.mint(n.wallet, 50_000)
 	b.shows("#balances", "600.00 USD")
+	b.paysFrom(1)
 	b.pays("#pay", n.address(stranger), "200", "From the page", "Saved")
 	n.transfer("pay", n.wallet, stranger, 30_000)
 	eventually(t, "both payments have arrived", func() bool { return len(n.inbox(stranger)) == 2 })
@@ -107,6 +109,7 @@ func TestTheWalletPageCreditsNoStrangerAndShowsWhatComesBack(t *testing.T) {
 	b.screenshot("returns")
 
 	b.shows("#activity", "−300.00 USD") // or the page learns of that like payment only when this one is confirmed, and asks again
+	b.paysFrom(1)
 	b.pays("#pay", n.address(stranger), "300", "", "Saved")
 	eventually(t, "the payment has arrived", func() bool { return len(n.inbox(stranger)) == 1 })
 	n.collects(stranger, 500)

@@ -244,6 +244,9 @@ func (m *market) transact(ctx context.Context, d deal, write func(context.Contex
 	d.Serial = m.deals.Add(1)
 	id := strconv.FormatUint(d.Serial, 10)
 	payment := client.Payment{To: m.keys[d.To].Address(), Asset: asset, Amount: d.Amount, Memo: []byte(id)}
+	if d.From == forger {
+		payment.From = client.OwnBalance
+	}
 	d.Outcome = decide(ctx, func() (client.Result, error) { return write(ctx, id, payment) }).Outcome.String()
 	add(m.record, &m.Market.Deals, d)
 }

@@ -5,6 +5,8 @@ import { Key, memoryStore, Network, parseRequest, Rejected, Wallet } from "../..
 const network = await Network.fetch(process.argv[2]);
 const [token, store, wallets] = [process.argv[3], memoryStore(), new Map()];
 
+const flagged = ({ kind, amount, beforeRecovery }) => `${kind} ${amount}${beforeRecovery ? " before recovery" : ""}`;
+
 const calls = {
   async collect(wallet) {
     const { outcome, reason, notes } = await wallet.collect();
@@ -16,8 +18,8 @@ const calls = {
     return Promise.resolve({});
   },
   clear: (wallet) => wallet.clear(),
-  pay: (wallet, { id, to, amount }) => wallet.pay(id, { to, asset: "USD", amount: BigInt(amount) }),
-  payUnlessPaid: (wallet, { id, to, amount }) => wallet.pay(id, { to, asset: "USD", amount: BigInt(amount) }, 0n),
+  pay: (wallet, { id, to, amount, from }) => wallet.pay(id, { to, asset: "USD", amount: BigInt(amount), from }),
+  payUnlessPaid: (wallet, { id, to, amount, from }) => wallet.pay(id, { to, asset: "USD", amount: BigInt(amount), from }, 0n),
   payRequest: (wallet, { id }) => wallet.payRequest(parseRequest(network, id)),
   send: (wallet, { id, to, amount }) => wallet.send(id, { to, asset: "USD", amount: BigInt(amount) }),
   async recallPart(wallet, { id, to, amount }) {
@@ -28,9 +30,11 @@ const calls = {
   },
   abandoned: async (wallet) => ({ usd: (await wallet.balance()).abandoned?.[0].amount }),
   async balance(wallet) {
-    const { balances, mayBeOld, unlisted, unclaimed } = await wallet.balance();
-    return { usd: balances.get("USD"), mayBeOld, unlisted, unclaimed };
+    const { balances, mayBeOld, unlisted, unclaimed, treasuries } = await wallet.balance();
+    return { usd: balances.get("USD"), mayBeOld, unlisted, unclaimed, treasuries };
   },
+  statement: async (wallet) => ({ entries: (await wallet.statement()).entries.map(flagged) }),
+  received: async (wallet) => ({ entries: (await wallet.received()).map((note) => flagged({ ...note, kind: "received" })) }),
   async history(wallet) {
     const movements = await wallet.history(0n, (await wallet.balance()).number);
     return { entries: movements.flatMap(({ entries }) => entries.map(({ kind, party, amount, id = "" }) => `${kind} ${party} ${amount} ${id}`)) };

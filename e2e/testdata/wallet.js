@@ -2,8 +2,11 @@
 (async () => {
   const relay = await import("/wallet/noterelay.js");
   const network = await relay.Network.fetch("/network.json");
-  const open = async ({ token, secret }, options) =>
-    new relay.Wallet({ network, token, key: relay.Key.parse(secret), store: await relay.browserStore(), timeoutMs: 60_000, ...options });
+  async function open({ token, secret, from }, options) {
+    const wallet = new relay.Wallet({ network, token, key: relay.Key.parse(secret), store: await relay.browserStore(), timeoutMs: 60_000, ...options });
+    const pay = wallet.pay.bind(wallet);
+    return Object.assign(wallet, { pay: (id, payment, seen) => pay(id, { ...payment, ...(from && { from }) }, seen) });
+  }
 
   // Opens a wallet whose connections all end as it sends a transition or an order, which first gets through or not.
   async function cutOff(login, delivered) {

@@ -51,7 +51,7 @@ func (r *run) openShoppers(ctx context.Context) error {
 	}
 	s, stays := &r.shoppers, r.Visits == nil && r.Mix.WalletPays > 0
 	for i := r.Part; i < r.Unbacked(); i += r.Parts {
-		s.unbacked = append(s.unbacked, &wallet{run: r, key: r.key("shopper", i), line: i / r.Parts, stays: stays})
+		s.unbacked = append(s.unbacked, &wallet{run: r, key: r.key("shopper", i), line: i / r.Parts, stays: stays, forged: true})
 	}
 	for i := r.Part; i < r.Shoppers-r.Unbacked(); i += r.Parts {
 		s.backed = append(s.backed, &wallet{run: r, key: r.backedKey(i), line: i / r.Parts, stays: stays})

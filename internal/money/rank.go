@@ -59,13 +59,8 @@ func (d *Draft) hearRanked(stamp *format.Stamp, a *slip.Advice) {
 	}
 }
 
-// tellersLead is how far ahead a teller's clock can be, and still let it pay orders.
-const tellersLead slip.Time = 5 * 60 * 1000
-
-// MayBeLost reports whether an advice of some date may tell of a transition that the operators' last recovery has lost.
-func MayBeLost(dated, recovered slip.Time) bool {
-	return recovered > 0 && dated < recovered+tellersLead
-}
+// MayBeLost reports whether something of that date may tell of a write that the operators' last recovery has lost.
+func MayBeLost(dated, recovered slip.Time) bool { return dated < recovered }
 
 // Doubt makes a View stale if it is from before the operators' last recovery, which may have lost the transition that it tells of.
 // The teller then uses its numbers again, so its next advice wins whatever its rank. Only a draft that is never committed may do this.

@@ -105,7 +105,7 @@ func (d *Draft) rebookOrder(from format.Address, o *slip.Order) {
 	d.add(arrearsKey(a.wallet, o.Asset), amount{Lo: o.Amount})
 	d.collect(a, o.Asset)
 	if key := verdictKey(a.wallet, o.Ref); d.get(key) == nil {
-		d.put(key, &pastVerdict{bareFingerprint(from, o), slip.None, a.Number + 1})
+		d.put(key, &pastVerdict{order: bareFingerprint(from, o), entry: a.Number + 1}) // its time is lost
 	}
 	a.Holder, a.Funded, a.Latest = &from, true, max(a.Latest, o.Ref.Time())
 	d.enter(a, nil, slip.Advice{

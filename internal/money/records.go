@@ -87,6 +87,7 @@ type pastVerdict struct {
 	order  fingerprint
 	reason slip.Reason // None if it was paid
 	entry  uint64
+	at     slip.Time // 0 if it is not known, as an earlier release recorded none
 }
 
 // A fingerprint tells a repeat from any other order. A wallet can find two orders with the same slip.Terms
@@ -121,6 +122,9 @@ func (v *pastVerdict) Code(c *codec.Coder) {
 	c.Fixed(v.order[:])
 	v.reason.Code(c)
 	codec.Uint(c, &v.entry)
+	if v.at > 0 || c.More() {
+		codec.Uint(c, &v.at)
+	}
 }
 
 // An unclaimed is a credit that can be undone for as long as its account is not open.

@@ -86,23 +86,3 @@ func (d *Draft) turnDown(note *Note, a *slip.Advice) Verdict {
 	}
 	return d.giveBack(note, note.From, slip.Why{Reason: slip.PayeeIsDesk}, &slip.Recall{Payer: a.Party, Payee: d.facts.Self, Ref: a.Ref})
 }
-
-// Choose returns the treasury that a wallet's new payment should be paid from, or zero for its own balance.
-// The payee's treasury is zero unless it is a desk. The trusted ones come in the order of the network file.
-//
-// The choice is final for the payment's id. A view may be behind, so where none is enough the teller decides, and not the wallet.
-func (d *Draft) Choose(trusted []format.Hash, payees format.Hash, asset string, sum uint64) format.Hash {
-	var richest format.Hash
-	var most amount
-	for _, treasury := range trusted {
-		held := d.View(treasury).Balances.Of(asset)
-		usable := len(d.facts.Trusted[treasury]) > 0 && (payees == treasury || payees == format.Hash{})
-		if usable && (richest == format.Hash{} || held.Cmp(most) > 0) {
-			richest, most = treasury, held
-		}
-	}
-	if most.Cmp64(sum) < 0 && d.Balances.Of(asset).Cmp64(sum) >= 0 {
-		return format.Hash{}
-	}
-	return richest
-}

@@ -75,27 +75,6 @@ func dollars(amount uint64) ledger.Balances {
 	return ledger.Balances{{Asset: "USD", Amount: uint128.From64(amount)}}
 }
 
-func TestAWalletChoosesASourceThatThePayeeTakes(t *testing.T) {
-	c, other, bare, own := newChain(alice), format.Hash{7}, format.Hash{8}, format.Hash{}
-	c.Trusted[other], c.Trusted[bare], c.balances = []format.Address{bob}, nil, dollars(80)
-	c.records[ViewKey(treasuryID)], c.records[ViewKey(other)] = codec.Encode(&View{Balances: dollars(10)}), codec.Encode(&View{Balances: dollars(50)})
-	for name, want := range map[string]struct {
-		payees format.Hash
-		amount uint64
-		source format.Hash
-	}{
-		"a wallet, from the richest":           {own, 5, other},
-		"a desk, from its own treasury":        {treasuryID, 5, treasuryID},
-		"what only the own balance covers":     {own, 70, own},
-		"what nothing covers, as far as known": {treasuryID, 90, treasuryID},
-		"a desk whose treasury has no tellers": {bare, 5, own},
-	} {
-		if got := c.draft().Choose([]format.Hash{bare, treasuryID, other}, want.payees, "USD", want.amount); got != want.source {
-			t.Errorf("%s: it pays from %v", name, got)
-		}
-	}
-}
-
 func TestAConversionTakesOutWhatDesksOwe(t *testing.T) {
 	abandoned, left := addressOf(7), addressOf(8)
 	for balance, want := range map[uint64]uint64{100: 100 - 30 - 5 - 20, 40: 0} {

@@ -24,6 +24,8 @@ export type Followed = Sent & { legs: Leg[]; cameBack: "part" | "all" | undefine
 /** A payment, or a note that waits or was collected. It is `held` while its return may not have left. */
 export type Entry = Followed | (Incoming & Partial<Verdict> & { held?: boolean });
 
+const beforeRecovery = "The operators have since recovered from lost disks, which may have lost it. Ask the other party.";
+
 export const paymentsOf = (entries: Entry[]): Followed[] => entries.filter((entry) => "to" in entry);
 
 /** A teller's advice is in the balance already, and is cleared unasked, unless its memo is too long for the chain. */
@@ -117,6 +119,7 @@ export function describe(entry: Entry): { party: string; title: string; sum: str
     const remarks = [
       effect === 0n && `${money}${entry.direct ? ", as a direct note" : ""}`,
       entry.outcome === "refused" && whyUnpaid(entry),
+      [entry, ...entry.legs].some(({ beforeRecovery }) => beforeRecovery) && beforeRecovery,
     ];
     return {
       party: entry.to,
@@ -137,6 +140,7 @@ export function describe(entry: Entry): { party: string; title: string; sum: str
 
   const title = `${entry.direct && effect === 0n ? "Message from" : "From"} ${nameOf(party)}`;
   const remarks = [party !== entry.from && `through desk ${nameOf(entry.from)}`];
+  if ("beforeRecovery" in entry) remarks.push(beforeRecovery);
   if (entry.memoUnproved) remarks.push("The payer has not signed this memo. Only the desk or teller that passed it on vouches for it.");
   if (entry.discarded === atHome) {
     remarks.push(`Its ${money} is part of what this desk kept for you, and counts when the desk hands that over.`);

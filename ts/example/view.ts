@@ -65,7 +65,8 @@ export function showBalances(reading: Reading<Holdings>): void {
   show("#on-its-way", onItsWay(value?.onItsWay ?? [], value?.abandoned ?? []));
   const old = !current || value?.mayBeOld === true;
   say("#balance-title", value && old ? "Last known balance" : "Balance");
-  const unlisted = amounts.length > 0 ? "This leaves out money in a treasury that this page does not list." : obstacles.unlisted_treasury;
+  const unlisted =
+    amounts.length > 0 ? "This leaves out any money in a treasury that this page does not list." : obstacles.unlisted_treasury;
   const doubt = value?.unlisted ? unlisted : old && "Your teller has not confirmed it. If notes wait, press Collect to make room.";
   const unclaimed =
     value?.unclaimed && "The operators could not record this visit, so a payer may still take its money back. Come back later.";

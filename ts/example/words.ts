@@ -24,6 +24,7 @@ export const obstacles: Partial<Record<Obstacle, string>> = {
   disks_full: "The operators' disks are too full.",
   rival: "This wallet was used on another device at the same moment.",
   no_policy: "This network names no treasury to trust, so nothing can be collected. Tell your operator.",
+  name_the_source: "The recipient takes the money of another treasury. If you have some there, choose it under “Pay from”.",
   unlisted_treasury:
     "This page's network file does not list the tellers that keep your money, so it cannot show or spend it. Tell its operator, or use another's page.",
   overdraft: "The balance is too low. Collect any notes that wait, or pay less.",

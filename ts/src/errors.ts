@@ -28,6 +28,7 @@ export type FailureClass =
   | "other_payment"
   | "other_treasury"
   | "unlisted_treasury"
+  | "name_the_source"
   | "bad_reply";
 
 /** Input, from the caller or from an operator, that breaks a rule. */

@@ -13,6 +13,7 @@ import type { Sent } from "./outbox.js";
 import type { Part } from "./payer.js";
 import type { Pool } from "./pool.js";
 import { undone } from "./recall.js";
+import type { Flagged } from "./recovery.js";
 import { CameBack, Edits, records } from "./register.js";
 import { reasons, reasonText, wordsOf } from "./slips/reasons.js";
 import type { Store } from "./store.js";
@@ -22,12 +23,13 @@ import type { Writer } from "./writer.js";
 /**
  * Waiting: in the mailbox of `via`, or on its way from that teller to the payee's. Arrived: `via` has passed it on to the recipient.
  * Unclaimed: it is in the account of a key that has never been used. Consumed: the recipient has taken it, and may still send it back.
- * Returned: it was not credited, or was recalled. Unknown: the operators do not have it, or only another store knows its notes.
+ * Returned: it was not credited, or was recalled. Unknown: the operators do not have it, only another store knows its notes,
+ * or it was ordered before the operators last recovered from lost disks.
  */
 export type LegState = "unknown" | "waiting" | "unclaimed" | "arrived" | "consumed" | "returned" | "partly_returned";
 
 /** One note of a payment, and where it is. */
-export interface Leg extends Part {
+export interface Leg extends Part, Flagged {
   state: LegState;
   /** Why it was returned, in the words of whoever returned it, if this store has seen them. */
   reason?: string;
@@ -108,10 +110,11 @@ export class Tracer {
   async #ofOrder({ to, asset, amount, ref = "" }: Sent, treasury: string): Promise<Omit<Leg, keyof Part>> {
     const { network } = this.pool.login;
     const entries = (await this.history.statement()).entries.filter((entry) => entry.treasury === treasury && entry.ref === ref);
-    const refunds = entries.filter((entry) => entry.kind === "refunded" && entry.asset === asset);
+    const refunds = entries.filter((entry) => entry.kind === "refunded" && entry.asset === asset && !entry.beforeRecovery);
     const [back] = refunds;
     const state = refunds.reduce((sum, each) => sum + each.amount, 0n) < amount ? "partly_returned" : "returned";
     if (back) return { state, reason: wordsOf({ reason: back.reason ?? reasons.none, words: back.memo ?? new Uint8Array() }) };
+    if (entries.some(({ beforeRecovery }) => beforeRecovery)) return { state: "unknown", beforeRecovery: true };
     const payee = parseAddress(to);
     const teller = network.homeOf(payee, hexToBytes(treasury));
     const paid = entries.find(({ kind }) => kind === "paid");

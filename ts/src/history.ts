@@ -1,7 +1,7 @@
 // What a wallet's chain and mailbox say of its past, whichever device wrote it.
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import type { Accounts, Look } from "./accounts.js";
+import type { Accounts, Holdings, Look } from "./accounts.js";
 import type { Chain } from "./chain.js";
 import { guessEntries } from "./earlier/entries.js";
 import { returnsIn } from "./earlier/tags.js";
@@ -13,6 +13,7 @@ import { advance, isPaid, openChange, type Balances, type Head, type Step } from
 import { decodeMovements, type Entry } from "./movements.js";
 import type { Network } from "./network.js";
 import { hashOf } from "./proof.js";
+import { flagOf, type Flagged, type LastRecovery } from "./recovery.js";
 import { timeOf } from "./seal.js";
 import { noteIDOf, refOf } from "./slips/source.js";
 import { memoryStore } from "./store.js";
@@ -35,7 +36,9 @@ export interface Movement {
 }
 
 /** An entry of a statement. One of an earlier release has no party, and a time only if it is a payment. */
-export interface StatementEntry extends Entry {
+export interface StatementEntry extends Omit<Entry, "kind">, Flagged {
+  /** The last entries may say that the balance was "raised" or "lowered" with no advice, as by a sweep before the account was open. */
+  kind: Entry["kind"] | "raised" | "lowered";
   /** The transition that records it. An advice that still waits has none. */
   number?: bigint;
   /** Of a payment, as `pay` returned it. */
@@ -59,6 +62,7 @@ export class History {
     private readonly key: Key,
     private readonly chain: Chain,
     private readonly accounts: Accounts,
+    private readonly recovery: LastRecovery,
   ) {}
 
   /** Reads the transitions after one number, up to another that the chain has reached. */
@@ -71,16 +75,23 @@ export class History {
 
   /** Lists all that the chain records, and then what the waiting advices add. It reads each transition only once. */
   async statement(): Promise<Statement> {
-    return this.#at(await this.accounts.look(false));
+    return this.#at(...(await Promise.all([this.accounts.look(false), this.recovery.read()])));
+  }
+
+  /** Is `statement` whose entries add up to the balance, if the tellers have confirmed that. */
+  async balanced(): Promise<Statement> {
+    const holdings = await this.accounts.holdings(); // first, so that the statement has all that it counts
+    const { number, entries } = await this.statement();
+    return { number, entries: [...entries, ...untoldIn(holdings, entries)] };
   }
 
   /** The same, but it may miss advices behind large notes. So unless it is `whole`, it shows only what did happen, and never what did not. */
   async skim(): Promise<{ some: StatementEntry[]; whole: boolean }> {
-    const look = await this.accounts.look(true);
-    return { some: (await this.#at(look)).entries, whole: look.whole };
+    const [look, recovered] = await Promise.all([this.accounts.look(true), this.recovery.read()]);
+    return { some: (await this.#at(look, recovered)).entries, whole: look.whole };
   }
 
-  async #at({ head, waiting }: Look): Promise<Statement> {
+  async #at({ head, waiting }: Look, recovered: bigint): Promise<Statement> {
     if (head.bound) return { number: head.number, entries: [] }; // a desk's own program has its statement
     const movements = await this.#reading.exclusive("", () => this.#upTo(head));
     const guesses = guessEntries(movements);
@@ -91,10 +102,11 @@ export class History {
     const advised = waiting.flatMap((note) => advisedEntry(this.net, note) ?? []).sort((a, b) => Number((a.entry ?? 0n) - (b.entry ?? 0n)));
     const told = new Set<string>();
     // A teller uses numbers again that a recovery has lost. A chain records no ref of zeros.
-    const isNews = ({ treasury, entry, ref = "" }: Entry) =>
+    const isNews = ({ treasury, entry, ref = "" }: StatementEntry) =>
       !treasury || told.size < told.add(`${treasury} ${entry} ${noteIDOf(ref)}`).size;
-    const named = (entry: Entry) => (entry.kind === "paid" && entry.ref ? { noteID: noteIDOf(entry.ref), ...entry } : entry);
-    return { number: head.number, entries: [...recorded, ...vetted(this.net, this.key.address, advised)].filter(isNews).map(named) };
+    const named = (entry: StatementEntry) => (entry.kind === "paid" && entry.ref ? { noteID: noteIDOf(entry.ref), ...entry } : entry);
+    const entries = [...recorded, ...vetted(this.net, this.key.address, advised)].filter(isNews);
+    return { number: head.number, entries: entries.map((entry) => ({ ...named(entry), ...flagOf(entry.time, recovered) })) };
   }
 
   /** What is remembered counts only if it leads to the head. Operators that resume from old disks can give a number to another transition. */
@@ -128,6 +140,21 @@ export class History {
       ...returnsIn(header.number, change.edits ?? []),
     };
   }
+}
+
+const signs: Partial<Record<StatementEntry["kind"], bigint>> = { paid: -1n, taken_back: -1n, received: 1n, refunded: 1n, swept: 1n };
+
+/** Returns an entry for each asset of which a wallet with accounts has more or less than these entries make. */
+function untoldIn({ number, balances, accounts, mayBeOld }: Holdings, entries: StatementEntry[]): StatementEntry[] {
+  if (mayBeOld || accounts.length === 0) return [];
+  const listed: Balances = new Map();
+  for (const { kind, asset, amount, treasury, entry = 0n, number: transition = 0n } of entries) {
+    const isCounted = treasury ? accounts.some((held) => held.treasury === treasury && entry <= held.changes) : transition <= number;
+    if (isCounted) listed.set(asset, (listed.get(asset) ?? 0n) + (signs[kind] ?? 0n) * amount);
+  }
+  return [...difference(listed, balances)].map(([asset, change]) =>
+    change > 0n ? { kind: "raised", party: "", asset, amount: change } : { kind: "lowered", party: "", asset, amount: -change },
+  );
 }
 
 function difference(before: Balances, after: Balances): Balances {

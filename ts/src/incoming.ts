@@ -103,7 +103,8 @@ export function advisedEntry(net: Network, { note, from, slip, paid, memo, memoU
   const via = net.tellers.has(bytesToHex(note.stamp.account)) ? "" : formatAddress(from);
   const [kind = "uncredited", { party, asset, amount, why }] = [advisedKinds[slip.event], slip.moved];
   const said = ["paid", "refused", "received"].includes(kind) ? { memo, memoUnproved } : { memo: why.words, memoUnproved: true };
-  const place = { ref: bytesToHex(slip.ref), treasury: bytesToHex(note.stamp.account), entry: slip.entry, time: timeOf(note.id) };
+  const time = Number(slip.first ?? timeOf(note.id)); // or a repeat could date a verdict after a recovery that came between them
+  const place = { ref: bytesToHex(slip.ref), treasury: bytesToHex(note.stamp.account), entry: slip.entry, time };
   const moved = { party: formatAddress(party), asset, amount: amount < maxU64 ? amount : maxU64 };
   return { kind, ...moved, ...place, ...present({ via, reason: why.reason, ...(said.memo.length > 0 ? said : {}) }) };
 }

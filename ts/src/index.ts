@@ -15,7 +15,7 @@ export type { Balances } from "./ledger.js";
 export { maxKeptMemo, type Entry } from "./movements.js";
 export { Network, type Description } from "./network.js";
 export { refusalFor } from "./orders.js";
-export type { Sent } from "./outbox.js";
+export type { From, Sent } from "./outbox.js";
 export { obstacleOf, type Obstacle, type Outcome, type Verdict } from "./outcome.js";
 export type { Part } from "./payer.js";
 export type { OperatorState } from "./pool.js";

@@ -1,31 +1,32 @@
 // Binds a payment's id to one source, and pays from an account by an order to the wallet's teller.
 //
-// Each source pays an id once, and knows nothing of the others. Only the teller's verdict ends an order that may have left.
+// Each source pays an id once, and knows nothing of the others. The caller names a new id's source, or gets the default,
+// so a repeat whose record a recovery has lost reaches the same teller. Only the teller's verdict ends an order that may have left.
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
-import { repeatedWithinMs, type Accounts } from "./accounts.js";
+import type { Accounts } from "./accounts.js";
 import { deskKey, type Chain } from "./chain.js";
 import { clearAt, type Collector } from "./collector.js";
-import { check } from "./errors.js";
+import { check, Rejected } from "./errors.js";
 import { zeroHash } from "./format.js";
 import type { History } from "./history.js";
-import { isPayID, isRefusal, isUseOf, RecordChain, recordKey, reused, termsOf, type Order } from "./keyed.js";
-import { formatAddress, type Key } from "./keys.js";
+import { isPayID, isRefusal, isUseOf, RecordChain, recordKey, reused, termsOf } from "./keyed.js";
+import { formatAddress } from "./keys.js";
 import type { Head } from "./ledger.js";
-import { unlessUnadvised } from "./lost.js";
 import { failed, saved, type Obstacle, type Verdict } from "./outcome.js";
+import { checkDefaultSuits } from "./payees.js";
 import { paidSince, type Payer, type Paying, type Result } from "./payer.js";
 import type { Pool } from "./pool.js";
-import { TellerSilent } from "./request.js";
-import { mayBeLost } from "./slips/book.js";
+import { flagOf, type LastRecovery } from "./recovery.js";
+import { timeOf } from "./seal.js";
 import { reasons, reasonText } from "./slips/reasons.js";
 import { enclose } from "./slips/sealing.js";
-import { answers, events, type Guard, type Slip } from "./slips/slip.js";
+import { answers, events, type Guard } from "./slips/slip.js";
 import { idOf, namesSource, noteIDOf, orderRef, otherTreasury, sourceOf, type Source } from "./slips/source.js";
 import type { Store } from "./store.js";
 import type { Tellers } from "./teller.js";
 import { expiryIn } from "./till.js";
-import { checkListed, hasTellers } from "./unlisted.js";
+import { checkListed, isUnlisted, treasuriesOf } from "./unlisted.js";
 
 /** A teller refuses an order that is older, so that nobody is charged long after leaving the till. */
 const lifeMs = 5 * 60_000;
@@ -50,6 +51,9 @@ export const refusalFor = (reason: number): Verdict => ({
   obstacle: obstacles[reason] ?? "bad_payment",
 });
 
+/** A refusal says which source it is about, since another may have the money. */
+const namingSource = (verdict: Verdict, source: string): Verdict => ({ ...verdict, reason: `${verdict.reason} (paying from ${source})` });
+
 export class Orders {
   #clearing: "never" | "now" | "before" = "never";
 
@@ -62,6 +66,7 @@ export class Orders {
     private readonly collector: Collector,
     private readonly history: History,
     private readonly store: Store,
+    private readonly recovery: LastRecovery,
   ) {}
 
   async pay(paying: Paying): Promise<Result> {
@@ -74,14 +79,16 @@ export class Orders {
         const known = await this.payer.lookUp(paying, paying.header || (isPayID(paying.id) && head.number > 0n) ? undefined : head);
         if (known) return known;
       }
-      await this.#checkNoHiddenFunds(paying, head);
       source = await this.#bind(paying, head);
       ({ replaced, guard } = await this.#lookForOthers(paying, source));
       if (replaced && !paying.repeat) return await this.#tellOfOthers(paying);
     } catch (error) {
       return { ...failed(error, true), outcome: paying.own ? "refused" : "in_doubt" };
     }
-    if (equalBytes(source.treasury, zeroHash)) return this.payer.pay({ ...paying, replaced });
+    if (equalBytes(source.treasury, zeroHash)) {
+      const result = await this.payer.pay({ ...paying, replaced });
+      return result.obstacle === "overdraft" ? namingSource(result, "the key's own balance") : result;
+    }
     const verdict = await this.#order(paying, source, head, paying.barred || replaced, guard);
     return replaced && verdict.obstacle === "expired" ? { ...verdict, reason: paidSince, obstacle: "paid_since" } : verdict;
   }
@@ -92,57 +99,43 @@ export class Orders {
     const verdicts = some.filter(
       (entry) => entry.treasury === treasury && entry.ref === ref && entry.kind === (outcome === "saved" ? "paid" : "refused"),
     );
-    const { recovered } = await this.accounts.mishaps();
-    return verdicts.some(({ time = 0 }) => !mayBeLost(time, recovered));
+    // A teller that has no record of a verdict's time dates each repeat anew, so the first word counts.
+    return verdicts.length > 0 && !verdicts.some(({ beforeRecovery }) => beforeRecovery);
   }
 
-  /** Rejects a new id that would be refused as an overdraft, if the network file cannot read the wallet's account. */
-  async #checkNoHiddenFunds({ id, order, own }: Paying, head: Head): Promise<void> {
-    if (!own && namesSource(id)) return;
-    if (own && hasTellers(this.pool.login.network)) return; // a drawn id is nobody's, so its refusal costs less than a look
-    const isHidden = await this.accounts.hidesFundsFor(order, head);
-    // Whoever hears that a paid id is bad input may pay again under another.
-    checkListed(!isHidden || (!own && (await this.payer.wasUsed(id, order))));
+  /** Returns the treasury whose account a new payment comes from, or zero for the key's own balance. It rejects one that is not listed. */
+  async #treasuryFor({ from, order }: Paying, head: Head): Promise<Uint8Array> {
+    const { network } = this.pool.login;
+    if (from === "own" || order.amount === 0n) return zeroHash; // only its own chain sends a message
+    const [treasury = treasuriesOf(network)[0], [trusted]] = [from, network.trustedAccounts];
+    if (treasury) checkListed(!isUnlisted(network, treasury), treasury);
+    // A newer file has another default, so an id that the own balance would refuse must stay free.
+    else if (trusted) checkListed(((await this.accounts.ownAt(head)).get(order.asset) ?? 0n) >= order.amount, trusted);
+    if (!from) await checkDefaultSuits(this.pool, order.to);
+    return treasury ? hexToBytes(treasury) : zeroHash;
   }
 
   /** Returns the id's source. Of an id that names none, the first record on its side chain decides. */
-  async #bind({ id, order, own, source }: Paying, head: Head): Promise<Source> {
-    const { network, key } = this.pool.login;
+  async #bind(paying: Paying, head: Head): Promise<Source> {
+    const [{ id, order, own, source }, { network, key }] = [paying, this.pool.login];
     const terms = termsOf(network, order);
     if (namesSource(id)) {
       const named = sourceOf(network, key, id, terms, network.trustedAccounts.map(hexToBytes));
-      return own ? { ...named, treasury: await this.accounts.choose(order, head) } : named;
+      return own ? { ...named, treasury: await this.#treasuryFor(paying, head) } : named;
     }
-    const side = recordKey(network, key, id);
-    const records = new RecordChain(this.pool, side);
+    const records = new RecordChain(this.pool, recordKey(network, key, id));
     const unlessBound = async (error: unknown) => {
-      if (error instanceof TellerSilent && (await records.read())) return zeroHash; // a repeat needs no choice
+      if (error instanceof Rejected && (await records.read())) return zeroHash; // a repeat has its source
       throw error;
     };
     const ref = source?.ref ?? orderRef(network, key, id);
-    const treasury =
-      source?.treasury ??
-      (await this.#orderedBefore(side, ref, order, head)) ??
-      (await this.accounts.choose(order, head).catch(unlessBound));
+    const treasury = source?.treasury ?? (await this.#treasuryFor(paying, head).catch(unlessBound));
     const bound = equalBytes(treasury, zeroHash) ? { note: zeroHash } : { note: hexToBytes(noteIDOf(bytesToHex(ref))), treasury };
     const wanted = { paid: true, terms, to: order.to, saved: false, ...bound };
     const { record } = await records.begin(wanted);
     check(isUseOf(record, wanted), "id_reused", reused);
     const isOpen = !record.saved && !isRefusal(record, wanted);
     return { treasury: (isOpen && record.treasury) || zeroHash, ref: record.note.slice(0, 16) };
-  }
-
-  /** Returns the source that may have a verdict on a ref, if a recovery may have lost its record, and the wallet could now choose another source. */
-  async #orderedBefore(side: Key, ref: Uint8Array, order: Order, head: Head): Promise<Uint8Array | undefined> {
-    const hasChoice = this.pool.login.network.tellers.size + Number(head.balances.size > 0) > 1;
-    // Only the nodes of a shard that was merged are sure to know.
-    if (!hasChoice || (await this.tellers.mishapsOf(side.address)).recovered < Date.now() - repeatedWithinMs) return undefined;
-    const recorded = await new RecordChain(this.pool, side).read();
-    if (recorded) return recorded.record.treasury ?? zeroHash; // which decides, so no history is needed
-    const verdicts = (await this.history.statement()).entries.filter(({ kind }) => kind === "paid" || kind === "refused");
-    const treasury = verdicts.find((entry) => entry.treasury && entry.ref === bytesToHex(ref))?.treasury;
-    if (treasury) return hexToBytes(treasury);
-    return order.amount > 0n ? unlessUnadvised(this.accounts, this.history, order, await this.accounts.choose(order, head)) : undefined;
   }
 
   /**
@@ -178,7 +171,7 @@ export class Orders {
   }
 
   /** An order that is `spent` has a deadline long past. It can only fetch the first verdict, or have the id refused for good. */
-  async #order({ id, order, own, keep, withheld }: Paying, source: Source, head: Head, spent: boolean, guard?: Guard): Promise<Verdict> {
+  async #order({ id, order, own, keep, withheld }: Paying, source: Source, head: Head, spent: boolean, guard?: Guard): Promise<Result> {
     const { network, key } = this.pool.login;
     const { treasury, ref } = source;
     const teller = network.homeOf(key.address, treasury);
@@ -199,21 +192,30 @@ export class Orders {
     const named = own ? idOf(network, key, source, termsOf(network, order)) : id;
     const life = spent ? {} : { deadline: Number(deadline) };
     await keep({ id: named, treasury: bytesToHex(treasury), ref: bytesToHex(ref), noteID, parts, ...life });
-    let advice: Slip | undefined;
+    const began = this.pool.now();
+    let answer;
     try {
-      ({ slip: advice } = await this.tellers.ask({
+      answer = await this.tellers.ask({
         teller,
         slip,
         ref,
         isAnswer: (advice) => answers(advice, slip),
         ...(!spent && { withheld }),
-      }));
+      });
     } catch (error) {
       return failed(error, !own);
     }
+    const advice = answer.slip;
     check(advice?.type === "advice", "bad_reply", "a verdict is an advice");
     await this.#clearIfDue(advice.number, treasury, head);
-    return advice.event === events.paid ? saved : refusalFor(advice.moved?.why.reason ?? reasons.none);
+    const account = `the account in the treasury ${bytesToHex(treasury)}`;
+    if (advice.event !== events.paid) return namingSource(refusalFor(advice.moved?.why.reason ?? reasons.none), account);
+    const decided = advice.repeat ? (advice.first ?? 0) : timeOf(answer.id);
+    if (decided >= began) return saved; // so no recovery has come since
+    return this.recovery.read().then(
+      (recovered) => ({ ...saved, ...flagOf(decided, recovered) }),
+      (error: unknown) => failed(error, true),
+    );
   }
 
   /** Clears behind the caller's back. A program that closes its wallet right after each payment would never get to it, so at last it waits. */

@@ -12,6 +12,7 @@ import type { Orders } from "./orders.js";
 import { failed, refusedBefore, unproved, type Verdict } from "./outcome.js";
 import type { Part, Payer, Result } from "./payer.js";
 import type { Pool } from "./pool.js";
+import type { Flagged } from "./recovery.js";
 import { checkPayment, type Payment } from "./seal.js";
 import { idOf, namesSource, newRef, refIn } from "./slips/source.js";
 import { checkID, flawOf } from "./spelling.js";
@@ -22,8 +23,14 @@ const mendingAdvice =
   "Nothing was sent under it. Mend only the ids that are rejected: " +
   "an earlier release may have paid others like it, and those would pay again once mended, except from the store that paid them";
 
+/** Where a payment comes from. Balances never choose, and an id that was used before keeps its source. */
+export interface From {
+  /** A treasury's id, or "own" for the key's own balance. The default is the network's first treasury with tellers, or else the own balance. */
+  from?: string;
+}
+
 /** A payment, and what is known of it. */
-export interface Sent extends Required<Payment>, Verdict {
+export interface Sent extends Required<Payment>, Verdict, Flagged {
   /** The idempotency key. One that the call drew is empty until something may have left under it, and void if that call was refused. */
   id: string;
   /** When it was first tried, in Unix milliseconds. */
@@ -44,6 +51,8 @@ export interface Sent extends Required<Payment>, Verdict {
   number?: bigint;
   /** As given to `pay`. */
   seen?: bigint;
+  /** The `from` that was given to `pay`. */
+  source?: string;
   /** Until when the teller may pay the last order that this store made for it, in Unix milliseconds. */
   deadline?: number;
   /** `withdraw` was called while it was in doubt, so this store sends nothing more that could pay it. */
@@ -75,6 +84,8 @@ const lostDebit: Verdict = {
   reason: "the operators have lost its debit, and its payee has its note: do not pay it again",
 };
 
+const isSource = (from: unknown) => typeof from === "string" && /^(own|[0-9a-f]{64})$/.test(from);
+
 const samePayment = (a: Sent, b: Sent) =>
   a.direct === b.direct && a.to === b.to && a.asset === b.asset && a.amount === b.amount && equalBytes(a.memo, b.memo);
 
@@ -102,10 +113,12 @@ export class Outbox {
   }
 
   /** With no id, it draws one. */
-  async post(given: string | undefined, payment: Payment, direct: boolean, seen?: bigint): Promise<Sent> {
+  async post(given: string | undefined, payment: Payment & From, direct: boolean, seen?: bigint): Promise<Sent> {
     const { network, key } = this.pool.login;
     const to = formatAddress(checkPayment(payment));
     check(seen === undefined || (typeof seen === "bigint" && seen >= 0n), "bad_payment", "`seen` is a transition's number, as a bigint");
+    const { from } = payment;
+    check(from === undefined || isSource(from), "bad_payment", '`from` is a treasury\'s id, as `balance` lists it, or "own"');
     check(!(direct && payment.amount > 0n && key.forDesk), "desk_key", deskSends);
     const memo = new Uint8Array(payment.memo ?? []);
     const terms = { time: this.pool.now(), direct, to, asset: payment.asset, amount: payment.amount, memo, ...unproved };
@@ -119,7 +132,7 @@ export class Outbox {
       "an id from newID is for send, and one from newPayID for pay",
     );
     check(fitsID(network, key, id, orderOf(terms)), "id_reused", reused);
-    const sent: Sent = { id, ...terms, ...(seen === undefined ? {} : { seen }) };
+    const sent: Sent = { id, ...terms, ...(seen === undefined ? {} : { seen }), ...(from && !direct && { source: from }) };
     if (isVoid(id)) return { ...sent, ...refusedBefore };
     return this.#alone(id, sent, async (stored) => {
       if (stored) return this.#repeat(stored);
@@ -257,6 +270,7 @@ export class Outbox {
     }
     if (sent.direct ? !reopened.note : unlisted) return { ...sent, ...untraced };
     delete reopened.sent.receipt;
+    delete reopened.sent.beforeRecovery;
     await this.store.put(placeOf(sent.id), reopened);
     return this.#attempt(reopened, "repeat");
   }
@@ -274,7 +288,7 @@ export class Outbox {
     const verdict = await (letter.sent.direct ? this.#send(letter, own) : this.#pay(letter, own, kind === "repeat"));
     const { sent } = letter;
     const obstacle = verdict.obstacle === "other_payment" ? "id_reused" : verdict.obstacle;
-    const isUntried = (obstacle === "paid_since" && !sent.treasury) || obstacle === "unlisted_treasury";
+    const isUntried = (obstacle === "paid_since" && !sent.treasury) || obstacle === "unlisted_treasury" || obstacle === "name_the_source";
     if (obstacle === "id_reused" || obstacle === "desk_key" || (isUntried && kind !== "repeat")) {
       await this.store.delete(placeOf(sent.id)); // so that the id is free, or its first payment can still be repeated here
       throw new Rejected(obstacle, verdict.reason ?? reused);
@@ -326,6 +340,7 @@ export class Outbox {
     return this.orders.pay({
       id: sent.id,
       order: orderOf(sent),
+      from: sent.source,
       own,
       repeat,
       barred,

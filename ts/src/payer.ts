@@ -14,6 +14,7 @@ import { failed, refusedBefore, saved, unsent, type Obstacle, type Verdict } fro
 import type { Pool } from "./pool.js";
 import { isRebooked, lacksRecovery, unreconciled, wasRebookedAs } from "./reconciled.js";
 import { reasons, reasonText } from "./slips/reasons.js";
+import type { Flagged } from "./recovery.js";
 import { namesSource, refOf, type Source } from "./slips/source.js";
 import { unconfirmed, type Signed, type Writer } from "./writer.js";
 
@@ -28,6 +29,8 @@ export interface Part {
 export interface Paying {
   id: string;
   order: Order;
+  /** The source that the caller named. */
+  from: string | undefined;
   /** This call drew the id, so nobody else has it. */
   own: boolean;
   /** This store has tried it before. */
@@ -49,7 +52,7 @@ export interface Paying {
 }
 
 /** It has the note's id if the operators had that, and is `recorded` if the chain's register had. */
-export type Result = Verdict & { noteID?: string; recorded?: boolean };
+export type Result = Verdict & Flagged & { noteID?: string; recorded?: boolean };
 
 /** These are the payment's own faults. After any other the operators would not take its refusal either. */
 const grounds: (Obstacle | undefined)[] = ["overdraft", "bad_payment", "malformed", "recipient_full", "recipient_left"];

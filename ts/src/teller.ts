@@ -1,8 +1,7 @@
 // Sends a slip to a teller, and waits for its answer.
 import { equalBytes } from "@noble/curves/utils.js";
-import { bytesToHex } from "@noble/hashes/utils.js";
 import { isConsumed, post } from "./direct.js";
-import { isOfAccount, type Note } from "./format.js";
+import type { Note } from "./format.js";
 import type { Inbox } from "./inbox.js";
 import { checkPage, type Sealed } from "./mailbox.js";
 import type { Opener, Waiting } from "./opening.js";
@@ -14,7 +13,6 @@ import { reasons } from "./slips/reasons.js";
 import { sealSlip } from "./slips/sealing.js";
 import type { Slip } from "./slips/slip.js";
 import { newRef } from "./slips/source.js";
-import { isUnlisted } from "./unlisted.js";
 import { standingFlags } from "./wire.js";
 
 export interface Errand {
@@ -107,7 +105,7 @@ export class Tellers {
     const question = { flags: standingFlags.isBlocked, about: this.pool.login.key.address };
     return ask(this.pool, { type: "askStanding", mailbox: teller, question }, "standing", (standing) => standing).then(
       ({ blocked = false, recovered = 0n }) => ({ heldBack: blocked, recovered }),
-      () => ({ heldBack: true, recovered: BigInt(Date.now()) }), // the worst may be true
+      () => ({ heldBack: true, recovered: BigInt(this.pool.now()) + 1n }), // the worst may be true
     );
   }
 
@@ -121,22 +119,6 @@ export class Tellers {
   /** The last look found so much that the mailbox may be full. */
   get mayBeFull(): boolean {
     return this.inbox.isCrowded;
-  }
-
-  /** The last look found a note from a treasury whose tellers are not listed. */
-  get hearsStrangers(): boolean {
-    return this.inbox.seen.some(
-      ({ note: { stamp } }) => stamp && isOfAccount(stamp) && isUnlisted(this.pool.login.network, bytesToHex(stamp.account)),
-    );
-  }
-
-  /** Reports whether such a note waits, among those from some treasuries. */
-  async hasFrom(isWanted: (treasury: Uint8Array) => boolean, isIt: (note: Waiting) => boolean): Promise<boolean> {
-    for await (const page of this.inbox.pages()) {
-      const notes = page.filter(({ note }) => note.stamp && isOfAccount(note.stamp) && isWanted(note.stamp.account));
-      if ((await this.opener.open(notes)).some(isIt)) return true;
-    }
-    return false;
   }
 
   #stillEarly() {

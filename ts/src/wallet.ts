@@ -15,12 +15,13 @@ import { pagesFrom } from "./mailbox.js";
 import { Network } from "./network.js";
 import { Opener } from "./opening.js";
 import { Orders } from "./orders.js";
-import { Outbox, type Sent } from "./outbox.js";
+import { Outbox, type From, type Sent } from "./outbox.js";
 import { saved, type Verdict } from "./outcome.js";
 import { Payer } from "./payer.js";
 import { policyIn, policyOf } from "./policy.js";
 import { Pool, type OperatorState } from "./pool.js";
 import { Recaller, type Recallable } from "./recall.js";
+import { flagOf, LastRecovery } from "./recovery.js";
 import { Edits } from "./register.js";
 import type { Payment } from "./seal.js";
 import { within, type Store } from "./store.js";
@@ -68,6 +69,7 @@ export class Wallet {
   readonly #recaller: Recaller;
   readonly #outbox: Outbox;
   readonly #use: Use;
+  readonly #recovery: LastRecovery;
 
   constructor(options: WalletOptions) {
     const { network, token, key, store, timeoutMs = 5000, creditFrom, keyFile = "" } = options;
@@ -96,10 +98,11 @@ export class Wallet {
     const [tellers, payer] = [new Tellers(pool, inbox, opener), new Payer(pool, chain, writer)];
     this.#collector = new Collector(pool, chain, writer, own, inbox, opener);
     this.#accounts = new Accounts(pool, chain, writer, tellers);
-    this.#history = new History(network, key, chain, this.#accounts);
+    this.#recovery = new LastRecovery(pool, own);
+    this.#history = new History(network, key, chain, this.#accounts, this.#recovery);
     this.#tracer = new Tracer(pool, chain, writer, this.#collector, own, tellers, this.#history);
     this.#recaller = new Recaller(pool, tellers, this.#history);
-    const orders = new Orders(pool, chain, payer, tellers, this.#accounts, this.#collector, this.#history, own);
+    const orders = new Orders(pool, chain, payer, tellers, this.#accounts, this.#collector, this.#history, own, this.#recovery);
     this.#outbox = new Outbox(pool, new Sender(pool, chain), payer, orders, within(own, "sent/"), withhold);
   }
 
@@ -124,14 +127,14 @@ export class Wallet {
   }
 
   /**
-   * Pays from the balance: by an order to the wallet's teller, or else in a transition of this key's chain. It is saved once the
+   * Pays from one source: from an account by an order to its teller, or from the own balance in a transition of this key's chain. It is saved once the
    * money has moved. The same id pays once, from any device. It draws one as `send` does.
    *
    * `seen` is the last transition that the user knew of. With it, nothing is paid if a later one has made another payment, or if
    * another store has paid from an account since: the first try throws a Rejected of class "paid_since", and a repeat is refused with that obstacle.
    * If two stores give `seen`, and neither knows of the other's order, the teller pays one and refuses the other with that obstacle.
    */
-  pay(id: string | undefined, payment: Payment, seen?: bigint): Promise<Sent> {
+  pay(id: string | undefined, payment: Payment & From, seen?: bigint): Promise<Sent> {
     return this.#use.after(this.#outbox.post(id, payment, false, seen));
   }
 
@@ -151,7 +154,7 @@ export class Wallet {
     const { some, whole } = await this.#history.skim();
     const sent = await payNextTry(some);
     // That may be an old refusal, from the part of the mailbox that was not read.
-    return sent.outcome === "refused" && !whole ? payNextTry((await this.statement()).entries) : sent;
+    return sent.outcome === "refused" && !whole ? payNextTry((await this.#history.statement()).entries) : sent;
   }
 
   /** Repeats the `send` or `pay` with this id. */
@@ -187,7 +190,11 @@ export class Wallet {
   /** Asks whether a payment's notes are consumed, by its recipient or by the teller that passes it on. `fate` tells these apart. */
   async consumed(sent: Pick<Sent, "to" | "noteID" | "parts" | "treasury">): Promise<boolean> {
     const parts = partsOf(sent);
-    if (sent.treasury) return parts.length > 0 && (await this.statement()).entries.some(({ noteID }) => noteID === sent.noteID);
+    if (sent.treasury)
+      return (
+        parts.length > 0 &&
+        (await this.#history.statement()).entries.some(({ noteID, beforeRecovery }) => noteID === sent.noteID && !beforeRecovery)
+      );
     const fates = await Promise.all(parts.map(async (part) => isTaken(this.#pool, part)));
     return fates.length > 0 && fates.every(Boolean);
   }
@@ -211,8 +218,13 @@ export class Wallet {
   }
 
   /** Consumes the waiting notes. It credits those that it trusts, and sends the other payments back. It also returns what `clear` has consumed, and opens the wallet's accounts. */
-  collect(): Promise<Collected> {
-    return this.#collector.collect((verdict) => this.#use.after(verdict));
+  async collect(): Promise<Collected> {
+    let recovered = 0n;
+    const { notes, ...verdict } = await this.#collector.collect(async (verdict, hasNotes) => {
+      await this.#use.after(verdict);
+      if (hasNotes) recovered = await (verdict.outcome === "saved" ? this.#recovery.readIfUp() : this.#recovery.lastRead());
+    });
+    return { ...verdict, notes: notes.map((note) => ({ ...note, ...(note.treasury && flagOf(note.time, recovered)) })) };
   }
 
   /** Moves the tellers' advices into the chain, if 16 or more wait, so that the mailbox stays short. `pay` does that by itself. */
@@ -227,9 +239,14 @@ export class Wallet {
     return heldReturns(new Edits(await this.#writer.registerAt(head)));
   }
 
-  /** Lists the notes that were collected through this store. `collect` settles those in doubt. */
-  received(): Promise<Received[]> {
-    return this.#collector.received();
+  /**
+   * Lists the notes that were collected through this store. `collect` settles those in doubt.
+   * It asks the operators when they last recovered. In an outage, or `offline`, it goes by the last answer that the store has.
+   */
+  async received(offline = false): Promise<Received[]> {
+    const notes = await this.#collector.received();
+    const recovered = await (offline || notes.length === 0 ? this.#recovery.lastRead() : this.#recovery.readIfUp());
+    return notes.map((note) => ({ ...note, ...flagOf(note.time, recovered) }));
   }
 
   /** Reads what the wallet has, whichever client last used it. Like any use of the wallet, it claims its money, so that nobody can recall that. */
@@ -241,10 +258,10 @@ export class Wallet {
 
   /**
    * Lists the key's history, oldest first, on any device. What moved in an account has its party and its memo.
-   * It lacks what no advice told of: what was swept before the account was open.
+   * Entries of the kinds "raised" and "lowered" come last, and have what no advice told of, unless the balance may be old.
    */
   async statement(): Promise<Statement> {
-    const statement = await this.#history.statement();
+    const statement = await this.#history.balanced();
     await this.#use.show(statement.entries.filter(({ kind }) => kind === "paid").map(({ treasury }) => treasury));
     return statement;
   }

@@ -4,14 +4,13 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { describe } from "../example/activity.js";
 import { allReceived } from "../example/elsewhere.js";
-import { zeroHash } from "../src/format.js";
 import { vetted } from "../src/incoming.js";
 import { formatAddress, fromText, toText } from "../src/index.js";
 import { Edits } from "../src/register.js";
 import { Books, factsOf } from "../src/slips/book.js";
 import { enclose } from "../src/slips/sealing.js";
 import { events, type Advice } from "../src/slips/slip.js";
-import { desk, foreign, Ledger, network, none, secondTeller, secondTreasury, slipFrom, teller, treasury } from "./ledger.js";
+import { desk, foreign, Ledger, network, none, secondTreasury, slipFrom, teller, treasury } from "./ledger.js";
 import { alice, bob } from "./world.js";
 
 const payment = { payer: bob.address, payee: alice.address, ref: new Uint8Array(16).fill(1), asset: "USD", amount: 50n };
@@ -59,19 +58,8 @@ test("a verdict is no news, and the chain keeps its payee and the start of its m
   assert.deepEqual([shown, kind, party, memo, memoCut], [[], "paid", formatAddress(bob.address), new Uint8Array(4096).fill(65), true]);
 });
 
-test("a payment comes from the richest account that its payee takes, or else from the key's own balance", async () => {
-  const ledger = new Ledger();
-  await ledger.consume([await slipFrom(teller, treasury, advice()), await slipFrom(secondTeller, secondTreasury, advice({ amount: 60n }))]);
-  const choose = (payees: Uint8Array, amount: bigint) => booksOf(ledger, 100n).choose(payees, "USD", amount);
-  assert.deepEqual(
-    [choose(zeroHash, 10n), choose(treasury, 10n), choose(treasury, 55n), choose(treasury, 101n), choose(foreign, 10n)],
-    [secondTreasury, treasury, zeroHash, treasury, zeroHash],
-  );
-});
-
-test("a wallet pays from an account of over 64 bits", async () => {
+test("a wallet reads an account of over 64 bits", async () => {
   const [ledger, held] = [new Ledger(), 2n ** 65n + 1n];
   await ledger.consume([await slipFrom(teller, treasury, advice({}, { balances: new Map([["USD", held]]) }))]);
-  const books = booksOf(ledger, 10n ** 19n);
-  assert.deepEqual([books.view(treasury).balances.get("USD"), books.choose(zeroHash, "USD", 10n ** 19n)], [held, treasury]);
+  assert.equal(booksOf(ledger, 0n).view(treasury).balances.get("USD"), held);
 });

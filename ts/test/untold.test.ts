@@ -10,7 +10,14 @@ const sweep = { kind: "swept", treasury: "01", party: "desk", asset: "USD", amou
 
 function holding(amount: bigint, changes = 1n): Holdings {
   const balances = new Map([["USD", amount]]);
-  return { number: 1n, balances, accounts: [{ treasury: "01", balances, open: true, changes }], onItsWay: [] };
+  return {
+    number: 1n,
+    balances,
+    own: new Map(),
+    treasuries: ["01"],
+    accounts: [{ treasury: "01", balances, open: true, changes }],
+    onItsWay: [],
+  };
 }
 
 test("a payment that waited at the upgrade to tellers is credited, and a stranger's like note is not", () => {

@@ -12,15 +12,20 @@ import (
 )
 
 // A State is a key's balances after transition Number. Writer.State has only what the chain itself holds.
-// From Balance and Collect, a wallet's Balances include its Accounts, as its last advices tell them.
+// From Balance and Collect, a wallet's Balances add up its Own and its Accounts, as its last advices tell them.
+// They leave out any treasury but those listed, and one payment comes from only one source.
 type State struct {
 	Number   uint64          `json:"number"`
 	Balances ledger.Balances `json:"balances"`
 	Accounts []Holding       `json:"accounts,omitempty"`
-	Dues     []money.Due     `json:"-"` // on their way from desks that have yet to sweep, and not in Balances
+	// Own is the key's own balance, if it has any Treasuries. Those are the ones whose tellers the network file lists.
+	Own        ledger.Balances `json:"own,omitempty"`
+	Treasuries []format.Hash   `json:"treasuries,omitempty"`
+	Dues       []money.Due     `json:"-"` // on their way from desks that have yet to sweep, and not in Balances
 	// MayBeOld says that advices may be missing, as when the mailbox is full, and that the teller has not confirmed the Balances.
 	MayBeOld bool `json:"may_be_old,omitempty"`
-	// Unlisted says that the Balances leave out money in a treasury whose tellers the network file does not list. Anyone can found one.
+	// Unlisted says that the network file lists no tellers for a treasury that it trusts, or for one in which
+	// another of the wallet's devices has recorded money. Without this mark the wallet can still have money elsewhere.
 	Unlisted bool `json:"unlisted,omitempty"`
 	// Unclaimed says that the operators could not record this use of a wallet. If it was the first, payers can still recall its money.
 	Unclaimed bool `json:"unclaimed,omitempty"`

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/movement"
@@ -47,6 +48,9 @@ func AdvisedMovement(n *Incoming) movement.Movement {
 	m := movement.Movement{
 		Kind: cmp.Or(advisedKinds[a.Event], movement.Uncredited), Party: a.Party, Asset: n.Asset, Amount: n.Amount, Ref: a.Ref,
 		Treasury: n.Stamp.Account, Entry: a.Entry, Time: n.ID.Time(), Reason: a.Reason, Memo: string(n.Memo), MemoUnproved: n.MemoUnproved,
+	}
+	if a.First > 0 { // so that a repeat does not date a verdict after a recovery which came between them
+		m.Time = time.UnixMilli(int64(a.First)).UTC()
 	}
 	if a.Event == slip.Returned || m.Memo == "" {
 		m.Memo, m.MemoUnproved = a.Words, a.Words != ""

@@ -34,6 +34,8 @@ type Payment struct {
 	Asset  string
 	Amount uint64
 	Memo   []byte
+	// From is what a wallet's Pay takes it from. It is no part of the note, and an id that was used before keeps its source.
+	From Funds `json:"-"`
 }
 
 // Check returns an ErrInvalid if no note could carry p.
@@ -100,6 +102,8 @@ type Incoming struct {
 	Reason slip.Reason
 	// Advice is set if the note is one from this wallet's home, in a treasury that it trusts. That money is in its account there.
 	Advice *slip.Advice
+	// BeforeRecovery is set by Collect, on an advice from before the operators' last recovery. That may have lost what it tells of.
+	BeforeRecovery bool
 	// Route marks a return, or a payment in another's name. Anyone can write one:
 	// believe Returns only if the note was credited, and read For through Payer.
 	seal.Route

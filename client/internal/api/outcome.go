@@ -65,6 +65,11 @@ type Result struct {
 
 	Acked  time.Time    // when a wallet's order was saved for its teller
 	Advice *slip.Advice // the teller's verdict on that
+	// Treasury has the account that such an order was given to.
+	Treasury format.Hash
+	// BeforeRecovery says that the teller decided it before the operators' last recovery. That may have lost
+	// the money on its way, and nothing shows whether it did. So ask the payee, and do not pay under a new id.
+	BeforeRecovery bool
 
 	inner Source
 }

@@ -20,6 +20,8 @@ type Leg struct {
 	Fate   Fate
 	Reason string // why it was returned, in the words of whoever returned it, if they are known
 	BackIn uint64 // the transition that consumed its return, if Trace has found one
+	// BeforeRecovery says that the Fate of an order is Unknown, since a recovery of the operators has come after its verdict.
+	BeforeRecovery bool
 
 	inner Trail
 }

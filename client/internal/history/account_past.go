@@ -70,6 +70,8 @@ type accountPast struct {
 	entries  map[accountEntry]toldEntry
 	views    map[string][]recordedView // those that are not stale, by their records' keys
 	adjusted map[uint64]SignedSums     // by transition, what its views show and no advice tells of
+
+	recovered slip.Time // the operators' last recovery
 }
 
 func isView(edit ledger.Edit) bool { return strings.HasPrefix(edit.Key, money.ViewTable) }
@@ -78,6 +80,9 @@ func isView(edit ledger.Edit) bool { return strings.HasPrefix(edit.Key, money.Vi
 func readAccountPast(ctx context.Context, c *remote.Conn, key format.Key) (*accountPast, error) {
 	p := &accountPast{entries: map[accountEntry]toldEntry{}, views: map[string][]recordedView{}}
 	head, err := p.readChain(ctx, c, key, 0)
+	if err == nil {
+		p.recovered, err = c.LastRecovery(ctx, key.Address())
+	}
 	if err != nil || len(p.adjusted) == 0 {
 		return p, err
 	}

@@ -16,7 +16,9 @@ import (
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/movement"
 	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
 )
 
 // MovementAt is Movement for a desk of an account, or with none for a wallet that trusts some.
@@ -124,6 +126,10 @@ func (r *PostingReader) explain(ctx context.Context, c *remote.Conn, p *Posting)
 		}
 	}
 	p.Movements = r.accounts.withoutRepeats(p.Number, p.Movements)
+	for i := range p.Movements {
+		m := &p.Movements[i]
+		m.BeforeRecovery = m.Treasury != format.Hash{} && money.MayBeLost(slip.At(m.Time), r.accounts.recovered)
+	}
 	for asset, amount := range r.accounts.adjusted[p.Number] {
 		SignedSums(p.Adjusted).add(asset, 1, amount)
 	}

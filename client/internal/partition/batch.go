@@ -62,6 +62,9 @@ func (w *Writer) checkBatch(id string, payments []api.Payment) error {
 		if err := w.checkPayment(p); err != nil {
 			return fmt.Errorf("payment %d of %d: %w", i+1, len(payments), err)
 		}
+		if len(payments) > 1 && namesAccount(&p) {
+			return api.Invalid(errors.New("only the key's own balance pays several payments under one id"))
+		}
 		memoBytes += len(p.Memo)
 	}
 	if memoBytes > seal.MaxMemo {

@@ -9,6 +9,8 @@ import (
 	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/client/internal/wallets"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/money"
 	"noterelay.example/noterelay/internal/pause"
 )
 
@@ -37,6 +39,9 @@ func (w *Writer) Collect(ctx context.Context) (wallets.Collected, error) {
 		w.clear(ctx, g.Whole)
 	}
 	news := slices.DeleteFunc(fresh, func(n api.Incoming) bool { return n.Advice == nil || n.Silent() || n.Advice.Repeat })
+	for i := range news {
+		news[i].BeforeRecovery = money.MayBeLost(slip.At(news[i].ID.Time()), g.Recovered)
+	}
 	if len(news) > 0 {
 		w.storePurse()
 	}

@@ -19,6 +19,7 @@ import (
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/till"
+	"noterelay.example/noterelay/internal/money"
 )
 
 // What a wallet's open payments may hold. Each counts for its memo and its goroutine.
@@ -118,7 +119,10 @@ func (w *Writer) payFromOwn(ctx context.Context, id string, p *api.Payment) api.
 			return ordered
 		}
 	}
-	return result
+	if w.Wallet.IsDesk() {
+		return result
+	}
+	return api.NamingSource(result, format.Hash{})
 }
 
 // order has a teller pay. If no try can have left, the Result has only the cause.
@@ -132,6 +136,7 @@ func (w *Writer) order(ctx context.Context, source keyed.Source, p *api.Payment)
 	if result.Err != nil {
 		return result, false
 	}
+	began := slip.At(c.Now())
 	reply := w.Wallet.Ask(ctx, &wallets.Request{
 		Key: w.Key, Teller: c.HomeOf(source.Treasury, self), Kind: api.KindOrder, Ref: order.Ref,
 		Slip: func() slip.Slip {
@@ -147,11 +152,28 @@ func (w *Writer) order(ctx context.Context, source keyed.Source, p *api.Payment)
 	case reply.Answer == nil:
 		result = api.DoubtError(id, reply.Err)
 	default:
-		result = tracing.VerdictOf(order.Ref, reply.Answer.Reason)
-		result.Advice = reply.Answer.Advice
+		result = w.verdictIn(ctx, reply.Answer, began)
 	}
 	result.Ref, result.Acked = order.Ref, reply.Acked
-	return result, true
+	return api.NamingSource(result, source.Treasury), true
+}
+
+// verdictIn returns the result that an advice gives. It asks about a recovery only if the verdict is from before this try began.
+func (w *Writer) verdictIn(ctx context.Context, answer *api.Incoming, began slip.Time) api.Result {
+	advice, decided := answer.Advice, slip.At(answer.ID.Time())
+	if advice.Repeat {
+		decided = advice.First
+	}
+	result := tracing.VerdictOf(advice.Ref, advice.Reason)
+	if decided < began && result.Outcome == api.Saved {
+		recovered, err := w.Client.LastRecovery(ctx, w.Key.Address())
+		if err != nil {
+			return api.DoubtError(result.NoteID, err)
+		}
+		result.BeforeRecovery = money.MayBeLost(decided, recovered)
+	}
+	result.Advice = advice
+	return result
 }
 
 // With PrivateIDs only this state can repeat an id. So it may refuse one of which nothing has left, if it remembers that.

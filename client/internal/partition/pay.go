@@ -30,7 +30,7 @@ import (
 // No Outbox of the key sends money under the same id. For a wallet that costs a second write, unless the id is from NewID.
 // A writer with 131,072 payments or 64 MiB of memos open takes no more, and answers ErrBusy at once.
 //
-// A wallet pays from its account by an order, and waits for its teller's verdict. That makes no transition, and works
+// A wallet pays from the source that p.From gives, unless the id has one already. It pays from an account by an order, and waits for its teller's verdict. That makes no transition, and works
 // although the writer is fenced. The Result then has the Advice, no Number, and a NoteID that only stands for its Ref.
 func (w *Writer) Pay(ctx context.Context, id string, p api.Payment) (api.Result, error) {
 	results := make(chan api.Result, 1)
@@ -72,10 +72,11 @@ func (w *Writer) submit(batch []api.Outgoing, done func(api.Result)) {
 }
 
 func (w *Writer) route(batch []api.Outgoing, done func(api.Result)) {
+	mayBeOrder := w.mayOrder() || namesAccount(&batch[0].Payment)
 	switch id := batch[0].ID; {
 	case len(batch) > 1 && keyed.NamesSource(id):
 		done(api.KeyReused(id))
-	case len(batch) == 1 && (keyed.NamesSource(id) || w.mayOrder() && !keyed.IsVoid(id) && !remote.IsSendID(id)):
+	case len(batch) == 1 && (keyed.NamesSource(id) || mayBeOrder && !keyed.IsVoid(id) && !remote.IsSendID(id)):
 		w.payAsWallet(id, batch[0].Payment, w.showingUse(done))
 	case api.IsMisspelt(id):
 		go w.submitIfUsed(batch, done)

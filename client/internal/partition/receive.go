@@ -233,7 +233,7 @@ func (w *Writer) fetch(ctx, pass context.Context, box *mailbox.Reader, follow bo
 // open fills in a.opened for notes that are yet to be judged.
 func (w *Writer) open(ctx context.Context, a *booking.Arrivals, opener *api.NoteOpener, silent *remote.Silences) error {
 	w.unseal(a, opener)
-	if err := wallets.CheckNoAdvice(a.Opened, func(treasury format.Hash) bool { return wallets.LacksTellers(w.Client, treasury) }); err != nil && w.account.Load() == nil {
+	if err := wallets.CheckNoAdvice(w.Client, a.Opened); err != nil && w.account.Load() == nil {
 		return err
 	}
 	w.meetBanks(ctx, a.Opened, silent)

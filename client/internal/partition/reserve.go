@@ -86,7 +86,7 @@ func (w *Writer) reserveAll(*writer.Payment) (then func(), err error) {
 }
 
 func (w *Writer) reserveOne(p *writer.Payment, earlier bool) (then func(), err error) {
-	if err := w.checkNoHiddenFunds(p.Content.([]api.Outgoing)); errors.Is(err, api.ErrInvalid) {
+	if err := w.checkTellersListed(p.Content.([]api.Outgoing)); errors.Is(err, api.ErrInvalid) {
 		return func() { w.Core.Withdraw(p, writer.Result{Outcome: writer.Refused, Cause: err}) }, nil
 	} else if err != nil {
 		return nil, err

@@ -4,51 +4,39 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/client/internal/remote"
-	"noterelay.example/noterelay/client/internal/tracing"
 	"noterelay.example/noterelay/client/internal/wallets"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/slip"
-	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/money"
 )
 
 // Each of a wallet's accounts, and its own balance, pays an id once and knows nothing of the others. So an id is bound to one
 // of those sources before anything is sent. An id from NewID names its source. Any other gets one from its record.
+// The caller names a new id's source, or gets the default. So a repeat whose record a recovery has lost reaches the same teller.
 
 // NewID draws an idempotency key under which this key can pay p, and nothing else. A wallet's Pay then reads no chain, and writes none.
-// It asks nobody, and picks the account or the key's own balance by what this state last saw. With nothing saved, that is the account.
-// So use ChooseID for a key that may be a desk's, or may have money of its own. Among several treasuries the choice depends
-// on the payee, so it is then NewPayID, and Pay chooses, at the cost of a write that ChooseID saves.
+// The key names the source that p.From gives. NewID asks nobody, so use ChooseID for a key that may be a desk's.
+// Among several treasuries with no p.From it is NewPayID, since Pay must then check that the payee takes the default's money.
 func (w *Writer) NewID(p api.Payment) string {
-	if !w.mayOrder() || len(w.Client.Treasuries()) > 1 {
+	c := w.Client
+	if !w.mayOrder() || w.Wallet.IsDesk() || len(c.Treasuries()) > 1 && p.From == (api.Funds{}) {
 		return remote.NewPayID()
 	}
-	known := w.Wallet.Copy()
-	offline, cancel := context.WithCancel(context.Background())
-	cancel()
-	if written, later := w.Wallet.Written(offline, known.Number+1); later {
-		known.Own = written.Own
-	}
-	c := w.Client
-	return keyed.NewSource(known.Choose(c, w.Key, &p, format.Hash{}), c.Now()).ID(c.Net, w.Key, api.Fingerprint(&p, c.Net))
+	return keyed.NewSource(w.treasuryFor(&p), c.Now()).ID(c.Net, w.Key, api.Fingerprint(&p, c.Net))
 }
 
-// ChooseID is NewID that first asks the operators what the key has, and whether the payee is a desk of one of its treasuries.
+// ChooseID is NewID that first asks the operators whether the key is a desk's, and checks the source.
 func (w *Writer) ChooseID(ctx context.Context, p api.Payment) (string, error) {
-	if !w.mayOrder() {
-		return remote.NewPayID(), nil
-	}
 	source, err := w.newSource(ctx, &p, time.Now())
-	if err != nil || w.Wallet.Copy().Desk {
+	if err != nil || !w.mayOrder() || w.Wallet.IsDesk() {
 		return remote.NewPayID(), err
 	}
 	return source.ID(w.Client.Net, w.Key, api.Fingerprint(&p, w.Client.Net)), nil
@@ -64,10 +52,9 @@ func (e boundError) Error() string {
 	return fmt.Sprintf("the id pays from the key's account in the treasury %v, so only a wallet whose network file lists those tellers can repeat it", e.Treasury)
 }
 
-// sourcing is what a wallet has read to choose sources. w.wallet.reading guards it.
+// sourcing is what a wallet has read to bind ids. w.Wallet.Reading guards it.
 type sourcing struct {
 	look      sharedRead[bool]
-	survey    sharedRead[surveyed]
 	hasOldIDs bool // the store has every id that the chain paid without a record
 
 	recordsBind atomic.Bool
@@ -92,7 +79,7 @@ func (w *Writer) sourceOf(ctx context.Context, id string, p *api.Payment, terms 
 		}
 	}
 	source, err := w.newSource(ctx, p, asked)
-	if (errors.Is(err, api.ErrTellerSilent) || errors.Is(err, api.ErrInvalid)) && id != "" { // a repeat needs no choice
+	if errors.Is(err, api.ErrInvalid) && id != "" { // a repeat has its source
 		if paid, err := w.chainKnows(ctx, id); paid || err != nil {
 			return keyed.Source{}, err
 		}
@@ -101,9 +88,6 @@ func (w *Writer) sourceOf(ctx context.Context, id string, p *api.Payment, terms 
 		} else if record != nil {
 			return recordedSource(c, id, record, terms)
 		}
-	}
-	if err == nil && id != "" {
-		source.Treasury, err = w.unlessOrderedBefore(ctx, id, p, source.Treasury)
 	}
 	if err != nil || id == "" || source.Treasury == (format.Hash{}) {
 		return source, err
@@ -120,35 +104,6 @@ func (w *Writer) sourceOf(ctx context.Context, id string, p *api.Payment, terms 
 		return keyed.Source{}, err
 	}
 	return recordedSource(c, id, record, terms)
-}
-
-// unlessOrderedBefore returns the source that was chosen for an id, unless a recovery has lost its record, and an account may have its verdict.
-// That reads the wallet's whole history, and so needs an archive.
-func (w *Writer) unlessOrderedBefore(ctx context.Context, id string, p *api.Payment, chosen format.Hash) (format.Hash, error) {
-	known := w.Wallet.Copy()
-	d, _ := wallets.Trial(w.Client, w.Key, known.Records, nil)
-	mayPay := p.Amount > 0 && !known.Desk && !w.Wallet.AwaitsJoining(&known) // even from an account whose every advice is lost
-	isOther := func(treasury format.Hash) bool { return treasury != chosen && (mayPay || d.View(treasury).Open) }
-	if !slices.ContainsFunc(w.Client.Treasuries(), isOther) {
-		return chosen, nil
-	}
-	side := keyed.RecordKey(w.Client.Net, w.Key, id).Address() // only the nodes of a shard that was merged are sure to know
-	if wallets.MishapsOf(ctx, w.Client, side, w.Key.Address()).Recovered < slip.At(w.Client.Now().Add(-wallets.RepeatedWithin)) {
-		return chosen, nil
-	}
-	if record, err := w.Client.FindRecord(ctx, w.Key, id); err != nil {
-		return chosen, err
-	} else if record != nil { // which decides, so no history is needed
-		return record.Treasury, nil
-	}
-	sent, err := tracing.FindUnrecorded(ctx, w.Client, w.Key, id)
-	switch {
-	case !errors.Is(err, api.ErrUnknownKey):
-		return api.WhereaboutsOf(&sent).Place.Treasury, err
-	case mayPay:
-		return w.unlessUnadvised(ctx, id, p, chosen)
-	}
-	return chosen, nil
 }
 
 func recordedSource(c *remote.Conn, id string, record *remote.IDRecord, terms format.Hash) (source keyed.Source, err error) {
@@ -174,91 +129,44 @@ func (w *Writer) keepRecordsBinding(ctx context.Context) error {
 	return err
 }
 
-// newSource chooses by what the key had when the payment was asked for, or later. The choice is for good, so unless a whole
-// look shows a source that covers the payment, the tellers are asked. It is ErrTellerSilent if one that is silent may have the money.
-func (w *Writer) newSource(ctx context.Context, p *api.Payment, asked time.Time) (keyed.Source, error) {
-	c := w.Client
-	if p.Amount == 0 {
-		return keyed.NewSource(format.Hash{}, c.Now()), nil
+// treasuryFor returns the one whose account a wallet's new payment comes from, or zero for its own balance.
+func (w *Writer) treasuryFor(p *api.Payment) format.Hash {
+	treasuries := w.Client.Treasuries()
+	switch {
+	case p.Amount == 0: // only its own chain sends a message
+		return format.Hash{}
+	case p.From == api.Funds{} && len(treasuries) > 0:
+		return treasuries[0]
 	}
-	partial, err := w.lookSince(ctx, asked)
-	if err != nil {
-		return keyed.Source{}, err
-	}
-	known, usable := w.Wallet.Copy(), c.Treasuries()
-	var payees []format.Hash
-	if len(usable) > 1 && !known.Desk {
-		payees, err = treasuriesOf(ctx, c, w.Key.Address(), p.To)
-		if err != nil {
-			return keyed.Source{}, err
-		} else if payees != nil {
-			usable = payees
-		}
-	}
-	choose := func() format.Hash {
-		if payees == nil {
-			return known.Choose(c, w.Key, p, format.Hash{})
-		}
-		covering := slices.IndexFunc(payees, func(treasury format.Hash) bool { return known.Covers(c, w.Key, p, treasury) })
-		return known.Choose(c, w.Key, p, payees[max(covering, 0)])
-	}
-	treasury := choose()
-	mayBeUnlisted := known.ViewsUnlisted(c, w.Key) || w.Wallet.HearsStrangers.Load() || known.IsUnexplained(c, w.Key)
-	hasNoChoice := known.Desk || len(usable) == 1 && known.Own.Of(p.Asset).IsZero() && !mayBeUnlisted
-	if hasNoChoice || !partial && known.Covers(c, w.Key, p, treasury) {
-		return keyed.NewSource(treasury, c.Now()), nil
-	}
-	silent, err := w.surveySince(ctx, asked, p)
-	if err != nil {
-		return keyed.Source{}, err
-	}
-	fallsShort := func() bool {
-		known = w.Wallet.Copy()
-		treasury = choose()
-		return treasury != format.Hash{} && !known.Covers(c, w.Key, p, treasury)
-	}
-	short := fallsShort()
-	if short && len(usable) > 1 { // a credit may wait for a teller that the survey had no cause to ask
-		unasked := slices.DeleteFunc(slices.Clone(usable), func(other format.Hash) bool { return slices.Contains(silent, other) })
-		silent = slices.Concat(silent, w.Wallet.InquireAll(ctx, unasked, nil, min(2*wallets.InquiryPatience, c.Pool.Timeout)))
-		short = fallsShort()
-	}
-	if short {
-		for _, other := range silent {
-			if other != treasury && slices.Contains(usable, other) {
-				return keyed.Source{}, wallets.ErrTellerSilent(c.HomeOf(other, w.Key.Address()))
-			}
-		}
-	}
-	return keyed.NewSource(treasury, c.Now()), nil
+	return p.From.Treasury()
 }
 
-// treasuriesOf returns the trusted ones of which a payee is a desk or a bank. It takes no other's money.
-// Failing those, it returns the ones that have removed that bank, and will refuse to pay it.
-func treasuriesOf(ctx context.Context, c *remote.Conn, payer, payee format.Address) (found []format.Hash, _ error) {
-	standing, err := c.Standing(ctx, payee, true)
-	if err != nil {
-		return nil, err
-	} else if slices.Contains(c.Treasuries(), standing.Account) {
-		return []format.Hash{standing.Account}, nil
+var errDeskHasNoAccount = api.Invalid(errors.New("a desk pays from its own balance, and has no account at a teller"))
+
+// newSource returns the source of a payment whose id has none yet. It is ErrInvalid if the key cannot pay from there.
+func (w *Writer) newSource(ctx context.Context, p *api.Payment, asked time.Time) (keyed.Source, error) {
+	treasury := w.treasuryFor(p)
+	if wallets.IsUnlisted(w.Client, treasury) {
+		return keyed.Source{}, wallets.ErrUnlisted(treasury)
 	}
-	var former []format.Hash
-	for _, treasury := range c.Treasuries() {
-		question := &wire.AskStanding{Mailbox: c.HomeOf(treasury, payer), Fresh: true, Start: true, Towards: &payee}
-		answer, _, err := link.Do[*wire.Standing](ctx, c.Pool, link.Call{Body: question}, nil)
-		if err != nil {
-			return nil, err
-		} else if answer.Bank {
-			found = append(found, treasury)
-		} else if answer.WasBank {
-			former = append(former, treasury)
+	if w.mayOrder() && p.Amount > 0 {
+		if _, err := w.lookSince(ctx, asked); err != nil {
+			return keyed.Source{}, err
 		}
 	}
-	if found == nil {
-		return former, nil
+	var err error
+	switch isWallet := w.mayOrder() && !w.Wallet.IsDesk(); {
+	case !isWallet && namesAccount(p):
+		err = errDeskHasNoAccount
+	case !isWallet:
+		treasury = format.Hash{}
+	case p.Amount > 0 && p.From == api.Funds{}:
+		err = checkDefaultSuits(ctx, w.Client, w.Key.Address(), p.To)
 	}
-	return found, nil
+	return keyed.NewSource(treasury, w.Client.Now()), err
 }
+
+func namesAccount(p *api.Payment) bool { return p.Amount > 0 && p.From.Treasury() != format.Hash{} }
 
 // lookSince brings the purse up to a time, and reports whether that left some of the mailbox unread.
 func (w *Writer) lookSince(ctx context.Context, asked time.Time) (partial bool, _ error) {
@@ -266,32 +174,12 @@ func (w *Writer) lookSince(ctx context.Context, asked time.Time) (partial bool, 
 	defer w.Wallet.Reading.Unlock()
 	return w.sourcing.look.since(asked, func() (bool, error) {
 		g, err := w.Wallet.Look(ctx, wallets.SkimBytes, 0)
-		if err == nil && !w.sourcing.hasOldIDs && !w.Wallet.Copy().Desk {
+		if err == nil && !w.sourcing.hasOldIDs && !w.Wallet.IsDesk() {
 			_, err = w.readRegister(ctx) // once is enough: whatever the chain pays later has a record
 			w.sourcing.hasOldIDs = err == nil
 		}
 		return g.Partial, err
 	})
-}
-
-// surveyed is what a wallet has, and the treasuries whose tellers were silent.
-type surveyed struct {
-	api.State
-	silent []format.Hash
-}
-
-// surveySince is lookSince that also asks the tellers. It returns those treasuries, or fails if only an unlisted one may cover the payment.
-func (w *Writer) surveySince(ctx context.Context, asked time.Time, p *api.Payment) (silent []format.Hash, _ error) {
-	w.Wallet.Reading.Lock()
-	defer w.Wallet.Reading.Unlock()
-	found, err := w.sourcing.survey.since(asked, func() (surveyed, error) {
-		state, g, err := w.Wallet.Survey(ctx, wallets.SkimBytes, 0)
-		return surveyed{state, g.Silent}, err
-	})
-	if err == nil && found.Unlisted && found.Balances.Of(p.Asset).Cmp64(p.Amount) < 0 {
-		err = api.Invalid(fmt.Errorf("this wallet has so much only in a treasury that the network file does not list, if at all: %w", wallets.ErrOldNetworkFile))
-	}
-	return found.silent, err
 }
 
 // A sharedRead gives one read, or its failure, to all the payments that wait for it.

@@ -1,17 +1,18 @@
 package partition
 
 import (
-	"errors"
+	"fmt"
 
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/wallets"
-	"noterelay.example/noterelay/internal/format"
 )
 
-// checkNoHiddenFunds is checkAccountsListed for a new id that the key's own balance would refuse as an overdraft.
-func (w *Writer) checkNoHiddenFunds(batch []api.Outgoing) error {
+// checkTellersListed returns an ErrInvalid for a new id that names no source, and that the key's own balance would refuse,
+// if the network file trusts a treasury and lists no tellers at all. A newer file has another default, so the id must stay free.
+func (w *Writer) checkTellersListed(batch []api.Outgoing) error {
 	c, p := w.Client, &batch[0]
-	if len(batch) > 1 || w.options.Opaque || w.account.Load() != nil || !wallets.MayMissAccounts(c, true) {
+	isLone := len(batch) == 1 && !w.options.Opaque && w.account.Load() == nil
+	if !isLone || p.From != (api.Funds{}) || len(c.Net.Trusted) == 0 || len(c.Treasuries()) > 0 {
 		return nil
 	}
 	own := w.State().Balances
@@ -21,13 +22,9 @@ func (w *Writer) checkNoHiddenFunds(batch []api.Outgoing) error {
 	if own.Of(p.Asset).Cmp64(p.Amount) >= 0 {
 		return nil
 	}
-	unlisted := wallets.CheckNoAccount(w.Life, c, w.Key, func(treasury format.Hash) bool { return wallets.Predates(c, treasury) }, wallets.AllDebts)
-	if !errors.Is(unlisted, api.ErrInvalid) {
-		return unlisted
-	}
 	// Whoever hears that a paid id is bad input may pay again under another.
 	if record, err := c.FindRecord(w.Life, w.Key, p.ID); record != nil || err != nil {
 		return err
 	}
-	return unlisted
+	return fmt.Errorf("the key's own balance is too low: %w", wallets.ErrUnlisted(c.Net.Trusted[0]))
 }

@@ -15,6 +15,7 @@ import (
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/movement"
 	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/money"
 )
 
 // What became of a payment that passed a teller.
@@ -22,19 +23,27 @@ import (
 // A trail is what a wallet's advices say of one order.
 type trail struct {
 	verdict *movement.Movement
-	refunds []movement.Movement
+	refunds []movement.Movement // since the operators' last recovery, which may have lost an earlier one
+
+	beforeRecovery bool // the verdict is
 }
 
 // trailOf reads the mailbox and then the chain, since advices move that way.
 func trailOf(ctx context.Context, c *remote.Conn, key format.Key, source keyed.Source) (t trail, _ error) {
+	recovered, err := c.LastRecovery(ctx, key.Address())
+	if err != nil {
+		return t, err
+	}
 	heed := func(m movement.Movement) {
+		mayBeLost := money.MayBeLost(slip.At(m.Time), recovered)
 		switch {
 		case m.Treasury != source.Treasury, m.Ref != source.Ref:
 		case m.Kind == movement.Paid, m.Kind == movement.Refused:
 			// The first word of a verdict dates it. A teller gives another only if a recovery has lost the earlier.
 			if t.verdict == nil || (m.Kind == t.verdict.Kind) == m.Time.Before(t.verdict.Time) {
-				t.verdict = &m
+				t.verdict, t.beforeRecovery = &m, mayBeLost
 			}
+		case mayBeLost:
 		case m.Kind == movement.Refunded && !slices.ContainsFunc(t.refunds, func(known movement.Movement) bool { return known.Entry == m.Entry }):
 			t.refunds = append(t.refunds, m)
 		}
@@ -57,6 +66,8 @@ func trailOf(ctx context.Context, c *remote.Conn, key format.Key, source keyed.S
 	return t, nil
 }
 
+var errBeforeRecovery = errors.New("its verdict is from before the operators' last recovery, which may have lost that, or the money on its way")
+
 // findOrder is Find for an id that pays from an account.
 func findOrder(ctx context.Context, c *remote.Conn, key format.Key, sent api.Sent, source keyed.Source) (api.Sent, error) {
 	t, err := trailOf(ctx, c, key, source)
@@ -64,6 +75,10 @@ func findOrder(ctx context.Context, c *remote.Conn, key format.Key, sent api.Sen
 	if t.verdict != nil {
 		sent.To, sent.Result = t.verdict.Party, VerdictOf(source.Ref, t.verdict.Reason)
 	}
+	if t.beforeRecovery {
+		sent.Result = api.DoubtError(sent.NoteID, errBeforeRecovery)
+	}
+	sent.Result, sent.BeforeRecovery = api.NamingSource(sent.Result, source.Treasury), t.beforeRecovery
 	sent.Ref, api.WhereaboutsOf(&sent).Place.Treasury = source.Ref, source.Treasury
 	return sent, err
 }
@@ -77,7 +92,7 @@ func FindUnrecorded(ctx context.Context, c *remote.Conn, key format.Key, id stri
 			break
 		}
 		sent, err := findOrder(ctx, c, key, api.Sent{ID: id}, keyed.Source{Treasury: treasury, Ref: keyed.OrderRef(c.Net, key, id)})
-		if err != nil || sent.Outcome != api.InDoubt {
+		if err != nil || sent.Outcome != api.InDoubt || sent.BeforeRecovery {
 			return sent, err
 		}
 	}
@@ -91,8 +106,13 @@ func traceOrder(ctx context.Context, c *remote.Conn, key format.Key, leg *api.Le
 	t, err := trailOf(ctx, c, key, keyed.Source{Treasury: api.TrailOf(leg).Treasury, Ref: leg.Ref})
 	leg.Fate, leg.Saved = api.Unknown, t.verdict != nil && t.verdict.Kind == movement.Paid
 	switch {
-	case err != nil, !leg.Saved:
+	case err != nil:
 		return err
+	case t.beforeRecovery && t.refunds == nil:
+		leg.BeforeRecovery = true
+		return nil
+	case !leg.Saved:
+		return nil
 	case t.refunds != nil:
 		leg.Asset, leg.Amount = t.verdict.Asset, t.verdict.Amount
 		back := new(ledger.CameBack)

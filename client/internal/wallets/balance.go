@@ -17,15 +17,8 @@ func Balance(ctx context.Context, c *remote.Conn, key format.Key) (api.State, er
 	if err != nil {
 		return api.State{}, err
 	}
-	unlisted := false
-	if e.Account == (format.Hash{}) && MayMissAccounts(c, IsNothing(e.Balances)) {
-		unlisted, err = checkAccountsListed(ctx, c, key)
-		if err != nil {
-			return api.State{}, err
-		}
-	}
 	if e.Account != (format.Hash{}) || len(c.Treasuries()) == 0 {
-		return api.State{Number: e.Number, Balances: e.Balances, Unlisted: unlisted}, nil
+		return api.State{Number: e.Number, Balances: e.Balances, Unlisted: e.Account == format.Hash{} && lacksAnyTellers(c)}, nil
 	}
 	w := Wallet{Client: c, Key: key, Seals: api.LazyOpener(c.Net, key), Purse: NewPurse()}
 	state, g, err := w.Survey(ctx, SkimBytes, e.Number)

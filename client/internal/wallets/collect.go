@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"noterelay.example/noterelay/client/internal/api"
@@ -36,8 +35,6 @@ type Wallet struct {
 
 	Reading sync.Mutex // held while it reads or clears its mailbox
 
-	HearsStrangers atomic.Bool // the last look found a slip from a treasury whose tellers are not listed
-
 	Storing sync.Mutex // held while it writes the purse, so that no older one follows a newer
 
 	Mu      sync.Mutex
@@ -55,6 +52,13 @@ func (w *Wallet) With(use func(*Purse)) {
 	defer w.Mu.Unlock()
 	w.Changed, w.Stored = true, false
 	use(&w.Purse)
+}
+
+// IsDesk reports whether the key's chain was bound to an account at the last look.
+func (w *Wallet) IsDesk() bool {
+	w.Mu.Lock()
+	defer w.Mu.Unlock()
+	return w.Purse.Desk
 }
 
 func (w *Wallet) Copy() Purse {
@@ -86,8 +90,8 @@ type Glance struct {
 	bytes    int            // that it read
 	Whole    *wire.Page     // the mailbox, if one page held it
 	heldBack bool           // a survey has found that advices wait for room
-	merged   bool           // or that a recent recovery may have lost them all
-	Silent   []format.Hash  // treasuries whose tellers a survey has asked in vain
+	// Recovered is the time of the operators' last recovery, as a survey has found it.
+	Recovered slip.Time
 }
 
 // mayLackAdvices reports whether some were left unread or cannot arrive, or so much waits that the mailbox may be full.
@@ -99,11 +103,9 @@ func (w *Wallet) Look(ctx context.Context, limit int, atLeast uint64) (g Glance,
 	defer w.early.hold()()
 	c, before, waiting := w.Client, w.Copy(), map[api.Mark]bool{}
 	var notes, fromDesks []*format.Note
-	strangers := false
 	last, err := Skim(ctx, c, w.Key, limit, func(page *wire.Page) {
 		g.Whole, g.bytes = cmp.Or(g.Whole, page), g.bytes+mailbox.SizeOf(page)
 		for _, n := range NotesOf(page, func(n *format.Note) bool { return n.Stamp != nil }) {
-			strangers = strangers || seal.IsSlip(n) && IsUnlisted(c, n.Stamp.Account)
 			if api.IsFromTeller(c.Net, n) && !waiting[api.MarkOf(n.ID)] {
 				notes, waiting[api.MarkOf(n.ID)] = append(notes, n), true
 			} else if slices.Contains(c.Net.Trusted, n.Stamp.Account) && !waiting[api.MarkOf(n.ID)] {
@@ -117,7 +119,6 @@ func (w *Wallet) Look(ctx context.Context, limit int, atLeast uint64) (g Glance,
 	if err != nil {
 		return g, err
 	}
-	w.HearsStrangers.Store(strangers)
 	if g.Whole != last || last.More {
 		g.Whole = nil
 	}
@@ -159,27 +160,8 @@ func (w *Wallet) Look(ctx context.Context, limit int, atLeast uint64) (g Glance,
 	return g, nil
 }
 
-// Survey is look, and then an inquiry at each teller that can tell more. It calls no wallet empty whose money the network file cannot see.
+// Survey is Look, and then an inquiry at each teller that can tell more.
 func (w *Wallet) Survey(ctx context.Context, limit int, atLeast uint64) (api.State, Glance, error) {
-	state, g, err := w.lookAndInquire(ctx, limit, atLeast)
-	switch c := w.Client; {
-	case err != nil, len(g.Silent) > 0, w.Copy().Desk:
-	case !IsNothing(state.Balances):
-		if w.HearsStrangers.Load() && !g.Partial {
-			state.Unlisted, err = hasSignOfAccount(ctx, c, w.Key, func(treasury format.Hash) bool { return IsUnlisted(c, treasury) })
-		}
-	case MayMissAccounts(c, true):
-		state.Unlisted, err = checkAccountsListed(ctx, c, w.Key)
-	case len(state.Dues) == 0:
-		state.Unlisted, err = w.hasUnlistedAccount(ctx)
-	}
-	if p := w.Copy(); p.ViewsUnlisted(w.Client, w.Key) {
-		state.Unlisted = true
-	}
-	return state, g, err
-}
-
-func (w *Wallet) lookAndInquire(ctx context.Context, limit int, atLeast uint64) (api.State, Glance, error) {
 	found := make(chan mishaps, 1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -189,7 +171,7 @@ func (w *Wallet) lookAndInquire(ctx context.Context, limit int, atLeast uint64) 
 		return api.State{}, g, err
 	}
 	known := <-found
-	g.heldBack, g.merged = known.HeldBack, known.Recovered >= slip.At(w.Client.Now().Add(-RepeatedWithin))
+	g.heldBack, g.Recovered = known.HeldBack, known.Recovered
 	w.doubt(w.Client.Treasuries(), known.Recovered)
 	p := w.Copy()
 	state, err := p.State(ctx, w.Client, w.Key)
@@ -197,36 +179,30 @@ func (w *Wallet) lookAndInquire(ctx context.Context, limit int, atLeast uint64) 
 	if err != nil || len(unsure) == 0 {
 		return state, g, err
 	}
-	silent := w.InquireAll(ctx, unsure, state.Dues, InquiryPatience)
+	silent := w.inquireAll(ctx, unsure, state.Dues)
 	if g.Partial && len(silent) > 0 { // so only the mailbox can tell the rest
 		g, err = w.Look(ctx, 0, atLeast)
 		if err != nil {
 			return api.State{}, g, err
 		}
 	}
-	g.Silent, g.heldBack = silent, known.HeldBack
+	g.heldBack, g.Recovered = known.HeldBack, known.Recovered
 	w.doubt(silent, known.Recovered)
 	p = w.Copy()
 	state, err = p.State(ctx, w.Client, w.Key)
-	state.MayBeOld = slices.ContainsFunc(g.Silent, func(treasury format.Hash) bool {
+	state.MayBeOld = slices.ContainsFunc(silent, func(treasury format.Hash) bool {
 		return g.mayLackAdvices() || !slices.ContainsFunc(state.Accounts, func(h api.Holding) bool { return h.Treasury == treasury && !api.AgeOf(&h).Stale })
 	})
 	return state, g, err
 }
 
-// mishaps sums up those of all the wallet's homes. Their nodes may not know of a recovery that has lost only the wallet's advices.
+// mishaps sums up those of all the wallet's homes.
 func (w *Wallet) mishaps(ctx context.Context) (all mishaps) {
 	c, self := w.Client, w.Key.Address()
-	if len(c.Treasuries()) == 0 {
-		return all
-	}
-	own := make(chan mishaps, 1)
-	go func() { own <- MishapsOf(ctx, c, self, self) }()
 	for _, treasury := range c.Treasuries() {
 		m := MishapsOf(ctx, c, c.HomeOf(treasury, self), self)
 		all = mishaps{all.HeldBack || m.HeldBack, max(all.Recovered, m.Recovered)}
 	}
-	all.Recovered = max(all.Recovered, (<-own).Recovered)
 	return all
 }
 
@@ -241,6 +217,7 @@ func (w *Wallet) doubt(treasuries []format.Hash, recovered slip.Time) {
 }
 
 // Unsure returns the treasuries in which an account must be opened or stated. A key with no sign of money opens none, since it may be no wallet's.
+// But a recovery may have lost every sign.
 func (w *Wallet) Unsure(p *Purse, state *api.State, g *Glance) []format.Hash {
 	return slices.DeleteFunc(w.Client.Treasuries(), func(treasury format.Hash) bool {
 		i := slices.IndexFunc(state.Accounts, func(h api.Holding) bool { return h.Treasury == treasury })
@@ -250,7 +227,7 @@ func (w *Wallet) Unsure(p *Purse, state *api.State, g *Glance) []format.Hash {
 		case g.Partial, g.heldBack, len(state.Dues) > 0:
 			return false
 		case i < 0: // a sweep advises only an account that is open
-			return p.Number == 0 && !g.merged && !slices.Contains(g.Earlier, treasury)
+			return p.Number == 0 && g.Recovered == 0 && !slices.Contains(g.Earlier, treasury)
 		}
 		return state.Accounts[i].Open && !api.AgeOf(&state.Accounts[i]).Stale && !g.mayLackAdvices()
 	})
@@ -259,9 +236,9 @@ func (w *Wallet) Unsure(p *Purse, state *api.State, g *Glance) []format.Hash {
 // AwaitsJoining reports whether the key is meant for a desk. An account that it opened could keep it from joining.
 func (w *Wallet) AwaitsJoining(p *Purse) bool { return w.Key.ForDesk() && p.Number == 0 }
 
-// InquireAll returns the treasuries whose tellers have not answered.
-func (w *Wallet) InquireAll(ctx context.Context, treasuries []format.Hash, dues []money.Due, patience time.Duration) (silent []format.Hash) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+// inquireAll returns the treasuries whose tellers have not answered.
+func (w *Wallet) inquireAll(ctx context.Context, treasuries []format.Hash, dues []money.Due) (silent []format.Hash) {
+	ctx, cancel := context.WithTimeout(ctx, InquiryPatience)
 	defer cancel()
 	var inquiries sync.WaitGroup
 	answered := make([]bool, len(treasuries))

@@ -18,7 +18,7 @@ const crowdedBytes = 128 << 10
 func MishapsOf(ctx context.Context, c *remote.Conn, teller, wallet format.Address) mishaps {
 	standing, _, err := link.Do[*wire.Standing](ctx, c.Pool, link.Call{Body: &wire.AskStanding{Mailbox: teller, Start: true, Towards: &wallet}}, nil)
 	if err != nil { // so the worst may be true
-		return mishaps{true, slip.At(c.Now())}
+		return mishaps{true, slip.At(c.Now()) + 1}
 	}
 	return mishaps{standing.Blocked, slip.Time(standing.Recovered)}
 }

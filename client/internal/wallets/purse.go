@@ -175,8 +175,10 @@ func (p *Purse) State(ctx context.Context, c *remote.Conn, key format.Key) (stat
 			sums[b.Asset] = sum
 		}
 	}
-	add(p.ownLessCarried(c, key))
-	for _, treasury := range c.Treasuries() {
+	state.Own, state.Treasuries = slices.Clone(p.ownLessCarried(c, key)), c.Treasuries()
+	state.Unlisted = lacksAnyTellers(c) || p.viewsUnlisted(c, d)
+	add(state.Own)
+	for _, treasury := range state.Treasuries {
 		if view := d.View(treasury); view.Number > 0 {
 			add(view.Balances)
 			state.Accounts = append(state.Accounts, api.WithAge(api.Holding{Treasury: treasury, Balances: view.Balances, Open: view.Open, Changes: view.Number}, api.Age{Stale: view.Stale}))
@@ -190,27 +192,9 @@ func (p *Purse) State(ctx context.Context, c *remote.Conn, key format.Key) (stat
 	return state, err
 }
 
-// Choose returns the treasury that a new payment is paid from, or zero for the key's own balance. The payee's treasury is zero unless it is a desk.
-func (p *Purse) Choose(c *remote.Conn, key format.Key, payment *api.Payment, payees format.Hash) format.Hash {
-	if p.Desk || payment.Amount == 0 {
-		return format.Hash{}
-	}
-	d, _ := Trial(c, key, p.Records, p.ownLessCarried(c, key))
-	treasury := d.Choose(c.Net.Trusted, payees, payment.Asset, payment.Amount)
-	if d.View(treasury).Balances.Of(payment.Asset).IsZero() && !d.Balances.Of(payment.Asset).IsZero() && p.Records[money.DuesKey] == nil {
-		return format.Hash{} // a bank's overdraft must not depend on a teller
-	}
-	return treasury
-}
-
-// Covers reports whether a source is known to hold enough for a payment.
-func (p *Purse) Covers(c *remote.Conn, key format.Key, payment *api.Payment, treasury format.Hash) bool {
-	d, _ := Trial(c, key, p.Records, p.ownLessCarried(c, key))
-	held := money.View{Balances: d.Balances}
-	if treasury != (format.Hash{}) {
-		held = d.View(treasury)
-	}
-	return !held.Stale && held.Balances.Of(payment.Asset).Cmp64(payment.Amount) >= 0
+// IsNothing reports whether each balance is 0.
+func IsNothing(balances ledger.Balances) bool {
+	return !slices.ContainsFunc(balances, func(b ledger.Balance) bool { return !b.Amount.IsZero() })
 }
 
 // ConsumedBy returns a transition by which key had consumed each note that a pass lacks, given the last page of that pass.

@@ -205,5 +205,9 @@ func (m *market) payOnce(tick int, due time.Time) {
 
 func (m *market) pay(from *client.Writer, to client.Address, amount uint64, memo string, due time.Time) {
 	m.book.offer(1)
-	from.PayAsync("", client.Payment{To: to, Asset: asset, Amount: amount, Memo: []byte(memo)}, func(result client.Result) { m.book.answered(result, due) })
+	payment := client.Payment{To: to, Asset: asset, Amount: amount, Memo: []byte(memo)}
+	if from == m.forger.Writer {
+		payment.From = client.OwnBalance
+	}
+	from.PayAsync("", payment, func(result client.Result) { m.book.answered(result, due) })
 }

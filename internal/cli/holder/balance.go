@@ -20,7 +20,8 @@ func BalanceCommand() *cobra.Command {
 		Short: "Print the key's committed balances",
 		Long: `Print the key's committed balances. It needs only the key, and does not disturb a running writer.
 
-A wallet's include its accounts at tellers, so they need no 'receive' first. If an account
+A wallet's include its accounts at tellers, so they need no 'receive' first. It lists
+each treasury of the network file by itself, and knows of no other. If an account
 is new, this opens it, and from then on no payer can recall what it paid.`,
 		Example: "  noterelay balance --key net/desks/0.key",
 	}
@@ -30,17 +31,14 @@ is new, this opens it, and from then on no payer can recall what it paid.`,
 			return err
 		}
 		lines := []string{fmt.Sprintf("After transition %d:", state.Number)}
-		for _, balance := range state.Balances {
-			lines = append(lines, fmt.Sprintf("  %s\t%v", command.Printable(balance.Asset), balance.Amount))
-		}
-		if len(state.Balances) == 0 {
-			lines = append(lines, "  nothing")
+		for _, source := range sourcesOf(state) {
+			lines = append(lines, source.lines()...)
 		}
 		if len(state.Accounts) > 0 {
 			lines[0] = fmt.Sprintf("After transition %d, and the advices since:", state.Number)
 		}
 		if state.Unlisted {
-			command.Progress(cmd, "This leaves out money in a treasury whose tellers the network file does not list. If you trust that one, get the new network file from your operator.")
+			command.Progress(cmd, "This leaves out any money in a treasury whose tellers the network file does not list. If you trust that one, get the new network file from your operator.")
 		}
 		if state.MayBeOld {
 			lines[0] = "The last known balance, which may be old:"
@@ -66,6 +64,45 @@ is new, this opens it, and from then on no payer can recall what it paid.`,
 			Abandoned []printedDue    `json:"abandoned,omitempty"`
 		}{state, suspense, dues, abandoned}, strings.Join(append(lines, describeSuspense(suspense)...), "\n"))
 	})
+}
+
+// A source is what one payment can come from.
+type source struct {
+	name     string // empty if the key can have no other
+	balances client.Balances
+}
+
+// sourcesOf lists a wallet's account in each treasury, and then its own balance if that has anything.
+func sourcesOf(state client.State) (sources []source) {
+	for _, treasury := range state.Treasuries {
+		account := source{name: client.AccountIn(treasury).String()}
+		if i := slices.IndexFunc(state.Accounts, func(h client.Holding) bool { return h.Treasury == treasury }); i >= 0 {
+			account.balances = state.Accounts[i].Balances
+		}
+		sources = append(sources, account)
+	}
+	switch {
+	case sources == nil:
+		return []source{{balances: state.Balances}}
+	case slices.ContainsFunc(state.Own, func(b client.Balance) bool { return !b.Amount.IsZero() }):
+		return append(sources, source{client.OwnBalance.String(), state.Own})
+	case len(sources) == 1:
+		sources[0].balances = state.Balances // which also list what was just spent
+	}
+	return sources
+}
+
+func (s source) lines() (lines []string) {
+	if s.name != "" {
+		lines = append(lines, "In "+s.name+":")
+	}
+	for _, balance := range s.balances {
+		lines = append(lines, fmt.Sprintf("  %s\t%v", command.Printable(balance.Asset), balance.Amount))
+	}
+	if len(s.balances) == 0 {
+		lines = append(lines, "  nothing")
+	}
+	return lines
 }
 
 // A printedDue is a wallet's money that a desk has yet to sweep to its teller.

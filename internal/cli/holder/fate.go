@@ -29,7 +29,8 @@ on this machine or another.
   returned  it was not credited. 'receive' puts a payment back in the balance
   unknown   it was refused or lost, or is in doubt. Or it is saved, as the outcome then says,
             and only the state folder that paid it can tell whether it came back,
-            or it was sent back to a desk that is leaving, has left, or owes too little
+            or it was sent back to a desk that is leaving, has left, or owes too little.
+            So is a wallet's payment from before the operators last recovered from lost disks
 
 A payment from or to a wallet passes a teller, and stays arrived unless it is returned.
 A batch has a line for each note, and a payment is partly_returned if only some of it came back.
@@ -95,6 +96,8 @@ func emitFate(cmd *cobra.Command, found foundNote) error {
 		To       client.Address `json:"to"`
 		Returned bool           `json:"returned,omitempty"`
 		Parts    []printedLeg   `json:"parts,omitempty"`
+
+		BeforeRecovery bool `json:"before_recovery,omitempty"`
 	}{ID: found.ID, Outcome: found.Outcome, To: found.To}
 	answer.printedLeg = printedLeg{Fate: client.FateOf(found.legs), NoteID: found.NoteID}
 	text := answer.String()
@@ -112,6 +115,9 @@ func emitFate(cmd *cobra.Command, found foundNote) error {
 	switch {
 	case errors.Is(found.Err, client.ErrUnreconciled):
 		command.Progress(cmd, "It is in doubt: the network may have lost its debit, and kept its note. Run 'noterelay reconcile', and ask again.")
+	case slices.ContainsFunc(found.legs, func(leg client.Leg) bool { return leg.BeforeRecovery }):
+		answer.Outcome, answer.BeforeRecovery = client.InDoubt, true
+		command.Progress(cmd, "Its verdict is from before the operators' last recovery, which may have lost that, or the money on its way. Ask the payee.")
 	case lost && found.legs[0].Direct():
 		answer.Outcome = client.InDoubt
 		command.Progress(cmd, "The network has lost it. Repeating its command with this --id sends it again.")

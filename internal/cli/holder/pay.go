@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/cli/command"
 	"noterelay.example/noterelay/internal/cli/session"
 )
 
@@ -16,6 +17,10 @@ func PayCommand() *cobra.Command {
 		Short: "Pay from the key's balance",
 		Long: `Pay from the key's balance. A wallet's money is in its account at a teller, so this
 sends that teller an order, and waits for its verdict. It needs no 'receive' first.
+
+A wallet pays from one source, whatever its others hold: its account in the network file's
+first treasury with tellers, or else its own balance. --from names another, as 'balance'
+lists them. An --id that was used before keeps its source.
 
 A desk or a bank pays by a transition of its own. If 'desk run' runs for the key on this
 machine, it makes the payment. Otherwise this command becomes the partition's writer,
@@ -29,7 +34,13 @@ With --request, a wallet pays what a shop's link asks for.
 	}
 	account := session.AddBindingFlag(cmd)
 	session.AddTakeOverFlag(cmd)
-	return addPaySources(asPayer(cmd, func(s *session.Session, o *order) (client.Result, error) {
+	from := cmd.Flags().String("from", "", "a wallet's `source`: a treasury's id, or \"own\" for the key's own balance")
+	return addPaySources(asPayer(cmd, func(s *session.Session, o *order) (_ client.Result, err error) {
+		if cmd.Flags().Changed("from") {
+			if o.From, err = client.ParseFunds(*from); err != nil {
+				return client.Result{}, notAttempted{command.FlagError("from", err)}
+			}
+		}
 		if o.drawn {
 			o.id = client.NewPayID()
 		}
@@ -49,6 +60,8 @@ func pay(s *session.Session, o *order, accountFile string) (client.Result, error
 		return client.Result{}, notAttempted{err}
 	case desk == nil:
 		return payAsWriter(s, o, accountFile)
+	case o.From.Treasury() != client.Hash{}:
+		return client.Result{}, notAttempted{command.FlagError("from", errors.New("a desk pays from its own balance"))}
 	case o.drawn && desk.IsCutOff(s.Cmd.Context()):
 		return refusedUntried(fmt.Errorf("the desk says: %w", client.ErrUnreachable))
 	}
@@ -80,7 +93,9 @@ func payAsWriter(s *session.Session, o *order, accountFile string) (client.Resul
 	defer func() { _ = writer.Close() }() // what matters was synced before Pay returned
 	if o.drawn {                          // a wallet's names its source
 		id, err := writer.ChooseID(s.Cmd.Context(), o.Payment)
-		if err != nil {
+		if errors.Is(err, client.ErrInvalid) {
+			return client.Result{}, notAttempted{err}
+		} else if err != nil {
 			return refusedUntried(err)
 		} else if err := o.draw(id); err != nil {
 			return client.Result{}, notAttempted{err}
@@ -89,7 +104,10 @@ func payAsWriter(s *session.Session, o *order, accountFile string) (client.Resul
 	result, err := writer.Pay(s.Cmd.Context(), o.id, o.Payment)
 	switch {
 	case result.Advice != nil:
-		_, _ = writer.Collect(s.Cmd.Context()) // only so that the next command finds the verdict, and few advices wait
+		news, _ := writer.Collect(s.Cmd.Context()) // so that the next command finds the verdict, and few advices wait
+		if errors.Is(err, client.ErrOverdraft) && len(sourcesOf(news.State)) > 1 {
+			err = fmt.Errorf("%w\n'balance' lists the wallet's other sources, and --from names one", err)
+		}
 	case err == nil && !o.drawn && writer.HasClaimed():
 		s.PublishRefusals(writer)
 	}

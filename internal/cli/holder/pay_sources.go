@@ -21,7 +21,7 @@ var paySources = []paySource{
 }
 
 func addPaySources(cmd *cobra.Command) *cobra.Command {
-	excluded := []string{"to", "amount", "asset", "memo", "id"}
+	excluded := []string{"to", "amount", "asset", "memo", "id", "from"}
 	for _, source := range paySources {
 		cmd.Flags().String(source.flag, "", source.usage)
 		excluded = append(excluded, source.flag)

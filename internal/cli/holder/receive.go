@@ -22,7 +22,7 @@ func InboxCommand() *cobra.Command {
 		Example: "  noterelay inbox --key net/desks/0.key",
 	}
 	return session.AsKeyHolder(cmd, "the recipient", func(s *session.Session) error {
-		empty := true
+		empty, flagged := true, recoveryFlagger(s)
 		var unclaimed []deskd.Received // which a later advice may take back
 		for note, err := range s.Inbox(cmd.Context(), s.Key) {
 			if note.Silent() {
@@ -31,9 +31,9 @@ func InboxCommand() *cobra.Command {
 			if err == nil && note.Stamp.IsBounce() {
 				err = emitBounce(cmd, &note)
 			} else if note.Advice != nil && !note.Advice.Open {
-				unclaimed = append(unclaimed, deskd.ReceivedOf(&note, s.Network().Trusted...))
+				unclaimed = append(unclaimed, flagged(deskd.ReceivedOf(&note, s.Network().Trusted...)))
 			} else if err == nil {
-				err = emitNote(cmd, deskd.ReceivedOf(&note, s.Network().Trusted...), false)
+				err = emitNote(cmd, flagged(deskd.ReceivedOf(&note, s.Network().Trusted...)), false)
 			}
 			if err != nil {
 				return err
@@ -68,6 +68,8 @@ type printedNote struct {
 
 	Ref          client.Ref `json:"ref,omitzero"`
 	MemoUnproved bool       `json:"memo_unproved,omitempty"`
+
+	BeforeRecovery bool `json:"before_recovery,omitempty"`
 }
 
 // emitBounce prints a waiting bounce, so that a script knows to receive it. Only receiving opens it, so its amount is 0.
@@ -91,11 +93,15 @@ func emitNotes(cmd *cobra.Command, notes []deskd.Received, wallet bool) error {
 // emitNote prints a note. One that credits nothing is only mentioned on standard
 // error, so that no script counts it. But a wallet's direct note is still a message, of amount 0.
 func emitNote(cmd *cobra.Command, note deskd.Received, wallet bool) error {
+	mayBeLost, doubt := note.Advised != nil && note.Advised.BeforeRecovery, ""
+	if mayBeLost {
+		doubt = "\n  " + beforeRecovery
+	}
 	if mention := mentionOf(note); mention != "" {
-		command.Progress(cmd, "%s", mention)
+		command.Progress(cmd, "%s", mention+doubt)
 		return nil
 	}
-	printed := printedNote{note.NoteID, note.Amount, note.Asset, string(note.Raw()), note.From, note.Direct, note.Route, 0, false, note.Ref, note.MemoUnproved}
+	printed := printedNote{note.NoteID, note.Amount, note.Asset, string(note.Raw()), note.From, note.Direct, note.Route, 0, false, note.Ref, note.MemoUnproved, mayBeLost}
 	text := fmt.Sprintf("%d %s  %s", note.Amount, command.Printable(note.Asset), describeOrigin(note))
 	if !note.Credited {
 		mentionUncredited(cmd, note)
@@ -116,7 +122,7 @@ func emitNote(cmd *cobra.Command, note deskd.Received, wallet bool) error {
 	if note.MemoUnproved {
 		text += fmt.Sprintf(", says %v", note.Via)
 	}
-	return command.Emit(cmd, printed, text)
+	return command.Emit(cmd, printed, text+doubt)
 }
 
 func describeOrigin(note deskd.Received) string {
@@ -295,7 +301,11 @@ func printEvents(s *session.Session, writer *client.Writer, events iter.Seq2[*cl
 		if slices.ContainsFunc(event.Received, func(n client.Incoming) bool { return n.Advice != nil && !n.Advice.Open }) {
 			warnUnlessClaimed(s)
 		}
-		if err := emitNotes(s.Cmd, deskd.EventOf(event, s.Network().Trusted...).Received, event.Account == (client.Hash{})); err != nil {
+		notes, flagged := deskd.EventOf(event, s.Network().Trusted...).Received, recoveryFlagger(s)
+		for i := range notes {
+			notes[i] = flagged(notes[i])
+		}
+		if err := emitNotes(s.Cmd, notes, event.Account == (client.Hash{})); err != nil {
 			return nil, err
 		}
 		*printed = event.Number

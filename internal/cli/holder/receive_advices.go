@@ -3,10 +3,13 @@ package holder
 import (
 	"fmt"
 	"strings"
+	"sync"
+	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/cli/command"
 	"noterelay.example/noterelay/internal/cli/deskd"
+	"noterelay.example/noterelay/internal/cli/session"
 )
 
 // Scripts count what inbox and receive print as payments. So an advice that brings no new money is only mentioned.
@@ -25,6 +28,21 @@ func mentionOf(note deskd.Received) string {
 		return ""
 	}
 	return strings.TrimSuffix(fmt.Sprintf(adviceTexts[m.Kind]+": %v", m.Amount, command.Printable(m.Asset), m.Party, m.Reason), ": ")
+}
+
+const beforeRecovery = "it is from before a recovery of the operators, which may have lost it"
+
+// recoveryFlagger returns a function that flags the advices from before the operators' last recovery, or all if they do not say.
+// It asks them at the first advice.
+func recoveryFlagger(s *session.Session) func(deskd.Received) deskd.Received {
+	last := sync.OnceValues(func() (time.Time, error) { return s.LastRecovery(s.Cmd.Context(), s.Key.Address()) })
+	return func(note deskd.Received) deskd.Received {
+		if m := note.Advised; m != nil {
+			recovered, err := last()
+			m.BeforeRecovery = err != nil || m.Time.Before(recovered)
+		}
+		return note
+	}
 }
 
 // withoutRecalled leaves out the credits that another of these notes takes back.

@@ -139,6 +139,9 @@ func reportOutcome(cmd *cobra.Command, o *order, result client.Result, cause err
 	emitOutcome(cmd, o.id, result)
 	switch result.Outcome {
 	case client.Saved:
+		if result.BeforeRecovery {
+			command.Progress(cmd, "Its teller paid it before the operators' last recovery, which may have lost the money on its way. Ask the payee.")
+		}
 		return nil
 	case client.Refused:
 		return command.ExitWith(command.StatusRefused, fmt.Errorf("%w\nIt will never take effect. A new try needs a new --id", cause))
@@ -153,7 +156,10 @@ func emitOutcome(cmd *cobra.Command, id string, result client.Result) {
 		NoteID  string         `json:"note_id"` // empty if it was refused before a note was made
 		ID      string         `json:"id"`
 		Ref     client.Ref     `json:"ref,omitzero"`
-	}{Outcome: result.Outcome, ID: id}
+
+		Treasury       client.Hash `json:"treasury,omitzero"`
+		BeforeRecovery bool        `json:"before_recovery,omitempty"`
+	}{Outcome: result.Outcome, ID: id, Treasury: result.Treasury, BeforeRecovery: result.BeforeRecovery}
 	if result.NoteID != (client.NoteID{}) {
 		report.NoteID, report.Ref = result.NoteID.String(), result.Ref
 	}

@@ -60,6 +60,8 @@ type entry struct {
 	Treasury     client.Hash `json:"treasury,omitzero"`       // that has the wallet's account in which this happened; Time is then the teller's
 	Waiting      bool        `json:"waiting,omitempty"`       // the chain does not have it yet, so Number is the chain's last
 
+	BeforeRecovery bool `json:"before_recovery,omitempty"` // of the operators, which may have lost it, or its other half
+
 	undated bool   // its Time is not by the clock of its chain or its account
 	refund  bool   // it is from the chain, and brings back a payment of this key
 	advice  uint64 // its entry in that account
@@ -171,6 +173,9 @@ func (e entry) remark() string {
 	remarks := []string{e.verdict()}
 	if e.Waiting {
 		remarks = slices.Insert(remarks, 0, "waiting: it comes again under a later number")
+	}
+	if e.BeforeRecovery {
+		remarks = append(remarks, beforeRecovery)
 	}
 	if e.Via != (client.Address{}) {
 		remarks = append(remarks, describePassedOn(e.Route))

@@ -67,6 +67,8 @@ type statement struct {
 	head   client.Header
 	astray bool // the folder's last transition is not the chain's
 
+	recovered time.Time // the operators' last recovery
+
 	next      func() (*client.Posting, error, bool)
 	stop      func()
 	found     *client.Posting // the last one that was asked for
@@ -120,8 +122,11 @@ func (l *ledger) writeStatement(after, upTo uint64, write func(entry) error) err
 	return nil
 }
 
-// readAccounts reads what a wallet's tellers have told it. It follows the first read of the head, and comes before any row.
+// readAccounts reads the last recovery, and what a wallet's tellers have told it. It follows the first read of the head, and comes before any row.
 func (st *statement) readAccounts() {
+	if st.unreached == nil {
+		st.recovered, st.unreached = st.LastRecovery(st.ctx, st.key.Address())
+	}
 	st.purse = st.readPurse()
 	if st.purse != nil && st.after <= st.head.Number {
 		st.covered = 0 // only the whole history tells which advices are repeats
@@ -351,6 +356,7 @@ func (st *statement) list(e entry) error {
 		return nil
 	}
 	st.entries++
+	e.BeforeRecovery = e.Note != nil && e.Time.Before(st.recovered)
 	return st.out(e)
 }
 

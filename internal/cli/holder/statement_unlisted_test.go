@@ -16,7 +16,7 @@ func TestAStatementSaysThatItLeavesOutAnUnlistedTreasury(t *testing.T) {
 	warns := func(c *client.Client) (warned bool) {
 		l := &ledger{Client: c, ctx: t.Context(), key: m.wallet.key, history: historyOf(m.wallet.writer)}
 		l.warn = func(text string, _ ...any) {
-			warned = warned || strings.Contains(text, "leaves out money in a treasury")
+			warned = warned || strings.Contains(text, "leaves out any money in a treasury")
 		}
 		try.OK(t, l.answer(&query{}, func(row) error { return nil }))
 		return warned
@@ -28,7 +28,10 @@ func TestAStatementSaysThatItLeavesOutAnUnlistedTreasury(t *testing.T) {
 	network.Trusted, network.Tellers = []client.Hash{other}, map[client.Hash][]client.Address{other: {client.GenerateKey().Address()}}
 	narrow := try.Value(client.New(&network, m.cluster.Token, client.Options{Timeout: time.Minute}))
 	t.Cleanup(narrow.Close)
-	try.Until(t, "the warning", func() bool { return warns(narrow) }) // its operator may have yet to get the advices
+	try.Until(t, "the warning", func() bool {
+		try.OK(t, m.wallet.writer.Receive(t.Context())) // which records the account in the chain, once an advice has come
+		return warns(narrow)
+	})
 }
 
 func TestAdvicesConsumedWithAnOldNetworkFileAreListedOnce(t *testing.T) {

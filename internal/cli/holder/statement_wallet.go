@@ -27,7 +27,7 @@ func (st *statement) readPurse() *purse {
 	state, err := st.Balance(st.ctx, st.key)
 	st.unreached = err
 	if state.Unlisted {
-		st.warn("This leaves out money in a treasury whose tellers the network file does not list.")
+		st.warn("This leaves out any money in a treasury whose tellers the network file does not list.")
 	}
 	if state.MayBeOld {
 		st.warn("The last changes may be missing, since the wallet's teller has not confirmed its balance.")

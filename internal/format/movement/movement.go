@@ -45,7 +45,7 @@ type Movement struct {
 	// The rest is what an advice told a wallet. That money moved in its account in Treasury, and not in its own balance.
 	Treasury     format.Hash
 	Entry        uint64    // the number of that change to the account, which an advice may repeat
-	Time         time.Time // at which the teller sent the advice
+	Time         time.Time // at which the teller sent the advice, or for a repeat gave the verdict
 	Reason       slip.Reason
 	Memo         string
 	MemoUnproved bool // only the teller vouches for it
@@ -53,6 +53,9 @@ type Movement struct {
 
 	// Note is not in the record. A reader takes it from the change's payouts, which have it for a payment with an ID.
 	Note format.NoteID
+	// BeforeRecovery is not in the record either. A reader sets it if Time is before the operators' last recovery,
+	// which may have lost this change, or its other half.
+	BeforeRecovery bool
 }
 
 // A Place is the transition that paid a note, and the note's index among its outputs. A bounce has number 0.

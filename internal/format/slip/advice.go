@@ -46,6 +46,7 @@ type Advice struct {
 	// Entry is the Number of the advice that first told of this event, or 0 if it changed nothing.
 	Entry  uint64
 	Repeat bool // it answers an order that was answered before
+	First  Time // when that was, or 0 if the teller has no record of the time
 	Ref    Ref
 	Party  format.Address
 	Asset  string
@@ -63,7 +64,7 @@ func (a *Advice) Code(c *codec.Coder) {
 	a.Balances.Code(c)
 	codec.Uint(c, &a.Event)
 	codec.Uint(c, &a.Entry)
-	c.Bool(&a.Repeat)
+	a.codeRepeat(c)
 	a.Ref.Code(c)
 	if a.Event == Stated {
 		codec.List(c, &a.Desks, format.MaxPartitions)
@@ -84,6 +85,21 @@ func (a *Advice) Code(c *codec.Coder) {
 		require(c, a.Amount.Hi == 0 || a.Event == Swept, "a payment's amount is over 64 bits")
 		require(c, ledger.CheckAsset(a.Asset, a.Amount.Lo|a.Amount.Hi) == nil, "an advice has a bad asset")
 		require(c, len(a.Balances) <= MaxAccountAssets && areHeld(a.Balances), "an advice has bad balances")
+	}
+}
+
+// codeRepeat has 0 for news, and for a repeat its First, or else 1.
+func (a *Advice) codeRepeat(c *codec.Coder) {
+	var repeat Time
+	if a.Repeat {
+		repeat = max(a.First, 1)
+	}
+	codec.Uint(c, &repeat)
+	if c.Decoding() {
+		a.Repeat, a.First = repeat > 0, 0
+		if repeat > 1 {
+			a.First = repeat
+		}
 	}
 }
 

@@ -37,10 +37,11 @@ var tellerRules = []breakage{
 	inEconomy("a step that waits leaves its edits", "half a step", "draft.go", "if !verdict.Done() {", "if verdict.Outcome == NoRoom {"),
 
 	// One id
-	inEconomy("a paid order leaves no verdict", "an id paid twice", "teller.go", "d.put(key, &pastVerdict{this, reason, entry})\n\tif reason != slip.None {", "if reason != slip.None {\nd.put(key, &pastVerdict{this, reason, entry})"),
+	inEconomy("a paid order leaves no verdict", "an id paid twice", "teller.go", "d.put(key, &pastVerdict{this, reason, entry, d.facts.Now})\n\tif reason != slip.None {", "if reason != slip.None {\nd.put(key, &pastVerdict{this, reason, entry, d.facts.Now})"),
 	inEconomy("a repeat in time is paid again", "an id paid twice", "teller.go", "\t\t\treturn d.repeat(a, first, this, advice)\n",
 		"if first.reason != slip.None || first.order != this || d.facts.Now > o.Deadline || a.Balances.Of(o.Asset).Cmp64(o.Amount) < 0 {\nreturn d.repeat(a, first, this, advice)\n}\nkey += string(rune(a.Number))\n"),
-	inEconomy("a refusal leaves no verdict", "not told", "teller.go", "d.put(key, &pastVerdict{this, reason, entry})", "if reason == slip.None {\nd.put(key, &pastVerdict{this, reason, entry})\n}"),
+	inEconomy("a refusal leaves no verdict", "not told", "teller.go", "d.put(key, &pastVerdict{this, reason, entry, d.facts.Now})", "if reason == slip.None {\nd.put(key, &pastVerdict{this, reason, entry, d.facts.Now})\n}"),
+	inEconomy("a repeat gives its own time as the verdict's", "false verdict", "teller.go", "true, first.at,", "true, d.facts.Now,"),
 	inEconomy("a repeat's terms are not compared", "false advice", "teller.go", "if first.order != this {", "if false {"),
 	inEconomy("the latest id counts as new", "not told", "teller.go", "o.Ref.Time() <= a.Latest", "o.Ref.Time() < a.Latest"),
 	inEconomy("a slow clock lowers the latest id", "rewritten", "teller.go", "max(a.Latest, o.Ref.Time())", "o.Ref.Time()"),

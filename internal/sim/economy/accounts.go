@@ -39,6 +39,7 @@ type verdict struct {
 	terms  slip.Terms
 	reason slip.Reason
 	entry  uint64
+	at     slip.Time
 }
 
 type credit struct {
@@ -252,19 +253,19 @@ func (j judge) order(a *account, o *slip.Order) {
 	case repeat && paid:
 		fail("an id paid twice", "%v's %v", a.holder, o.Ref)
 	case repeat && first.terms != o.Terms():
-		first = verdict{reason: slip.OtherTerms}
+		first = verdict{reason: slip.OtherTerms, at: first.at}
 	case !repeat:
 		j.newOrder(a, o, paid)
 		return
 	}
 	event := map[bool]slip.Event{true: slip.Paid, false: slip.Refused}[first.reason == slip.None]
-	if advice := j.told(a, event, first.entry); advice != nil && (advice.Reason != first.reason || !advice.Repeat || !advice.Answers(o)) {
+	if advice := j.told(a, event, first.entry); advice != nil && (advice.Reason != first.reason || !advice.Repeat || advice.First != first.at || !advice.Answers(o)) {
 		fail("false verdict", "%v's repeat is told %+v, and the first verdict was %+v", a.holder, advice, first)
 	}
 }
 
 func (j judge) newOrder(a *account, o *slip.Order, paid bool) {
-	v, payee := verdict{o.Terms(), j.verdict.Reason, a.number() + 1}, j.e.byAddress[o.Payee]
+	v, payee := verdict{o.Terms(), j.verdict.Reason, a.number() + 1, j.facts.Now}, j.e.byAddress[o.Payee]
 	late, poor := j.facts.Now > o.Deadline, a.balances()[o.Asset] < int64(o.Amount)
 	frozen := j.facts.Account.EverBank(a.holder.address) && payee != a.holder
 	switch {

@@ -11,7 +11,7 @@ nodes=$(cat net/operators/*/node-0/node.pid | xargs)
 # The folder's lock holds the command just before its claim, until the operators are frozen.
 lock=$(ls state/*/*/writer/OWNER)
 exec 9<"$lock" && flock 9 || broken "the folder could not be locked"
-nr pay --key wallet.key --to "$(address funder.key)" --amount 1 --asset USD --timeout 20s >out 2>err 9<&- &
+nr pay --key wallet.key --to "$(address funder.key)" --from own --amount 1 --asset USD --timeout 20s >out 2>err 9<&- &
 command=$!
 sleep 1
 wire wallet.key "$([ -n "${CONTROL:-}" ] && echo 0 || echo 3)" <<'PY' || broken "the dead writer's claim failed"

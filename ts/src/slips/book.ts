@@ -1,6 +1,6 @@
 // A lone key's half of the rules in docs/internals/tellers.md. The booking vectors hold it to internal/money.
 import { equalBytes } from "@noble/curves/utils.js";
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
 import { bool, clip, encode, fromText, struct, u64, type Of } from "../codec.js";
 import { carriedIn, noteUncredited, shortfallKey } from "../earlier/carry.js";
 import { meaningOf } from "../earlier/notes.js";
@@ -60,11 +60,8 @@ export type View = Of<typeof View>;
 /** Between which of its teller's transitions the view with this number was true. An earlier release may have changed the view since. */
 const Rank = struct({ number: u64, from: u64, to: u64, dated: u64 });
 
-/** How far ahead a teller's clock can be, and still let it pay orders. */
-const tellersLeadMs = 300_000n;
-
-/** Reports whether an advice of some date may tell of a transition that the operators' last recovery has lost. */
-export const mayBeLost = (dated: bigint | number, recovered: bigint): boolean => recovered > 0n && dated < recovered + tellersLeadMs;
+/** Reports whether something of that date may tell of a write that the operators' last recovery has lost. */
+export const mayBeLost = (dated: bigint | number, recovered: bigint): boolean => dated < recovered;
 
 const none = new Uint8Array();
 const read = (reason = 0): Verdict => ({ outcome: "read", reason });
@@ -97,18 +94,6 @@ export class Books {
   /** Books that are never committed show an account's balance without a transition. */
   view(treasury: Uint8Array): View {
     return this.edits.read(recordName("W", treasury), View) ?? { number: 0n, open: false, stale: false, balances: new Map() };
-  }
-
-  /**
-   * Returns the treasury that a new payment should come from, or zero for the key's own balance. The payee's is zero unless it is a desk.
-   * A view may be behind, so where none is enough the teller decides, and not the wallet.
-   */
-  choose(payees: Uint8Array, asset: string, amount: bigint): Uint8Array {
-    const [richest] = [...this.facts.trusted]
-      .filter(([treasury, tellers]) => tellers.length > 0 && (bytesToHex(payees) === treasury || equalBytes(payees, zeroHash)))
-      .map(([treasury]) => ({ treasury: hexToBytes(treasury), held: this.view(hexToBytes(treasury)).balances.get(asset) ?? 0n }))
-      .sort((a, b) => Number(b.held - a.held));
-    return !richest || (richest.held < amount && (this.balances.get(asset) ?? 0n) >= amount) ? zeroHash : richest.treasury;
   }
 
   /** Pays from the key's own balance. */

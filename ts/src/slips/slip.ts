@@ -59,22 +59,32 @@ const Order: Codec<Order> = {
 /** Tells a repeat from another order with its ref. */
 export const termsOf = (order: Order): Uint8Array => sha256(encode(struct(orderTerms), order)).slice(0, 8);
 
-const AdviceHead = struct({ number: u64, open: bool, balances: held(256), event: u8, entry: u64, repeat: bool, ref: Ref });
+const AdviceHead = struct({ number: u64, open: bool, balances: held(256), event: u8, entry: u64, repeat: u64, ref: Ref });
 const Moved = struct({ partial: bool, party: Address, asset: Asset, amount: Sum, why: Why, enclosure: Enclosure });
 const Terms = fixed(8);
 
-/** The answer to an inquiry has `desks`, and any other has `moved`. A verdict has `terms` too. */
-export type Advice = Of<typeof AdviceHead> & { desks?: Uint8Array[]; moved?: Of<typeof Moved>; terms?: Uint8Array };
+/**
+ * The answer to an inquiry has `desks`, and any other has `moved`. A verdict has `terms` too.
+ * A repeat has the time of the `first` verdict, if the teller has a record of that.
+ */
+export type Advice = Omit<Of<typeof AdviceHead>, "repeat"> & {
+  repeat: boolean;
+  first?: bigint;
+  desks?: Uint8Array[];
+  moved?: Of<typeof Moved>;
+  terms?: Uint8Array;
+};
 
 const Advice: Codec<Advice> = {
   write(out, advice) {
-    AdviceHead.write(out, advice);
+    AdviceHead.write(out, { ...advice, repeat: advice.repeat ? (advice.first ?? 1n) : 0n });
     if (advice.desks) Desks.write(out, advice.desks);
     if (advice.moved) Moved.write(out, advice.moved);
     if (advice.terms) Terms.write(out, advice.terms);
   },
   read(input) {
-    const head = AdviceHead.read(input);
+    const { repeat, ...rest } = AdviceHead.read(input);
+    const head = { ...rest, repeat: repeat > 0n, ...(repeat > 1n && { first: repeat }) };
     check(head.event <= events.swept && head.entry <= head.number, "malformed", "an advice has an unknown event, or tells of a later one");
     if (head.event === events.stated) return { ...head, desks: Desks.read(input) };
     const moved = Moved.read(input);
