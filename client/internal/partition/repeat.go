@@ -1,8 +1,8 @@
 package partition
 
 import (
-	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,13 +19,16 @@ import (
 type repeat struct {
 	id     string
 	stored writer.Result
-	asked  time.Time
 	tell   func(writer.Result)
+	read   uint64 // the number of the first that begins after it
 }
 
-// repeats is the loop's state of those. One read at a time serves all that came before it began.
+// repeats is the loop's state of those. A read serves all that came before it began, and has the client's whole timeout.
+// So one that is slow does not hold up the next, whose askers have longer to wait for a majority.
 type repeats struct {
-	waiting []repeat
+	waiting []repeat // oldest first
+	reads   uint64   // how many have begun
+	holding bool     // the last of them is open, and not yet slow
 	pace    *rate.Limiter
 
 	searches  *tracing.SearchQueue // for the notes of those that were saved, outside the loop
@@ -52,42 +55,55 @@ func (w *Writer) tellAgain(id string, stored writer.Result, tell func(writer.Res
 		tell(stored)
 		return
 	}
-	w.repeats.waiting = append(w.repeats.waiting, repeat{id, stored, w.Core.Now, tell})
-	if len(w.repeats.waiting) == 1 {
-		w.checkRepeats()
-	}
+	w.repeats.waiting = append(w.repeats.waiting, repeat{id, stored, tell, w.repeats.reads + 1})
+	w.checkRepeats()
 }
 
+// checkRepeats begins a read for the repeats that have none, unless they should wait for the last.
 func (w *Writer) checkRepeats() {
-	turn := w.repeats.pace.Reserve().Delay()
-	count, deadline := len(w.repeats.waiting), w.repeats.waiting[0].asked.Add(turn+w.Client.Pool.Timeout)
+	r := &w.repeats
+	if r.holding || len(r.waiting) == 0 || r.waiting[len(r.waiting)-1].read <= r.reads {
+		return
+	}
+	r.reads, r.holding = r.reads+1, true
+	read, turn := r.reads, r.pace.Reserve().Delay()
+	release := func() {
+		r.holding = r.holding && r.reads != read
+		w.checkRepeats()
+	}
 	go func() {
-		began := time.Now()
-		if err := w.recheckFolder(w.Life); err != nil {
-			host{w}.Later(func() { w.endRepeats(count, err) })
-			return
-		}
-		ctx, cancel := context.WithDeadline(w.Client.Pool.Life(), deadline.Add(time.Since(began))) // a writer that has stopped answers repeats too
-		defer cancel()
+		ctx := w.Client.Pool.Life() // a writer that has stopped answers repeats too
 		pause.For(ctx, turn)
+		slow := time.AfterFunc(askAgainAfter, func() { host{w}.Later(release) })
+		defer slow.Stop()
 		err := w.checkNotAstray(ctx, 0)
-		host{w}.Later(func() { w.endRepeats(count, err) })
+		if err == nil {
+			err = w.recheckFolder(w.Life)
+		}
+		host{w}.Later(func() {
+			w.endRepeats(read, err)
+			release()
+		})
 	}()
 }
 
-// endRepeats answers the first so many, whose read has ended with this error.
-func (w *Writer) endRepeats(count int, err error) {
-	r := &w.repeats
+// endRepeats answers those whose read has ended with this error. One that succeeds answers the earlier ones too.
+func (w *Writer) endRepeats(read uint64, err error) {
+	var served []repeat
+	w.repeats.waiting = slices.DeleteFunc(w.repeats.waiting, func(r repeat) bool {
+		ends := r.read == read || r.read < read && err == nil
+		if ends {
+			served = append(served, r)
+		}
+		return ends
+	})
 	if err != nil && errors.Is(w.Err(), writer.ErrAstray) { // which says more
 		err = w.Err()
 	}
 	if err == nil && w.recheck.End > 0 {
-		w.reviseRepeats(r.waiting[:count])
+		w.reviseRepeats(served)
 	}
-	r.end(count, err)
-	if len(r.waiting) > 0 {
-		w.checkRepeats()
-	}
+	tellRepeats(served, err)
 }
 
 var errLostID = errors.New("the operators have lost the transition that this state folder had for the id; repeat it")
@@ -101,17 +117,12 @@ func (w *Writer) reviseRepeats(repeats []repeat) {
 	}
 }
 
-// end gives the first so many their stored outcomes, unless there is a cause for doubt.
-func (r *repeats) end(count int, doubt error) {
-	for _, waiting := range r.take(count) {
+// tellRepeats gives repeats their stored outcomes, unless there is a cause for doubt.
+func tellRepeats(repeats []repeat, doubt error) {
+	for _, r := range repeats {
 		if doubt != nil {
-			waiting.stored = writer.Result{Outcome: writer.InDoubt, Cause: doubt}
+			r.stored = writer.Result{Outcome: writer.InDoubt, Cause: doubt}
 		}
-		waiting.tell(waiting.stored)
+		r.tell(r.stored)
 	}
-}
-
-func (r *repeats) take(count int) (first []repeat) {
-	first, r.waiting = r.waiting[:count], append([]repeat(nil), r.waiting[count:]...)
-	return first
 }

@@ -339,7 +339,7 @@ func (w *Writer) loop() {
 	w.halt(link.ErrClosed)
 	w.runJobs(true)
 	w.Core.Abandon()
-	w.repeats.end(len(w.repeats.waiting), link.ErrClosed)
+	tellRepeats(w.repeats.waiting, link.ErrClosed)
 	if !w.crashed.Load() {
 		w.closeErr = w.Book.Write(w.Unstored...)
 	}
