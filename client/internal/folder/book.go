@@ -46,7 +46,7 @@ type Entry struct {
 	Fingerprint format.Hash // as the payout has it, if there is a number
 	Note        format.NoteID
 	Number      uint64 // it stands once the head reaches this; 0 if only this folder refuses the key
-	Reason      string
+	Refusal     api.StoredRefusal
 	Further     []format.NoteID // of a batch, after note
 }
 
@@ -54,9 +54,12 @@ func (e *Entry) Code(c *codec.Coder) {
 	e.Fingerprint.Code(c)
 	e.Note.Code(c)
 	codec.Uint(c, &e.Number)
-	c.Text(&e.Reason, layout.AnyLength)
-	if c.More() || len(e.Further) > 0 {
+	c.Text(&e.Refusal.Words, layout.AnyLength)
+	if c.More() || len(e.Further) > 0 || e.Refusal.Kind != 0 {
 		codec.List(c, &e.Further, api.MaxBatch)
+	}
+	if c.More() || e.Refusal.Kind != 0 {
+		e.Refusal.Kind.Code(c)
 	}
 }
 
@@ -239,7 +242,7 @@ func PutPending(p *Pending) []statestore.Edit {
 		edits = append(edits, layout.Put(layout.IDPrefix+batch[0].ID, e.Code))
 	}
 	for _, declined := range p.Declined() {
-		e := Entry{Fingerprint: keyed.Refusal(declined.Terms), Number: p.Number, Reason: declined.Declined.Error()}
+		e := Entry{Fingerprint: keyed.Refusal(declined.Terms), Number: p.Number, Refusal: api.RefusalOf(declined.Declined)}
 		edits = append(edits, layout.Put(layout.IDPrefix+declined.ID, e.Code))
 	}
 	return append(edits, remote.PutOrigins(p.Event)...)

@@ -8,7 +8,7 @@ import (
 )
 
 func PutBar(p *writer.Payment, cause error) statestore.Edit {
-	e := Entry{Fingerprint: p.Terms, Note: p.NoteID, Reason: cause.Error()}
+	e := Entry{Fingerprint: p.Terms, Note: p.NoteID, Refusal: api.RefusalOf(cause)}
 	return layout.Put(layout.IDPrefix+p.ID, e.Code)
 }
 

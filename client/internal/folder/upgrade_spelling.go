@@ -46,7 +46,7 @@ func LoadSpellings(store statestore.Store, prefix string, stands func(record []b
 
 func IsPaidEntry(record []byte) bool {
 	var e Entry
-	return layout.Decode(record, e.Code) == nil && e.Number > 0 && e.Reason == ""
+	return layout.Decode(record, e.Code) == nil && e.Number > 0 && e.Refusal.Words == ""
 }
 
 func IsSentLetter(record []byte) bool {

@@ -144,7 +144,7 @@ func (w host) Recall(p *writer.Payment) (writer.Result, bool) {
 	p.Familiar = w.mayHaveForgotten(p.ID)
 	p.Searched = whole && !p.Familiar
 	if bar, barred := errors.AsType[barredError](result.Cause); barred {
-		p.Declined = api.ClosedKey(string(bar))
+		p.Declined = bar.refusal.Again()
 		return writer.Result{}, false
 	}
 	p.Recalled = known
@@ -164,14 +164,18 @@ func (w *Writer) recall(id string, terms *format.Hash) (writer.Result, bool) {
 		return writer.Result{}, false
 	case e.Number > 0:
 		payout := ledger.Payout{Terms: [16]byte(e.Fingerprint[:]), Note: e.Note}
-		return payoutResult(id, &ledger.PastPayout{Payout: payout, Number: e.Number}, terms, e.Reason), true
+		result := payoutResult(id, &ledger.PastPayout{Payout: payout, Number: e.Number}, terms, "")
+		if payout.Refuses() && !errors.Is(result.Cause, writer.ErrKeyReused) {
+			result.Cause = e.Refusal.Again()
+		}
+		return result, true
 	case w.mayHaveForgotten(id): // another folder has used it since, which counts for more than the bar
 	case terms != nil && e.Fingerprint != *terms:
 		return writer.KeyReused(id), true
 	case w.options.PrivateIDs:
-		return writer.Result{Outcome: writer.Refused, NoteID: e.Note, Cause: privateRefusal{api.ClosedKey(e.Reason)}}, true
+		return writer.Result{Outcome: writer.Refused, NoteID: e.Note, Cause: privateRefusal{e.Refusal.Again()}}, true
 	}
-	return writer.Result{Outcome: writer.InDoubt, Cause: barredError(e.Reason)}, true
+	return writer.Result{Outcome: writer.InDoubt, Cause: barredError{e.Refusal}}, true
 }
 
 // recoverPayments reopens the payments of a transition that the last process left.

@@ -1,8 +1,6 @@
 package partition
 
 import (
-	"errors"
-
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/booking"
 	"noterelay.example/noterelay/client/internal/folder"
@@ -21,10 +19,10 @@ import (
 const refusedElsewhere = "a writer with another state folder refused it"
 
 // A barredError is the reason for a bar.
-type barredError string
+type barredError struct{ refusal api.StoredRefusal }
 
 func (e barredError) Error() string {
-	return string(e) + "; this state folder will not pay it, and a repeat tells whether another has"
+	return e.refusal.Words + "; this state folder will not pay it, and a repeat tells whether another has"
 }
 
 // Refuse implements writer.Draft.
@@ -72,15 +70,15 @@ func (w *Writer) recoverRefusals(p *folder.Pending) error {
 		if _, err := layout.Get(w.Book.Store, layout.IDPrefix+id, e.Code); err != nil {
 			return err
 		}
-		p.Payments = append(p.Payments, declinedPayment(id, keyed.Refusal(e.Fingerprint), e.Reason))
+		p.Payments = append(p.Payments, declinedPayment(id, keyed.Refusal(e.Fingerprint), e.Refusal))
 	}
 	return nil
 }
 
 // declinedPayment returns a payment of which nothing is left but its refusal.
-func declinedPayment(id string, terms format.Hash, reason string) *writer.Payment {
+func declinedPayment(id string, terms format.Hash, cause error) *writer.Payment {
 	p := NewPayment([]api.Outgoing{{ID: id}})
-	p.Terms, p.Declined, p.Reserved = terms, errors.New(reason), true
+	p.Terms, p.Declined, p.Reserved = terms, cause, true
 	return p
 }
 

@@ -49,6 +49,8 @@ func newRepeats(tokenRate uint32) repeats {
 // A privateRefusal is the cause of a refusal that no transition holds, so no loss can undo it.
 type privateRefusal struct{ error }
 
+func (r privateRefusal) Unwrap() error { return r.error }
+
 // tellAgain passes on a stored outcome, once the chain has been asked. It calls tell in the loop, unless the id is in doubt.
 func (w *Writer) tellAgain(id string, stored writer.Result, tell func(writer.Result)) {
 	if _, private := errors.AsType[privateRefusal](stored.Cause); private || stored.Outcome == writer.InDoubt {

@@ -25,7 +25,7 @@ func (w *Writer) PublishRefusals(ctx context.Context) error {
 		if err := errors.Join(layout.Decode(value, e.Code), ctx.Err()); err != nil || e.Number > 0 || strings.HasPrefix(id, api.CarryIDPrefix) {
 			return err
 		}
-		batch = append(batch, declinedPayment(id, e.Fingerprint, e.Reason))
+		batch = append(batch, declinedPayment(id, e.Fingerprint, e.Refusal))
 		if len(batch) < format.MaxOutputs {
 			return nil
 		}

@@ -1,9 +1,13 @@
 package deskd
 
 import (
+	"errors"
 	"reflect"
 	"strings"
 	"testing"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func (w *world) batch(id string, amounts ...string) string {
@@ -46,4 +50,21 @@ func TestABatchAndItsLookupOutliveATakeover(t *testing.T) {
 		t.Errorf("an unused id got %v", got)
 	}
 	standby.expectBalance(499)
+}
+
+func TestARepeatedRefusalKeepsItsCodeAlsoAfterARestart(t *testing.T) {
+	w := newWorld(t)
+	cfg := w.config(t.TempDir())
+	cfg.Limits = []client.Limit{{Asset: "USD", Payment: 10, Day: 1000}}
+	for range 2 {
+		d := w.run(cfg)
+		for range 2 {
+			for code, amount := range map[string]string{"overdraft": "1001", "over_limit": "11"} {
+				if got := d.ask(422, "POST /v1/payments", w.order(code, amount)); got["code"] != code {
+					t.Errorf("got %v, want the code %s", got, code)
+				}
+			}
+		}
+		try.OK(t, errors.Join(d.Stop(t.Context()), d.ended()))
+	}
 }
