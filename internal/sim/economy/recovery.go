@@ -97,8 +97,12 @@ func (e *economy) recover(p *party, w *twin) {
 	}
 	for _, t := range w.lost {
 		for _, s := range t.steps {
-			if s.arrival != nil && s.verdict.Outcome != money.Refused {
-				w.step(t, func(d *money.Draft) money.Verdict { return d.Book(new(s.arrival.note)) })
+			if s.arrival == nil || s.verdict.Outcome == money.Refused {
+				continue
+			}
+			again := w.step(t, func(d *money.Draft) money.Verdict { return d.Book(new(s.arrival.note)) })
+			if s.verdict.Outcome == money.Paid && again.Reason != slip.None {
+				fail("wrong rebooking", "%v refuses an order that was paid: %v", p, again.Reason)
 			}
 		}
 	}
