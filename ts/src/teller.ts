@@ -87,10 +87,11 @@ export class Tellers {
 
   /**
    * Returns the reason that a recall of this wallet's payment would come to at the payee's home. It changes nothing.
-   * `paidAt` is the time of the payment's verdict.
+   * `paidAt` is the time of the payment's verdict, if that is known.
    */
   async question(teller: Uint8Array, payee: Uint8Array, ref: Uint8Array, paidAt?: number): Promise<number> {
-    const asked = newRef(paidAt);
+    const drawnAt = timeOf(ref) > 1 ? timeOf(ref) : Infinity; // an undated ref has the time 1
+    const asked = newRef(paidAt ?? Math.min(drawnAt, this.pool.now()));
     const question = { type: "question", payer: this.pool.login.key.address, payee, ref, asked } as const;
     const isAnswer = (slip: Slip) => slip.type === "denial" && equalBytes(slip.ref, asked);
     const { slip } = await this.ask({ teller, slip: question, ref: asked, isAnswer });
