@@ -58,6 +58,10 @@ globalThis.stores = {
     return this.use(token, secret, async (wallet) => (await wallet.collect()).outcome);
   },
 
+  fate(token, secret, id) {
+    return this.use(token, secret, async (wallet) => (await wallet.fate((await wallet.sent()).find((sent) => sent.id === id))).state);
+  },
+
   pay(token, secret, id, to, amount) {
     return this.use(token, secret, async (wallet, fromText) => {
       const sent = await wallet.pay(id, { to, asset: "USD", amount: BigInt(amount), memo: fromText(id) });

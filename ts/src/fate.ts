@@ -97,7 +97,9 @@ export class Tracer {
         if (!placed) return { ...part, state: "unknown" };
         const { closed } = await standingsAt(this.pool)(parseAddress(part.via)); // first, since such a desk consumes no more
         const found = await search(this.pool, ...placeOf(part), sent.number);
-        if (found === "consumed") return { ...part, state: part.via === sent.to ? "consumed" : "arrived" };
+        if (found === "consumed" && part.via === sent.to) return { ...part, state: "consumed" };
+        // Only the desk that passed an earlier release's payment on can tell of its return.
+        if (found === "consumed") return { ...part, state: closed ? "unknown" : "arrived" };
         if (!found) return { ...part, state: "unknown" };
         return closed ? { ...part, state: "returned", reason: reasonText(reasons.payeeLeft) } : { ...part, state: "waiting" };
       }),

@@ -35,12 +35,13 @@ func (w *Writer) tellUnlessLost(batch []api.Outgoing, saved api.Result, tell fun
 
 // settleUnlessLost is unlessLost for what the writer knows of an id. The batch is nil unless the caller has named the payees again.
 func (w *Writer) settleUnlessLost(id string, s Settlement, batch []api.Outgoing) Settlement {
-	if s.Outcome != api.Saved || s.Number == 0 {
-		return s
+	ctx := w.Client.Pool.Life() // a writer that has stopped answers repeats too
+	if s.Outcome == api.Saved && s.Number > 0 {
+		if err := w.confirmPaid(ctx, id, s, batch); err != nil {
+			return Settlement{Result: tracing.Doubted(s.Result, err)}
+		}
 	}
-	if err := w.confirmPaid(w.Client.Pool.Life(), id, s, batch); err != nil { // a writer that has stopped answers repeats too
-		return Settlement{Result: tracing.Doubted(s.Result, err)}
-	}
+	s.Result = w.withTrueRef(ctx, s.Result)
 	return s
 }
 

@@ -106,7 +106,9 @@ func (w *Writer) Enqueue(batch []api.Outgoing, done func(api.Result)) {
 	}
 	tell := func(r writer.Result) {
 		result := w.resultOf(r)
-		result.Ref = batch[0].Ref
+		if r.Outcome != writer.Saved || r.Number > 0 { // only a payment of the first release is saved with no number, and it had no Ref
+			result.Ref = batch[0].Ref
+		}
 		if r.Earlier {
 			w.tellUnlessLost(batch, result, done)
 		} else {

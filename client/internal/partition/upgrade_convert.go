@@ -41,6 +41,8 @@ type conversion struct {
 	paidAsWallet atomic.Bool // this desk may have money in an account at a teller
 	opened       atomic.Bool // its key opened that before it joined
 
+	refsFrom atomic.Uint64 // a transition from which on payments are known to have Refs, or 0
+
 	// shown has the outputs of the folder's events of earlier releases, once a note has needed them. Any goroutine may use it.
 	shown atomic.Pointer[map[slip.Ref]shownOutput]
 }

@@ -58,6 +58,9 @@ func Trace(ctx context.Context, c *remote.Conn, key format.Key, after uint64, le
 		}
 		if leg.Fate == api.Consumed && leg.Via != leg.To {
 			leg.Fate = api.Arrived
+			if via.Closed && leg.Ref == (slip.Ref{}) {
+				leg.Fate, leg.Reason = api.Unknown, reasonPasserLeft
+			}
 		}
 		if leg.Fate != api.Waiting {
 			taken = append(taken, leg)
@@ -127,6 +130,7 @@ func isOf(leg *api.Leg, note *api.Incoming) bool {
 
 const (
 	reasonPayerLeaves = "it was sent back to a desk that is leaving or has left, so either its recipient or the heir gets it"
+	reasonPasserLeft  = "the desk that passed it on has left, so nothing shows whether it came back. If so, its money is in the wallet's account"
 	reasonDebtIsShort = "it was sent back, but the desk's debt to its recipient does not cover that, so the return may wait or be dropped"
 )
 
