@@ -3,11 +3,13 @@ package money
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
 )
 
 // The first release recorded no debts. A desk carries such a balance over with a message to the wallet. That has no share
@@ -20,8 +22,8 @@ type Carried struct {
 	Notes       string // the NoteMark of each other payment, with spaces between. Only the wallet knows whether it credited them.
 }
 
-// MaxNoteMarks is how many a message names, and a wallet remembers. Both keep the latest.
-const MaxNoteMarks = 256
+// MaxNoteMarks is how many fit in a message. It names the latest.
+const MaxNoteMarks = 15_000
 
 // NoteMark is enough of a note's id to tell it from a wallet's others.
 func NoteMark(id format.NoteID) string { return fmt.Sprintf("%x", id[len(id)-8:]) }
@@ -60,8 +62,11 @@ func CarriedIn(memo []byte) (_ Carried, said bool) {
 	return Carried{amount, min(uncollected, amount), string(parts[3])}, err == nil && partErr == nil
 }
 
-// UncreditedKey holds the earlier payments that a wallet has consumed and not credited, since they are owed to it.
+// UncreditedKey, with a NoteMark after it, holds the amount of an earlier payment that a wallet has consumed and not credited,
+// since it is owed that. Under the key alone, the sixth release listed the latest of those.
 const UncreditedKey = DuesKey + "u"
+
+const maxListed = 256
 
 type uncredited struct {
 	mark   string
@@ -71,7 +76,7 @@ type uncredited struct {
 type uncrediteds []uncredited
 
 func (l *uncrediteds) Code(c *codec.Coder) {
-	codec.Each(c, (*[]uncredited)(l), MaxNoteMarks, func(c *codec.Coder, u *uncredited) {
+	codec.Each(c, (*[]uncredited)(l), maxListed, func(c *codec.Coder, u *uncredited) {
 		c.Text(&u.mark, 16)
 		codec.Uint(c, &u.amount)
 	})
@@ -87,9 +92,7 @@ func (f *Facts) isWalletOf(treasury format.Hash) bool {
 
 func (d *Draft) noteUncredited(note *Note) {
 	if d.facts.isWalletOf(note.Stamp.Account) {
-		all, _ := load[uncrediteds](d, UncreditedKey)
-		all = append(all[max(len(all)+1-MaxNoteMarks, 0):], uncredited{NoteMark(note.ID), note.Plain.Amount})
-		d.put(UncreditedKey, &all)
+		d.put(UncreditedKey+NoteMark(note.ID), &ledger.Sum{Lo: note.Plain.Amount})
 	}
 }
 
@@ -100,10 +103,14 @@ func (d *Draft) message(stamp *format.Stamp, asset string, memo []byte) Verdict 
 		return Verdict{}
 	}
 	credited := amount{Lo: carried.Amount - carried.Uncollected}
-	all, _ := load[uncrediteds](d, UncreditedKey)
-	for _, u := range all {
-		if strings.Contains(carried.Notes, u.mark) {
-			credited.Lo -= min(u.amount, credited.Lo)
+	marks := slices.Compact(slices.Sorted(strings.FieldsSeq(carried.Notes)))
+	for _, mark := range marks {
+		credited = beyond(credited, d.sum(UncreditedKey+mark))
+	}
+	listed, _ := load[uncrediteds](d, UncreditedKey)
+	for _, u := range listed {
+		if slices.Contains(marks, u.mark) {
+			credited = beyond(credited, amount{Lo: u.amount})
 		}
 	}
 	d.lowerOwn(asset, credited, amount{})

@@ -3,18 +3,18 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { encode, fromText, list, maxU64, struct, text, toText, u64 } from "../codec.js";
 import { recordName, type Edits } from "../register.js";
+import { Sum } from "../slips/slip.js";
 
 const carryMemo =
   /^the desk carries over an earlier balance of 0*(\d{1,20})(?:, of which the wallet had not collected 0*(\d{1,20}))?(?:, paid by the notes that end in ([0-9a-f ]+))?$/;
 
-const maxMarks = 256;
-/** The latest of the earlier payments that the wallet has consumed and not credited, each by the end of its id. */
-const Uncredited = list(struct({ mark: text(16), amount: u64 }), maxMarks);
-const uncreditedIn = (edits?: Edits) => edits?.read(recordName("Ou"), Uncredited) ?? [];
+/** With the end of its id after this, the amount of an earlier payment that the wallet has consumed and not credited. */
+const uncreditedKey = (mark = ""): string => recordName("Ou", fromText(mark));
+/** The latest of those, as the sixth release kept them under the key alone. */
+const Listed = list(struct({ mark: text(16), amount: u64 }), 256);
 
 export function noteUncredited(edits: Edits, id: Uint8Array, amount: bigint): void {
-  const all = [...uncreditedIn(edits), { mark: bytesToHex(id.slice(-8)), amount }];
-  edits.set(recordName("Ou"), encode(Uncredited, all.slice(-maxMarks)));
+  edits.set(uncreditedKey(bytesToHex(id.slice(-8))), encode(Sum, amount));
 }
 
 /** Holds the sum that such messages and the conversion found missing from the wallet's own balance, since it was on its way to a payee. */
@@ -26,7 +26,9 @@ export function carriedIn(memo: Uint8Array, edits?: Edits): bigint | undefined {
   if (whole === undefined) return undefined;
   const [amount, uncollected] = [BigInt(whole), BigInt(part)];
   if (amount > maxU64 || uncollected > maxU64) return undefined;
-  const named = uncreditedIn(edits).filter(({ mark }) => notes.includes(mark));
-  const never = named.reduce((sum, each) => sum + each.amount, uncollected);
+  const marks = new Set(notes.split(" ").filter(Boolean));
+  const listed = (edits?.read(uncreditedKey(), Listed) ?? []).filter(({ mark }) => marks.has(mark));
+  let never = listed.reduce((sum, each) => sum + each.amount, uncollected);
+  for (const mark of marks) never += edits?.read(uncreditedKey(mark), Sum) ?? 0n;
   return amount > never ? amount - never : 0n;
 }
