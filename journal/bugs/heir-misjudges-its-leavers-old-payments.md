@@ -27,3 +27,5 @@ and a folder's events do not keep what an estate held. So a rule that drops the 
 
 **That was then tried.** `TestTheHeirOfTwoEldersAsksAboutWhatOneMayNotHaveEntered` makes both pasts on real nodes. A review that drops the entry whenever an estate has such a sum ends the needless
 question, and in the second past leaves the 300 in nobody's books and on no list. So the question stays.
+
+**Later, the matching went.** It still lost a dismissed entry's money, and missed a desk that left after its heir's review. [An heir now always asks](../unproved-old-money.md), and the three tests of the matching are [replaced](../replaced/old-money.md).
