@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +19,9 @@ func TestSweptMoneyCountsBeforeThePaymentThatSpendsIt(t *testing.T) {
 	dateUntoldSweeps(entries)
 	if dates := datesOf(entries); !dates[1].Equal(noon) || !dates[2].Equal(noon.Add(2*day)) {
 		t.Errorf("the rows are dated %v", dates)
+	}
+	if !strings.Contains(entries[1].remark(), "undated") || entries[2].SweptUntold {
+		t.Errorf("the rows are %v", entries)
 	}
 }
 
