@@ -55,3 +55,15 @@ func TestAnOldPaymentsFateIsUnknownOnceTheDeskThatPassedItOnHasLeft(t *testing.T
 	c.as(payroll, "account apply", append([]string{"--change", "exit.change"}, approvals...)...).exits(0)
 	equal(t, "the fates", fates(), "unknown unknown")
 }
+
+// Bob collects his wages only after the upgrade, so they were never in his own balance.
+func TestACarryOverLeavesAWalletsOwnMoneyAlone(t *testing.T) {
+	c := unpack(t, releases[0])
+	c.up("--tellers", "2")
+	c.nameBanks(bank)
+	c.mint("bob.key", 500)
+	c.as(payroll, "desk carry-over", c.tally()...).exits(0)
+	c.collect(payroll)
+	c.awaitBalance("bob.key", 500+60) // while the desk's message waits
+	c.collects("bob.key", 500+60)
+}

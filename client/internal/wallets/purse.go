@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 
 	"lukechampine.com/uint128"
 
@@ -76,17 +77,32 @@ func purseAt(ctx context.Context, c *remote.Conn, key format.Key, e *api.Event, 
 	if err != nil {
 		return p, err
 	}
-	keys := []string{money.DuesKey, money.UncreditedKey}
+	// A device with another network file may have written views too.
+	keys := slices.Concat([]string{money.DuesKey}, keysFrom(register, money.UncreditedKey), keysFrom(register, money.ViewTable))
 	for _, treasury := range c.Net.Trusted {
 		keys = append(keys, money.ViewKey(treasury), money.RankKey(treasury))
 	}
-	for _, key := range append(keys, viewKeys(register)...) {
+	for _, key := range keys {
 		if value := d.Get(key); value != nil {
 			p.Records[key] = value
 		}
 	}
 	p.Own = d.Balances
 	return p, d.Err()
+}
+
+// keysFrom lists a register's keys that begin with a prefix.
+func keysFrom(register listedRegister, prefix string) (keys []string) {
+	if all, inMemory := register.(records); inMemory { // whose NextKey reads them all each time
+		return slices.DeleteFunc(slices.Collect(maps.Keys(all)), func(key string) bool { return !strings.HasPrefix(key, prefix) })
+	}
+	for from := prefix; ; {
+		key, _ := register.NextKey(from, TableEnd(prefix)) // a folder that fails stops the writer
+		if !strings.HasPrefix(key, prefix) {
+			return keys
+		}
+		keys, from = append(keys, key), key+"\x00"
+	}
 }
 
 // readPurse returns the purse that key's chain makes, at some transition no earlier than atLeast.

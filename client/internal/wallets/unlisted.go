@@ -41,17 +41,6 @@ func CheckNoAdvice(c *remote.Conn, notes []api.Incoming) error {
 	return nil
 }
 
-// viewKeys lists a register's views. A device with another network file may have written some.
-func viewKeys(register listedRegister) (keys []string) {
-	for from := money.ViewTable; ; {
-		key, _ := register.NextKey(from, TableEnd(money.ViewTable)) // a folder that fails stops the writer
-		if !strings.HasPrefix(key, money.ViewTable) {
-			return keys
-		}
-		keys, from = append(keys, key), key+"\x00"
-	}
-}
-
 // viewsUnlisted reports a view of money in a treasury whose tellers are not listed. Only the wallet's own devices write views.
 func (p *Purse) viewsUnlisted(c *remote.Conn, d *money.Draft) bool {
 	for name := range p.Records {
