@@ -19,7 +19,8 @@ A payment of the first key's request goes back. One of a key in between is credi
 ## Who holds to the expiry
 
 The shop may consume a payment hours later, and a transfer carries no time. So the wallet ends its order's deadline at the expiry, and the teller's clock decides.
-An altered wallet can pay late, and the shop then credits that. A field for the teller's time would have made every transfer larger.
+At first an altered wallet could give a later deadline, and the shop credited that. The expiry is in the `Ref`, so the teller now holds to it whatever the order says. Another expiry would spoil the shop's tag, and make no sale.
+A field for the teller's time would have made every transfer larger.
 
 ## The records
 

@@ -62,7 +62,7 @@ var tellerRules = []breakage{
 	inEconomy("an account's arrears are never collected", "wrong rebooking", "teller.go", "\t\td.collect(a, advice.Asset)\n", ""),
 
 	// Expire
-	inEconomy("an order has no deadline", "paid what it must refuse", "teller.go", "case d.facts.Now > o.Deadline:", "case false:"),
+	inEconomy("an order has no deadline", "paid what it must refuse", "teller.go", "d.facts.Now > till.Deadline(o.Ref, o.Deadline)", "d.facts.Now > till.Deadline(o.Ref, d.facts.Now)"),
 	inEconomy("a late repeat is called expired", "rewritten", "teller.go", "first, found := load[pastVerdict](d, key); found {", "first, found := load[pastVerdict](d, key); found && d.facts.Now <= o.Deadline {"),
 
 	// Tell

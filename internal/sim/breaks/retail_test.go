@@ -7,6 +7,7 @@ func inRetail(name, symptom, file, old, replacement string) breakage {
 
 var retailRules = []breakage{
 	inRetail("a second payment of a request is credited", "rewritten", "sales.go", "if d.get(key) != nil {", "if false {"),
+	inRetail("an expired request is paid", "paid what it must refuse", "teller.go", "till.Deadline(o.Ref, o.Deadline)", "max(till.Deadline(o.Ref, 0), o.Deadline)"),
 	inRetail("a sale leaves no record", "wrong sale", "sales.go", "if why.Reason == slip.None {", "if false {"),
 	inRetail("a shop does not search its archive", "rewritten", "draft.go", "value == nil && d.facts.Unread", "value == nil && d.facts.isTeller() && d.facts.Unread"),
 	inRetail("a refund ignores the earlier ones", "false refund", "sales.go", "p.Amount > sale.Amount-sale.Refunded", "p.Amount > sale.Amount"),

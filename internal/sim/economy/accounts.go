@@ -266,7 +266,7 @@ func (j judge) order(a *account, o *slip.Order) {
 
 func (j judge) newOrder(a *account, o *slip.Order, paid bool) {
 	v, payee := verdict{o.Terms(), j.verdict.Reason, a.number() + 1, j.facts.Now}, j.e.byAddress[o.Payee]
-	late, poor := j.facts.Now > o.Deadline, a.balances()[o.Asset] < int64(o.Amount)
+	late, poor := j.facts.Now > o.Deadline || j.hasExpired(o), a.balances()[o.Asset] < int64(o.Amount)
 	frozen := j.facts.Account.EverBank(a.holder.address) && payee != a.holder
 	switch {
 	case paid && (late || frozen):

@@ -65,7 +65,7 @@ func TestTheModelBreaksNoRule(t *testing.T) {
 
 func TestRetailBreaksNoRule(t *testing.T) {
 	report(t, runModel(t, max(*seeds/3, 1), func(c *Config) { c.Retail = true }), []string{
-		"transfer sent back: " + slip.AlreadyPaid.String(), "refund paid: ", "refund waits: ", "books closed", "controls stop a key's chain",
+		"transfer sent back: " + slip.AlreadyPaid.String(), "refund paid: ", "refund waits: ", "books closed", "controls stop a key's chain", "an order outlasts its request",
 		"a desk's new day: " + slip.OverDailyLimit.String(), "a desk's slow clock: " + slip.OverDailyLimit.String(),
 		"refund refused: " + slip.OverRefund.String(), "refund refused: " + slip.NoSuchSale.String(),
 		"order refused: " + slip.Frozen.String(), "order refused: " + slip.OverPaymentLimit.String(), "order refused: " + slip.OverDailyLimit.String(),

@@ -72,6 +72,15 @@ func (e *economy) refund() {
 	}
 }
 
+// hasExpired reports an order for a request whose time is up, whatever deadline its wallet gave it.
+func (j judge) hasExpired(o *slip.Order) bool {
+	expired := till.IsRequest(o.Ref) && j.facts.Now > slip.At((&till.Request{Ref: o.Ref}).Expires())
+	if expired && j.facts.Now <= o.Deadline {
+		j.e.counts["an order outlasts its request"]++
+	}
+	return expired
+}
+
 // sold judges a transfer that pays a request, and reports whether it rightly went back.
 func (j judge) sold(t *slip.Transfer) (sentBack bool) {
 	terms := till.Terms{Asset: t.Asset, Amount: t.Amount, Reference: string(t.Enclosure)}
