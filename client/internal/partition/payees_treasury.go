@@ -6,10 +6,8 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/client/internal/api"
-	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/client/internal/remote"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // checkDefaultSuits returns an ErrInvalid if a payee is a desk or a bank only of other treasuries than the default.
@@ -36,8 +34,7 @@ func treasuriesOf(ctx context.Context, c *remote.Conn, payer, payee format.Addre
 	}
 	var former []format.Hash
 	for _, treasury := range c.Treasuries() {
-		question := &wire.AskStanding{Mailbox: c.HomeOf(treasury, payer), Fresh: true, Start: true, Towards: &payee}
-		answer, _, err := link.Do[*wire.Standing](ctx, c.Pool, link.Call{Body: question}, nil)
+		answer, err := c.StandingWithBank(ctx, c.HomeOf(treasury, payer), payee)
 		if err != nil {
 			return nil, err
 		} else if answer.Bank {

@@ -9,6 +9,7 @@ import (
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/cli/command"
 	"noterelay.example/noterelay/internal/cli/session"
+	"noterelay.example/noterelay/internal/format/slip"
 )
 
 func PayCommand() *cobra.Command {
@@ -22,9 +23,11 @@ A wallet pays from one source, whatever its others hold: its account in the netw
 first treasury with tellers, or else its own balance. --from names another, as 'balance'
 lists them. An --id that was used before keeps its source.
 
-A desk or a bank pays by a transition of its own. If 'desk run' runs for the key on this
+A desk pays by a transition of its own. If 'desk run' runs for the key on this
 machine, it makes the payment. Otherwise this command becomes the partition's writer,
 and stops any earlier one, but a desk that runs elsewhere only with --take-over.
+
+A bank pays no amount: it deposits with 'send'.
 
 With --request, a wallet pays what a shop's link asks for.
 
@@ -75,8 +78,11 @@ func refusedUntried(cause error) (client.Result, error) {
 
 func payAsWriter(s *session.Session, o *order, accountFile string) (client.Result, error) {
 	unspared := s.SpareRunningDesk()
+	if unspared == nil {
+		unspared = checkNotFromBank(s, o)
+	}
 	switch {
-	case errors.Is(unspared, session.ErrDeskRunsElsewhere):
+	case errors.Is(unspared, session.ErrDeskRunsElsewhere), errors.Is(unspared, errBankPays):
 		return client.Result{}, notAttempted{unspared}
 	case unspared != nil && o.drawn:
 		return refusedUntried(unspared)
@@ -105,7 +111,9 @@ func payAsWriter(s *session.Session, o *order, accountFile string) (client.Resul
 	switch {
 	case result.Advice != nil:
 		news, _ := writer.Collect(s.Cmd.Context()) // so that the next command finds the verdict, and few advices wait
-		if errors.Is(err, client.ErrOverdraft) && len(sourcesOf(news.State)) > 1 {
+		if errors.Is(err, slip.FromBank) {
+			err = fmt.Errorf("%w\n%s", err, giveBackAdvice)
+		} else if errors.Is(err, client.ErrOverdraft) && len(sourcesOf(news.State)) > 1 {
 			err = fmt.Errorf("%w\n'balance' lists the wallet's other sources, and --from names one", err)
 		}
 	case err == nil && !o.drawn && writer.HasClaimed():
