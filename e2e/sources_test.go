@@ -45,6 +45,9 @@ func TestAWalletNamesItsSourceAndIsToldWhichFellShort(t *testing.T) {
 	pay("rent", "50").exits(0)
 	pay("tea", "4", "--from", treasury).prints(treasury)
 	n.holds(n.wallet, 56)
+
+	n.client("balance", "--key", n.wallet, "--network", n.distrustful()).exits(0, "trusts no treasury")
+	pay("more", "51", "--network", n.distrustful()).exits(3, "own balance", "trusts no treasury")
 }
 
 func TestEachCommandFlagsAWalletsPaymentFromBeforeARecovery(t *testing.T) {

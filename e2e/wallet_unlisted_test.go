@@ -10,7 +10,7 @@ import (
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-func TestThePageOfAnotherTreasuryCallsNoWalletEmpty(t *testing.T) {
+func TestThePageOfAnotherTreasuryNamesThatTreasury(t *testing.T) {
 	n, b := fundedPage(t)
 	ours := n.library().Network().Trusted[0].String()
 	_, err := chromedp.Call(b.ctx, cdppage.AddScriptToEvaluateOnNewDocument, cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: `{
@@ -23,6 +23,5 @@ func TestThePageOfAnotherTreasuryCallsNoWalletEmpty(t *testing.T) {
 	}`})
 	try.OK(t, err)
 	b.reloads()
-	b.shows("#balances", "Balance unavailable")
-	b.shows("#balance-age", "does not list the tellers")
+	b.shows("#balance-title", "in the treasury "+client.Hash{1}.String()[:8])
 }

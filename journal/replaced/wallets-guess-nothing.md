@@ -9,6 +9,7 @@ The rules are in [every-change-is-advised.md](../every-change-is-advised.md) and
 | `TestKnownOmittedCreditsAreMissingFromTheHistory` | The bug | `TestTheHistoryOfAFullMailboxHasEveryCredit` |
 | `TestAWalletChoosesASourceThatThePayeeTakes` and its twin in TypeScript, `TestADeskIsPaidWithItsOwnTreasurysMoneyAtTheFirstTry`, `TestAnIDIsBoundToTheSourceThatHasTheMoney`, `TestNoIDIsBoundWhileASilentTellerMayHaveTheMoney`, `TestNoIDIsBoundWhileWagesWaitForASilentTeller`, `TestTypeScriptAsksTheTellersBeforeItBindsAnID` | A choice by balances | `TestTheCallerNamesTheSourceAndBalancesNeverChoose`, `TestAnIDsSourceWinsOverTheDefaultAndOverAnotherName`, `TestADrawnIDNamesTheSourceThatItWasDrawnFor` |
 | `TestAnotherTreasurysNetworkFileCallsNoWalletEmpty`, the same `…OnceItHasReceived`, `TestACentInAListedTreasuryHidesNoOtherMoney`, `TestOtherMoneyDoesNotHideAnUnlistedTreasury`, `TestKnownACentHidesMoneyWhoseAdvicesTheWrongFileConsumed` | Guesses at other treasuries | `TestEachBalanceAndRefusalOfAnotherTreasurysFileNamesThatTreasury`, `TestAViewOfAnotherDeviceMarksTheBalance` |
+| `TestThePageOfAnotherTreasuryCallsNoWalletEmpty` | Likewise | `TestThePageOfAnotherTreasuryNamesThatTreasury` |
 | `TestANetworkFileThatLacksTheTreasuryCallsNoWalletEmptyAndClosesNoID` | Likewise | `TestANetworkFileFromBeforeTheTellersMarksTheBalanceAndClosesNoID` |
 | `TestACashOutComesFromTheTreasuryThatItsBankServes` | A choice by the payee | `TestTheDefaultSourcePaysNoOtherTreasurysDeskOrBank` |
 | `TestATellerAdvisesAgainOnceAMailboxHasRoom` | A credit to a full mailbox | `TestATellerAnswersAgainOnceAMailboxHasRoom` |

@@ -64,7 +64,7 @@ export function showBalances(reading: Reading<Holdings>): void {
   show("#balances", lines);
   show("#on-its-way", onItsWay(value?.onItsWay ?? [], value?.abandoned ?? []));
   const old = !current || value?.mayBeOld === true;
-  say("#balance-title", value && old ? "Last known balance" : "Balance");
+  say("#balance-title", (value && old ? "Last known balance" : "Balance") + (value ? placesOf(value) : ""));
   const unlisted =
     amounts.length > 0 ? "This leaves out any money in a treasury that this page does not list." : obstacles.unlisted_treasury;
   const doubt = value?.unlisted ? unlisted : old && "Your teller has not confirmed it. If notes wait, press Collect to make room.";
@@ -72,6 +72,13 @@ export function showBalances(reading: Reading<Holdings>): void {
     value?.unclaimed && "The operators could not record this visit, so a payer may still take its money back. Come back later.";
   say("#balance-age", (current && [doubt, unclaimed].filter(Boolean).join(" ")) || age(reading));
   find(".purse").classList.toggle("old", old);
+}
+
+/** Names the treasuries that a balance is of, since the wallet may have money in another that this page does not list. */
+function placesOf({ treasuries, own }: Holdings): string {
+  if (treasuries.length === 0) return " of the key itself";
+  const places = ` in the ${treasuries.length > 1 ? "treasuries" : "treasury"} ${treasuries.map((id) => `${id.slice(0, 8)}…`).join(", ")}`;
+  return [...own.values()].some((amount) => amount > 0n) ? `${places} and of the key itself` : places;
 }
 
 function onItsWay(dues: Holdings["onItsWay"], abandoned: Holdings["onItsWay"]): HTMLElement[] {

@@ -119,7 +119,12 @@ func (w *Writer) payFromOwn(ctx context.Context, id string, p *api.Payment) api.
 			return ordered
 		}
 	}
-	if w.Wallet.IsDesk() {
+	return w.namingOwn(result)
+}
+
+// namingOwn has a lone key's overdraft say that it is of its own balance. A desk has no other source.
+func (w *Writer) namingOwn(result api.Result) api.Result {
+	if w.account.Load() != nil {
 		return result
 	}
 	return api.NamingSource(result, format.Hash{})

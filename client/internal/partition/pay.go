@@ -80,6 +80,8 @@ func (w *Writer) route(batch []api.Outgoing, done func(api.Result)) {
 		w.payAsWallet(id, batch[0].Payment, w.showingUse(done))
 	case api.IsMisspelt(id):
 		go w.submitIfUsed(batch, done)
+	case !w.options.Opaque && w.account.Load() == nil:
+		w.Enqueue(batch, func(r api.Result) { done(w.namingOwn(r)) })
 	default:
 		w.Enqueue(batch, done)
 	}

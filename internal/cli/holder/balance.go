@@ -40,6 +40,9 @@ is new, this opens it, and from then on no payer can recall what it paid.`,
 		if state.Unlisted {
 			command.Progress(cmd, "This leaves out any money in a treasury whose tellers the network file does not list. If you trust that one, get the new network file from your operator.")
 		}
+		if seesNoAccounts(s) {
+			command.Progress(cmd, noAccountsSeen)
+		}
 		if state.MayBeOld {
 			lines[0] = "The last known balance, which may be old:"
 			command.Progress(cmd, "The wallet's teller has not confirmed this. It may be down, or the mailbox full, in which 'noterelay receive' makes room.")
@@ -64,6 +67,13 @@ is new, this opens it, and from then on no payer can recall what it paid.`,
 			Abandoned []printedDue    `json:"abandoned,omitempty"`
 		}{state, suspense, dues, abandoned}, strings.Join(append(lines, describeSuspense(suspense)...), "\n"))
 	})
+}
+
+const noAccountsSeen = "The network file trusts no treasury, so this leaves out any money that tellers keep for the key."
+
+// seesNoAccounts reports a key that may be a wallet's, with a network file that can show none of its accounts.
+func seesNoAccounts(s *session.Session) bool {
+	return len(s.Network().Trusted) == 0 && !s.Key.ForDesk()
 }
 
 // A source is what one payment can come from.

@@ -116,6 +116,8 @@ func payAsWriter(s *session.Session, o *order, accountFile string) (client.Resul
 		} else if errors.Is(err, client.ErrOverdraft) && len(sourcesOf(news.State)) > 1 {
 			err = fmt.Errorf("%w\n'balance' lists the wallet's other sources, and --from names one", err)
 		}
+	case errors.Is(err, client.ErrOverdraft) && seesNoAccounts(s):
+		err = fmt.Errorf("%w\n%s", err, noAccountsSeen)
 	case err == nil && !o.drawn && writer.HasClaimed():
 		s.PublishRefusals(writer)
 	}
