@@ -1,20 +1,26 @@
 package holder
 
 import (
+	"strings"
 	"testing"
 
+	"github.com/spf13/cobra"
+
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/cli/deskd"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-func TestOnlyADirectNoteIsReturnedByItsRecipientsWord(t *testing.T) {
-	part := client.Part{Via: client.Address{1}, NoteID: client.NoteID{2}}
-	notice := deskd.Received{From: part.Via, Route: deskd.Route{Declines: part.NoteID}}
-	for number, want := range map[uint64]client.Fate{0: client.Returned, 3: client.Consumed} {
-		leg := client.Leg{Part: part, Number: number, Fate: client.Consumed}
-		new(foundNote).markReturn(&leg, []deskd.Received{notice})
-		if leg.Fate != want {
-			t.Errorf("a note of transition %d is %v, want %v", number, leg.Fate, want)
+func TestFateKeepsTheOutcomeOfADepositThatAClosedDeskHolds(t *testing.T) {
+	for _, outcome := range []client.Outcome{client.Refused, client.InDoubt, client.Saved} {
+		found := foundOf(client.Sent{ID: "deposit", Result: client.Result{Outcome: outcome, NoteID: client.NoteID{1}}})
+		found.legs[0].Fate, found.legs[0].Reason = client.Returned, "the desk has left"
+		var out strings.Builder
+		cmd := new(cobra.Command)
+		cmd.Flags().Bool("json", true, "")
+		cmd.SetOut(&out)
+		try.OK(t, emitFate(cmd, found))
+		if !strings.Contains(out.String(), `"outcome":"`+outcome.String()+`"`) {
+			t.Errorf("of one that is %v, it prints %s", outcome, &out)
 		}
 	}
 }
