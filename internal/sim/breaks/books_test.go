@@ -11,7 +11,7 @@ func inVerdict(name, file, old, replacement string) breakage {
 }
 
 var closing = []breakage{
-	inClose("a payout is no flow", "money/pay.go", "d.flow(PaidOut, to, 0, t.Asset, amountOf(&t.Payment))", ""),
+	inEconomy("a payout is no flow", "wrong rebooking", "pay.go", "d.flow(PaidOut, to, 0, t.Asset, amountOf(&t.Payment))", ""),
 	inClose("a bounce is no flow", "money/flows.go", "d.flowsOf(note.Slip, BouncedOff, note.Stamp.Partition, note.Bounce.Paid.Number)", ""),
 	inClose("a held return is nobody's money", "money/flows.go", " || strings.HasPrefix(key, HeldTable)", ""),
 	inClose("a void debt is handed over as money", "money/flows.go", "slices.DeleteFunc(slices.Clone(s.Debts), d.isVoid)", "s.Debts"),
