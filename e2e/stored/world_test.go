@@ -127,7 +127,9 @@ func (w *world) deposit(id, to string, amount uint64) {
 }
 
 func (w *world) pay(writer *client.Writer, n note) {
-	n.NoteID = try.Value(writer.Pay(w.t.Context(), n.ID, w.payment(n))).NoteID.String()
+	p := w.payment(n)
+	p.From = client.OwnBalance // where the bank's deposits are; a repeat names no source
+	n.NoteID = try.Value(writer.Pay(w.t.Context(), n.ID, p)).NoteID.String()
 	w.Notes = append(w.Notes, n)
 	w.Balances[n.From] -= n.Amount
 }
