@@ -32,7 +32,7 @@ class Chain:
         header = (public(self.key) + uint(self.number + 1) + self.previous + self.id + bytes(32) + sized(bytes(DESKS)) + b"\0"
             + digest(b"change", CHANGE) + digest(b"spent", b"\0") + digest(b"paid", b"\0"))
         hashed, binding = digest(b"transition", header), b"\0" if self.number else b"\1" + self.account
-        if link.call(b"\5\1\0" + header + self.key.sign(hashed) + CHANGE + binding + bytes(4), self.key)[0] == STRETCH:
+        if link.call(b"\5\1\0" + header + self.key.sign(hashed) + CHANGE + binding + bytes(6), self.key)[0] == STRETCH:
             self.number, self.previous = self.number + 1, hashed
 
 def write(operator, chains, until):

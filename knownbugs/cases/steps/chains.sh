@@ -10,7 +10,7 @@ def write(shard):
         change = sized(bytes(32) + os.urandom(262000 if number <= big else 1))
         header = public(key) + uint(number) + previous + bytes(65) + uint(number) + digest(b"change", change) + digest(b"spent", b"\0") + digest(b"paid", b"\0")
         previous = digest(b"transition", header)
-        assert any(link.call(b"\5\1\0" + header + key.sign(previous) + change + bytes(5), key)[0] == 7 or time.sleep(0.1) for _ in range(100))
+        assert any(link.call(b"\5\1\0" + header + key.sign(previous) + change + bytes(7), key)[0] == 7 or time.sleep(0.1) for _ in range(100))
 list(ThreadPoolExecutor(shards).map(write, range(shards)))
 PY
 }
