@@ -32,11 +32,10 @@ func (q *question) since() time.Time {
 
 // note records whether an answer says that the comparison is getting on, and reports whether that is still worth a wait.
 func (q *question) note(advancing bool) bool {
-	advancing = advancing && time.Since(q.first) < longestComparison
-	if advancing {
+	if advancing && time.Since(q.asked) < longestComparison { // not since the first, or a long wait would leave no time for a slow check
 		q.advanced = time.Now()
 	}
-	return advancing
+	return advancing && time.Since(q.first) < longestComparison
 }
 
 // idle is how long ago it last did.

@@ -25,6 +25,21 @@ func TestAQuestionIsAskedAnewOnlyAfterItsComparisonHasRested(t *testing.T) {
 	})
 }
 
+func TestACheckThatBeginsAfterALongWaitMayStillTakeMinutes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQuestion()
+		time.Sleep(2 * longestComparison) // as while the node catches up
+		asked := q.since()
+		for range 4 {
+			time.Sleep(answerLasts - time.Second)
+			if !q.since().Equal(asked) {
+				t.Fatal("a check that was getting on has expired")
+			}
+			q.note(true)
+		}
+	})
+}
+
 func TestComparisonsThatKeepBeginningAgainEndTheWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, began := newQuestion(), time.Now()
