@@ -217,6 +217,37 @@ func TestADoubtKeepsTheBooksOpenAndHidesNoFault(t *testing.T) {
 	}
 }
 
+func TestASenderThatAnAbandonedDeskMayHaveRepaidIsAnOpeningPosition(t *testing.T) {
+	var fixed []Fixed
+	for i, step := range []struct {
+		credited uint64
+		accept   bool
+		want     string
+	}{
+		{5, false, "doubts shop doubts leaver fx"},
+		{5, true, "900 = 700 + 200"},
+		{5, false, "900 = 700 + 200"},
+		{6, false, "no_bank shop"}, // the leaver has paid nothing since
+		{5, false, "900 = 700 + 200"},
+	} {
+		d := newDay()
+		d.note(shop, money.Deposited, stranger, step.credited)
+		d.note(fx, money.ToMember, leaver, 5) // which paid the stranger with it
+		delete(d.cuts, leaver)
+		if d.openings.Fixed = fixed; step.accept {
+			d.openings.Free = []format.Address{{}}
+		}
+		v := d.gather(t).Verdict()
+		if got := d.outcome(v); got != step.want {
+			t.Errorf("wrong verdict of close %d: got %q, want %q", i, got, step.want)
+		}
+		if step.accept != slices.Contains(v.Accepted, d.at(shop)) {
+			t.Errorf("close %d takes %v on trust", i, v.Accepted)
+		}
+		fixed = v.Fixed
+	}
+}
+
 func TestAnOpeningPositionStaysAsTheFirstCloseFixedIt(t *testing.T) {
 	openings := Openings{Free: []format.Address{newDay().at(fx)}}
 	for i, step := range []struct {

@@ -20,7 +20,7 @@ type Openings struct {
 	Free []format.Address
 }
 
-// A Fixed is one opening position.
+// A Fixed is one opening position. That of a sender whom an abandoned desk may have paid back has a hash as its Member.
 type Fixed struct {
 	Member     format.Address
 	Asset      string
@@ -104,12 +104,21 @@ func (j *judging) judgeOpenings() {
 		switch {
 		case maps.Equal(fixed, now[member]):
 		case j.frees(member):
-			fixed, j.Accepted = now[member], append(j.Accepted, member)
+			fixed = now[member]
+			j.accept(member)
 		default:
 			j.blameOpening(member, slices.Compact(slices.SortedFunc(slices.Values(creditors[member]), format.Address.Compare)))
 		}
 		for _, asset := range slices.Sorted(maps.Keys(fixed)) {
 			j.Fixed = append(j.Fixed, Fixed{member, asset, fixed[asset]})
+		}
+	}
+}
+
+func (j *judging) accept(members ...format.Address) {
+	for _, member := range members {
+		if !slices.Contains(j.Accepted, member) {
+			j.Accepted = append(j.Accepted, member)
 		}
 	}
 }

@@ -73,38 +73,6 @@ func (j *judging) sources() map[string][]Source {
 
 func (s *Source) net() Amount { return s.Deposits.minus(s.Payouts) }
 
-// judgeSenders finds the money that no bank stands behind. A treasury with no banks is a trial, and has only that.
-func (j *judging) judgeSenders() {
-	sources := j.sources()
-	for _, asset := range slices.Sorted(maps.Keys(sources)) {
-		for _, s := range sources[asset] {
-			if s.Party == (format.Address{}) {
-				s.Payouts = s.Payouts.plus(overpaid(sources[asset]))
-			}
-			if s.Kind != Sender || s.net().Sign() <= 0 || len(j.call.Account.AllBanks()) == 0 {
-				continue
-			}
-			sender := s.Party.String() + ", which is no bank"
-			if s.Party == (format.Address{}) {
-				sender = "further senders that are no banks"
-			}
-			for _, member := range s.creditors {
-				j.fault(NoBank, asset, []format.Address{member}, "%s has credited %s of the treasury. %v %s have come in that way", j.name(member), sender, s.net(), asset)
-			}
-		}
-	}
-}
-
-// overpaid is what senders have got beyond what they are known to have put in. It pays back those that no desk names.
-func overpaid(sources []Source) (sum Amount) {
-	for _, s := range sources {
-		if s.Kind == Sender && s.net().Sign() < 0 {
-			sum = sum.minus(s.net())
-		}
-	}
-	return sum
-}
-
 func (j *judging) total() {
 	sources, openings, owed := j.sources(), j.addOpenings(), map[string]Amount{}
 	for _, a := range j.sound {

@@ -21,3 +21,15 @@ But a missing answer shows nothing either way. So the verdict has a doubt in pla
 - **Rejected:** posting the answer for the heir's recovery key too. It mends one of the three causes.
 
 **Tests.** `TestALaterAuditorCannotTellOnceTheHeirIsRecovered` and `TestADoubtKeepsTheBooksOpenAndHidesNoFault`.
+
+## A sender that the leaver paid back
+
+One desk credited a sender that is no bank, and another paid it back and was later abandoned. Its payout was then in no total, so every close named the first desk, even with `--accept-openings`.
+The guide's remedy would have paid the sender twice.
+
+So with such a leaver, a sender's surplus is an opening position too: a doubt until it is accepted, and held still from then on. `--expect` checks it, since a surplus that nobody paid back raises the total.
+
+- **Rejected:** a doubt at every close. One abandoned desk would then excuse each later credit for good. Once the leaver's own position is fixed, a new surplus is a fault again.
+- **Cost.** A leaver with whom every member is even has no position to fix, so a new surplus stays a doubt there. It still names the desk, and keeps the books open.
+
+**Test.** `TestASenderThatAnAbandonedDeskMayHaveRepaidIsAnOpeningPosition`.
