@@ -15,13 +15,15 @@ async function open(notice, secret) {
 
 const latest = (closes) => closes.filter((close) => close?.time).sort((a, b) => new Date(b.time) - new Date(a.time))[0];
 
-// readClose returns a view's last close that has ended, any later one that has not, and whether each auditor's could be read.
+// readClose returns whether each auditor's closes could be read, the last that has ended, and the latest of any later ones that have not.
+// It also returns the one to show. A later one that has found a fault is shown before all have answered, whoever has begun another since.
 export async function readClose(view) {
   const opened = await Promise.allSettled(auditors().map(async ([, secret], i) => view.closes[i] && open(view.closes[i], secret)));
   if (!view.root || opened.some(({ status }) => status !== "fulfilled")) return { sure: false };
   const last = latest(opened.map(({ value }) => value));
-  const begun = latest([last, ...opened.map(({ value }) => value?.open)]);
-  return { sure: true, last, begun: begun === last ? undefined : begun, root: view.root };
+  const later = opened.map(({ value }) => value?.open).filter((close) => close && latest([last, close]) === close);
+  const shown = latest(later.filter(({ faults }) => faults.length > 0)) ?? last;
+  return { sure: true, last, begun: latest(later), shown, root: view.root };
 }
 
 const when = (close) => new Date(close.time).toLocaleString("en", { dateStyle: "medium", timeStyle: "long" });
@@ -68,7 +70,7 @@ function outcome(sure, close, caveats) {
 // drawClose takes the desks' names by address.
 export function drawClose(close, names) {
   $("#close").hidden = auditors().length === 0 && !(close.root?.auditors.length > 0);
-  const shown = close.begun?.faults.length > 0 ? close.begun : close.last; // a fault is certain before all have answered
+  const { shown } = close;
   const caveats = caveatsOf({ ...close, last: shown === close.last ? shown : undefined }, (address) => nameOf(close.root, address, names));
   const [tone, text] = outcome(close.sure, shown, caveats), { totals = [], faults = [], whole = true } = shown ?? {};
   $("#outcome").className = `state ${tone}`;
