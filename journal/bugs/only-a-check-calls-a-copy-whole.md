@@ -20,3 +20,6 @@ so a hung archive would have stopped `seat sign --risk-history`.
 
 **Cost.** Each guard's question takes a bucket up to 256 listings, and one more request for each further 1,000 packs. An archive that is known to lack something is not listed.
 A listing compares names and sizes, so wrong bytes inside a pack are still found only by the hourly sample, or by a read.
+
+**Found later.** Five minutes after its first question, a guard asked anew every 30 s. So `node ready` never passed if it had waited that long for something else, and its bucket took over 30 s to list.
+Each question now has five minutes of its own. `TestACheckThatBeginsAfterALongWaitMayStillTakeMinutes` guards that.
