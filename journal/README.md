@@ -21,6 +21,8 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [one-version](one-version.md): One version at a time, the order of an upgrade, and a retired node's index
 - [control-writes](control-writes.md): Room for control writes on low disks
 - [slow-machines](slow-machines.md): Faults that showed only on a slow machine
+- [reconciling](reconciling.md): A recovery stops each payer once
+- [recovery-mark](recovery-mark.md): The mark of a recovery
 
 ## Money, desks and wallets
 
@@ -67,6 +69,14 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [wallet-writes](wallet-writes.md): Fewer round trips for a wallet's write
 - [browser-client](browser-client.md): The TypeScript client
 - [pages](pages.md): The wallet page and the live page
+- [commands-say-what-they-do](commands-say-what-they-do.md): Commands that did less, or more, than they were asked
+- [every-change-is-advised](every-change-is-advised.md): No account changes without its advice
+- [guarded-orders](guarded-orders.md): Two browsers, one purchase
+- [late-notes](late-notes.md): Old notes are given late
+- [limits-of-access](limits-of-access.md): The limits of access that stay
+- [network-time](network-time.md): One clock, and periods that end
+- [unproved-old-money](unproved-old-money.md): Old money that no record proves is called unproved
+- [wallets-guess-nothing](wallets-guess-nothing.md): A wallet guesses nothing
 
 ## Operating a network
 
@@ -139,6 +149,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [design-review](design-review.md): A model's review of safety, tests and design
 - [tellers-at-size](tellers-at-size.md): Tellers in the benchmark, and their first runs at full size
 - [replaced/](replaced): Each test that pinned a rule which was replaced, and what now guards its promise
+- [quick-ci](quick-ci.md): A CI run of a quarter of an hour
 
 ## Bugs
 
@@ -287,6 +298,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [heir-waits-behind-a-source-with-no-vote](bugs/heir-waits-behind-a-source-with-no-vote.md): A shard's heir waited for ever behind a node that did not vote
 - [heir-with-no-table-spoils-its-shard](bugs/heir-with-no-table-spoils-its-shard.md): An heir that had lost its placement file spoiled its shard
 - [held-return-keeps-a-leaver](bugs/held-return-keeps-a-leaver.md): A held return kept a desk that had handed over
+- [held-return-replaces-another](bugs/held-return-replaces-another.md): A held return could replace another
 - [held-returns-pass-for-sent](bugs/held-returns-pass-for-sent.md): The wallet page calls a held return sent, and offers no way to send it
 - [history-fills-a-needed-disk](bugs/history-fills-a-needed-disk.md): One desk's history filled a full disk that the majority needed
 - [hole-in-a-state-folder](bugs/hole-in-a-state-folder.md): A state folder with a hole in it paid saved ids again
@@ -313,7 +325,9 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [listed-desk-vouches-for-a-payer](bugs/listed-desk-vouches-for-a-payer.md): TypeScript gave as verified a payer that was only claimed
 - [listed-keys-old-money-spends-a-newer-debt](bugs/listed-keys-old-money-spends-a-newer-debt.md): A listed key's older money drew on a newer debt, and that payment's return was lost
 - [live-link-outlives-its-token](bugs/live-link-outlives-its-token.md): A live link outlived the key that had issued its token
+- [live-page-calls-unchecked-books-balanced](bugs/live-page-calls-unchecked-books-balanced.md): The live page said that the books balance when they did not
 - [live-page-misses-an-outage](bugs/live-page-misses-an-outage.md): The live page said "writes go on" with three operators frozen, and gave smaller false answers
+- [live-page-shows-a-false-backlog](bugs/live-page-shows-a-false-backlog.md): An operator that had lost its disk showed a false backlog
 - [locked-wallet-leaves-its-key-on-disk](bugs/locked-wallet-leaves-its-key-on-disk.md): The wallet page left its key on the disk in the clear
 - [log-reader-stops-a-service](bugs/log-reader-stops-a-service.md): The reader of its log could kill or hang a node or a desk
 - [lone-node-waits-for-a-rival](bugs/lone-node-waits-for-a-rival.md): A lone node waited 10 s for a rival that could not exist
@@ -362,6 +376,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [one-slow-disk-blocks-reads-elsewhere](bugs/one-slow-disk-blocks-reads-elsewhere.md): One slow disk stopped a wallet's reads at the four healthy operators
 - [one-tab-sends-what-another-left](bugs/one-tab-sends-what-another-left.md): One tab sent a note that its user had told another to leave
 - [one-tokens-reads-hold-up-the-others](bugs/one-tokens-reads-hold-up-the-others.md): One token's reads held up everybody's
+- [only-a-check-calls-a-copy-whole](bugs/only-a-check-calls-a-copy-whole.md): A copy was called whole that nobody had checked
 - [operators-that-kept-their-disks-deny-a-recovery](bugs/operators-that-kept-their-disks-deny-a-recovery.md): Operators that kept their disks did not tell of a recovery
 - [outage-at-start-hides-a-desk](bugs/outage-at-start-hides-a-desk.md): A desk that meets an outage as it starts never announces itself
 - [outage-looks-like-another-failure](bugs/outage-looks-like-another-failure.md): An outage looked like a failed audit, an unpaid sale or a fault of the desk
@@ -387,7 +402,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [payment-in-doubt-is-never-settled](bugs/payment-in-doubt-is-never-settled.md): A payment in doubt was not stored, so nothing settled it
 - [payment-larger-than-the-quota-is-never-delivered](bugs/payment-larger-than-the-quota-is-never-delivered.md): A payment larger than `mailbox_quota` was never delivered
 - [payment-to-a-desk-that-joins-late-is-lost](bugs/payment-to-a-desk-that-joins-late-is-lost.md): A payment to a desk that joined after the upgrade vanished
-- [payment-to-an-unlisted-teller-is-lost](bugs/payment-to-an-unlisted-teller-is-lost.md): A lone key's payment to a teller that it does not know can be lost (open)
+- [payment-to-an-unlisted-teller-is-lost](bugs/payment-to-an-unlisted-teller-is-lost.md): A lone key's payment to a teller that it does not know can be lost
 - [payments-fill-full-disks](bugs/payments-fill-full-disks.md): Payments filled disks that were under their floor
 - [payout-file-burns-rows-it-could-check](bugs/payout-file-burns-rows-it-could-check.md): A payout file was paid in part, though its bad row could have been found
 - [payout-file-has-two-readings](bugs/payout-file-has-two-readings.md): A payout file paid 1 for 1,250, and lost the rows between ditto marks
@@ -499,6 +514,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [small-wrong-answers-of-a-wallet](bugs/small-wrong-answers-of-a-wallet.md): Small wrong answers of wallets and shops
 - [snapshot-overfills-a-change](bugs/snapshot-overfills-a-change.md): A TypeScript wallet with very many assets could write nothing once a snapshot was due
 - [sockets-pile-up](bugs/sockets-pile-up.md): Sockets piled up while two operators were frozen
+- [some-buckets-take-no-pack](bugs/some-buckets-take-no-pack.md): Some S3 services took no pack
 - [source-reclaims-moved-shards](bugs/source-reclaims-moved-shards.md): A source that crashes just after a move claims its shards back, empty
 - [spent-credit-is-turned-down](bugs/spent-credit-is-turned-down.md): A credit that had been spent went back to its payer
 - [stale-head-refuses-a-payment-with-no-id](bugs/stale-head-refuses-a-payment-with-no-id.md): A payment with no id was refused with no rival
@@ -509,6 +525,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [start-on-a-full-disk](bugs/start-on-a-full-disk.md): A node that started on a full disk exited once there was room
 - [statement-across-an-outage-omits-advices](bugs/statement-across-an-outage-omits-advices.md): A statement that outlasted an outage left out a wallet's payments
 - [status-misses-lists-in-doubt](bugs/status-misses-lists-in-doubt.md): Status found a majority while lists in doubt stopped every write
+- [stolen-key-empties-a-frozen-account](bugs/stolen-key-empties-a-frozen-account.md): A stolen key emptied a frozen account
 - [stopped-desks-limits-bind-nothing](bugs/stopped-desks-limits-bind-nothing.md): A crashed desk's limits bound nothing
 - [stopping-desk-makes-a-paid-sale-look-unpaid](bugs/stopping-desk-makes-a-paid-sale-look-unpaid.md): A desk that was stopping made a paid sale look unpaid
 - [stranger-learns-whether-an-address-was-paid](bugs/stranger-learns-whether-an-address-was-paid.md): Anyone learned whether an address had been paid
@@ -544,7 +561,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [unreproduced-sightings](bugs/unreproduced-sightings.md): One more try at six old sightings
 - [upgrade-check-was-fitted-to-its-failures](bugs/upgrade-check-was-fitted-to-its-failures.md): The upgrade check was fitted to its failures
 - [upgrade-step-cuts-off-all-archives](bugs/upgrade-step-cuts-off-all-archives.md): The upgrade's steps cut every archive off
-- [use-on-full-disks-claims-nothing](bugs/use-on-full-disks-claims-nothing.md): A wallet's use on full disks claims nothing (open)
+- [use-on-full-disks-claims-nothing](bugs/use-on-full-disks-claims-nothing.md): A wallet's use on full disks claims nothing
 - [used-wallet-loses-a-passed-on-payment](bugs/used-wallet-loses-a-passed-on-payment.md): A wallet that upgraded late lost a passed-on payment to a recall
 - [used-wallet-loses-money-to-a-recall](bugs/used-wallet-loses-money-to-a-recall.md): A wallet that had been used lost its money to a recall
 - [waiting-payments-need-an-archive](bugs/waiting-payments-need-an-archive.md): Waiting payments stopped a chain while an archive was down
