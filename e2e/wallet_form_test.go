@@ -93,3 +93,38 @@ func TestAPhoneWhoseClockIsDaysWrongPaysLinksAndIsWarnedOfRepeats(t *testing.T) 
 	}
 	n.holds(n.wallet, 7700)
 }
+
+func TestPayingAgainKeepsThePaymentsSource(t *testing.T) {
+	n, b := walletPage(t)
+	n.payWallet(0, 10_000)
+	n.mint(n.wallet, 5000)
+	b.phone()
+	b.opens("restore", n.token(), n.wallet)
+	b.shows("#balances", "150.00 USD")
+	b.paysFrom(1)
+	b.losesWrites()
+	b.enters("#pay", n.address(n.newWallet("friend.key")), "40", "")
+	b.shows("#review-from", "Own balance")
+	b.screenshot("source")
+	b.click("#confirm")
+	b.awaitLoss()
+	b.reopensDaysLater()
+	b.shows("#balances", "150.00 USD")
+	b.click("#question-yes")
+	b.shows("#balances", "110.00 USD")
+	n.client("balance", "--key", n.wallet, "--json=false").prints(" 10000", " 1000\n")
+}
+
+func TestThePageCallsNothingFromBeforeARecoverySafe(t *testing.T) {
+	n, b := fundedPage(t)
+	link := n.request("order 1", "1250")
+	b.follows(link)
+	b.click("#confirm")
+	b.shows("#activity .state", "Arrived")
+	n.run("node", "mark-recovery", "--config", n.nodeConfig(0, 0)).exits(0)
+	b.reloads()
+	b.shows("#activity .state", "May be lost\nMay be lost")
+	b.follows(link)
+	b.shows("#payment .notice.in_doubt", "may have lost it")
+	b.screenshot("recovered")
+}

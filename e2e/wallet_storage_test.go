@@ -14,12 +14,16 @@ func TestAPaymentOutlivesTheBrowsersDatabase(t *testing.T) {
 	desk := n.address(n.desk(1))
 	n.signalTellers(syscall.SIGSTOP)
 	b.pays("#pay", desk, "20", "", "has not answered")
-	cdpDo(b, storage.ClearDataForOrigin, storage.ClearDataForOriginParams{
-		Origin: eval[string](b, "location.origin"), StorageTypes: "indexeddb",
+	database := storage.ClearDataForOriginParams{Origin: eval[string](b, "location.origin"), StorageTypes: "indexeddb"}
+	b.shows("#doubts", "20.00 USD")
+	b.until("it has forgotten the order", func() bool {
+		if strings.Contains(eval[string](b, storedText), "in_doubt") { // a repeat that is under way stores it again
+			cdpDo(b, storage.ClearDataForOrigin, database)
+		}
+		return b.text("#doubts") == ""
 	})
 
-	// The page has forgotten the order, so only the teller can stop this one.
-	b.hides("#doubts")
+	// Only the teller can stop this one.
 	b.pays("#pay", desk, "20", "", "has not answered")
 	n.signalTellers(syscall.SIGCONT)
 	b.settles(3)

@@ -24,7 +24,10 @@ export type Followed = Sent & { legs: Leg[]; cameBack: "part" | "all" | undefine
 /** A payment, or a note that waits or was collected. It is `held` while its return may not have left. */
 export type Entry = Followed | (Incoming & Partial<Verdict> & { held?: boolean });
 
-const beforeRecovery = "The operators have since recovered from lost disks, which may have lost it. Ask the other party.";
+export const beforeRecovery = "The operators have since recovered from lost disks, which may have lost it. Ask the other party.";
+
+export const mayBeLost = (entry: Entry): boolean =>
+  [entry, ...("to" in entry ? entry.legs : [])].some((part) => "beforeRecovery" in part && part.beforeRecovery);
 
 export const paymentsOf = (entries: Entry[]): Followed[] => entries.filter((entry) => "to" in entry);
 
@@ -75,6 +78,7 @@ export function effectOf(entry: Entry): bigint {
 export function stateOf(entry: Entry): { state: string; tone: string } {
   if (entry.outcome === undefined) return { state: "", tone: "" };
   if (entry.outcome !== "saved") return { state: entry.outcome === "refused" ? "Not paid" : "In doubt", tone: entry.outcome };
+  if (mayBeLost(entry)) return { state: "May be lost", tone: "in_doubt" };
   if (!("to" in entry)) {
     if (entry.takenBack) return { state: "Taken back", tone: "refused" };
     if (entry.discarded === swept || entry.discarded === atHome) return { state: "", tone: "" };
@@ -119,7 +123,7 @@ export function describe(entry: Entry): { party: string; title: string; sum: str
     const remarks = [
       effect === 0n && `${money}${entry.direct ? ", as a direct note" : ""}`,
       entry.outcome === "refused" && whyUnpaid(entry),
-      [entry, ...entry.legs].some(({ beforeRecovery }) => beforeRecovery) && beforeRecovery,
+      mayBeLost(entry) && beforeRecovery,
     ];
     return {
       party: entry.to,
@@ -140,7 +144,7 @@ export function describe(entry: Entry): { party: string; title: string; sum: str
 
   const title = `${entry.direct && effect === 0n ? "Message from" : "From"} ${nameOf(party)}`;
   const remarks = [party !== entry.from && `through desk ${nameOf(entry.from)}`];
-  if ("beforeRecovery" in entry) remarks.push(beforeRecovery);
+  if (mayBeLost(entry)) remarks.push(beforeRecovery);
   if (entry.memoUnproved) remarks.push("The payer has not signed this memo. Only the desk or teller that passed it on vouches for it.");
   if (entry.discarded === atHome) {
     remarks.push(`Its ${money} is part of what this desk kept for you, and counts when the desk hands that over.`);

@@ -4,7 +4,7 @@ import { find, make } from "./dom.js";
 
 const choice = () => find<HTMLSelectElement>("#source");
 
-const nameOf = (source: string) => (source === "own" ? "Own balance" : `Account in the treasury ${source.slice(0, 8)}…`);
+export const sourceName = (source: string) => (source === "own" ? "Own balance" : `Account in the treasury ${source.slice(0, 8)}…`);
 
 /** Returns what one source has of an asset. With no source it is the default's. */
 export function heldIn({ own, treasuries, accounts }: Holdings, source = treasuries[0] ?? "own", asset: string): bigint {
@@ -20,7 +20,7 @@ export function showSources(holdings: Holdings | undefined): void {
   const listed = funded.some((source) => source !== all[0]) ? funded : [];
   if (listed.join() === [...choice().options].map(({ value }) => value).join()) return;
   const chosen = choice().value;
-  choice().replaceChildren(...listed.map((value) => Object.assign(make("option", { textContent: nameOf(value) }), { value })));
+  choice().replaceChildren(...listed.map((value) => Object.assign(make("option", { textContent: sourceName(value) }), { value })));
   if (listed.includes(chosen)) choice().value = chosen;
   find("#source-entry").hidden = listed.length === 0;
 }

@@ -29,7 +29,10 @@ const FORMAT = 2;
 function openFenced(database: string): Promise<IDBPDatabase> {
   return new Promise((resolve, reject) => {
     const opening = openDB(database, FORMAT, {
-      upgrade: (db, from) => void (from === 0 && db.createObjectStore("values")),
+      upgrade(db, from, _, transaction) {
+        transaction.done.catch(() => {}); // the opening fails too, and reports it
+        if (from === 0) db.createObjectStore("values");
+      },
       blocked: () =>
         reject(new Error("Another tab has this wallet open with an earlier release of noterelay. Close that tab, and reload this one.")),
       blocking: () => void opening.then((db) => db.close()), // for a newer release in another tab
