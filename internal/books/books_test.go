@@ -234,7 +234,8 @@ func TestASenderThatAnAbandonedDeskMayHaveRepaidIsAnOpeningPosition(t *testing.T
 		d.note(shop, money.Deposited, stranger, step.credited)
 		d.note(fx, money.ToMember, leaver, 5) // which paid the stranger with it
 		delete(d.cuts, leaver)
-		if d.openings.Fixed = fixed; step.accept {
+		d.openings.Fixed = fixed
+		if step.accept {
 			d.openings.Free = []format.Address{{}}
 		}
 		v := d.gather(t).Verdict()

@@ -159,7 +159,8 @@ func (w *Writer) rebook(ctx context.Context, survivors []api.Survivor, done *Rec
 	var known folder.FoundPayouts
 	if !w.isTeller() {
 		var err error
-		if known, err = w.findPayouts(ctx, keys...); err != nil {
+		known, err = w.findPayouts(ctx, keys...)
+		if err != nil {
 			return err
 		}
 	}

@@ -51,7 +51,8 @@ func runDesk(s *session.Session, cfg deskd.Config) error {
 	}
 	err := deskd.Run(ctx, cfg)
 	for again := err != nil; again; {
-		if again, err = outwaitRecovery(s, &cfg, here, err); again {
+		again, err = outwaitRecovery(s, &cfg, here, err)
+		if again {
 			cfg.Writer.Began = time.Now() // after the claim that reconciled
 			err = deskd.Run(ctx, cfg)
 		}

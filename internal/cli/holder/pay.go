@@ -40,7 +40,8 @@ With --request, a wallet pays what a shop's link asks for.
 	from := cmd.Flags().String("from", "", "a wallet's `source`: a treasury's id, or \"own\" for the key's own balance")
 	return addPaySources(asPayer(cmd, func(s *session.Session, o *order) (_ client.Result, err error) {
 		if cmd.Flags().Changed("from") {
-			if o.From, err = client.ParseFunds(*from); err != nil {
+			o.From, err = client.ParseFunds(*from)
+			if err != nil {
 				return client.Result{}, notAttempted{command.FlagError("from", err)}
 			}
 		}

@@ -52,14 +52,16 @@ It is safe to repeat this, also with rows that come late. See "Too many old disk
 			return command.FlagError("after", errors.New("it needs --list-for"))
 		case *account != "":
 			var joining client.WriterOptions
-			if joining.Account, err = command.AccountInput.Read(*account); err != nil {
+			joining.Account, err = command.AccountInput.Read(*account)
+			if err != nil {
 				return command.FlagError("account", err)
 			} else if err := s.ProtectNewDesk(&joining); err != nil {
 				return err
 			}
 			options.Account, options.Recovery = joining.Account, joining.Recovery
 		}
-		if options.Listings, err = readListings(*files); err != nil {
+		options.Listings, err = readListings(*files)
+		if err != nil {
 			return command.FlagError("rows", err)
 		}
 		return reconcile(s, options)
@@ -103,7 +105,8 @@ func readListings(paths []string) (all []client.Listing, _ error) {
 }
 
 func reconcile(s *session.Session, options client.ReconcileOptions) (err error) {
-	if options.State, err = s.LatestStateDir(); err != nil {
+	options.State, err = s.LatestStateDir()
+	if err != nil {
 		return err
 	}
 	options.BeforeFencing = s.SpareRunningDesk
