@@ -19,6 +19,7 @@ const restored, spared = 0, 1
 
 // newHalvedWorld has two nodes for each operator.
 func newHalvedWorld(t *testing.T) *world {
+	try.Long(t)
 	w := &world{Cluster: testnet.New("halved", 16, testnet.NewKeys(5), func(int) int { return 2 }), t: t}
 	t.Cleanup(w.Close)
 	for operator := range w.Nodes {
