@@ -49,7 +49,7 @@ func Example() {
 	// Output:
 	// saved <nil>
 	// saved <nil> 25
-	// refused: the balance is too low: it is 25 USD, and the payment is 100
+	// refused: the balance is too low: it is 25 USD, and the payment is 100 (paying from the key's own balance)
 	// <nil>
 }
 
