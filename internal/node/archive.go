@@ -70,18 +70,19 @@ func (cfg Config) roomForHistory(d disk.Config) func() host.Room {
 		if archive.IsURL(cfg.Archive) || !folder.Shares() {
 			return host.AmpleRoom
 		}
-		return d.Surplus()
+		surplus := d.Surplus()
+		return host.Room{Spare: surplus.Spare / int64(cfg.Loops), Loan: surplus.Loan / int64(cfg.Loops)}
 	}
 	room() // for its first look
 	return room
 }
 
-func (cfg Config) tiers(d disk.Config) (host.Tiers, error) {
+func (cfg Config) tiers(k int, d disk.Config) (host.Tiers, error) {
 	bucket, err := archive.Open(cfg.archivePlace())
 	return host.Tiers{
 		Bucket: bucket, Window: cmp.Or(cfg.HotWindow, tier.DefaultWindow), Boot: time.Now().Add(cfg.ClockShift),
 		Run: tier.Run, Pinned: tier.Pinned, BaseIDs: tier.BaseIDs, BaseOutputs: tier.BaseOutputs,
-		PackBytes: int(min(tier.PackBytes, cfg.ownMemory()/32)),
+		PackBytes: int(min(tier.PackBytes, cfg.ownMemory()/32/int64(cfg.sharers(k)))),
 		Room:      cfg.roomForHistory(d),
 	}, err
 }

@@ -164,7 +164,7 @@ func loadNode(cmd *cobra.Command, path string) (*nodeconf.File, node.Config, err
 		return nil, node.Config{}, command.BadInput(err)
 	}
 	config := node.Config{
-		Index: file.Index, Listen: file.Listen.Address, Advertise: file.Advertise.Address, Gossip: file.Gossip.Address,
+		Index: file.Index, Loops: int(file.Loops), Listen: file.Listen.Address, Advertise: file.Advertise.Address, Gossip: file.Gossip.Address,
 		Web: file.Web.Address, WebCert: file.Resolve(file.WebCert), WebKey: file.Resolve(file.WebKey), Admin: file.Admin.Address,
 		Data: file.Resolve(file.Data), Runtime: file.Resolve(file.Runtime), DurableCounter: file.Resolve(file.DurableCounter),
 		Archive: file.Resolve(file.Archive), HotWindow: time.Duration(file.HotWindowS) * time.Second,

@@ -23,7 +23,7 @@ const (
 	MaxOpen      = 1024    // requests other than Send that await their reply
 )
 
-// A NodeID names a node. Quorums count its operator only.
+// A NodeID names a node, or one of its loops. Quorums count its operator only.
 type NodeID struct {
 	Operator uint8
 	Index    uint32
@@ -58,6 +58,7 @@ type Hello struct {
 	Peer    *Peer         // from a node, which TLS has shown to hold that operator's key
 
 	Handover *format.Handover // from a node that is no founder: the one that gave its key the seat
+	Wants    uint32           // from a node: the number of the loop that its mail is for
 }
 
 // Code implements codec.Value.
@@ -68,6 +69,7 @@ func (m *Hello) Code(c *codec.Coder) {
 	codec.Option(c, &m.Peer)
 	if m.Peer != nil {
 		codec.Option(c, &m.Handover)
+		codec.Uint(c, &m.Wants)
 	}
 }
 

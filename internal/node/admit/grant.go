@@ -2,6 +2,7 @@ package admit
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
@@ -26,8 +27,13 @@ type Tab struct {
 	oldest [classes]time.Duration // when the first of those that wait came
 	waits  [classes]bool
 
+	used [classes]bool
+
 	refusedUntil [classes]time.Duration // the end of the wait that the last refusal named
 }
+
+// Use notes that the connection has brought the tab's queue a request.
+func (t *Tab) Use(class Class) { t.used[class] = true }
 
 // An average fades over memory.
 type average float64
@@ -95,6 +101,31 @@ func (q *Queue[T]) Grant(now time.Duration, tab *Tab) wire.Grant {
 		grant.Windows[i] = uint32(min(max(size, float64(wire.Narrowest[i])), float64(wire.Widest[i])))
 	}
 	return grant
+}
+
+// JointGrant returns what to tell a connection that has a tab at each of a node's queues. Of each class it tells
+// the worst among the queues that the connection has used, so a full loop does not hold back the clients of the others.
+func JointGrant[T any](now time.Duration, queues []*Queue[T], tabs []Tab) wire.Grant {
+	var joint wire.Grant
+	var used [wire.Classes]bool
+	copy(joint.Windows[:], wire.Widest[:])
+	for i, class := range reported {
+		used[i] = slices.ContainsFunc(tabs, func(t Tab) bool { return t.used[class] })
+	}
+	for k, q := range queues {
+		grant := q.Grant(now, &tabs[k])
+		joint.Disk, joint.Peers = max(joint.Disk, grant.Disk), max(joint.Peers, grant.Peers)
+		for i, class := range reported {
+			if used[i] && !tabs[k].used[class] {
+				continue
+			}
+			joint.Queued[i] = max(joint.Queued[i], grant.Queued[i])
+			if i < len(joint.Windows) {
+				joint.Windows[i] = min(joint.Windows[i], grant.Windows[i])
+			}
+		}
+	}
+	return joint
 }
 
 // window aims the queue at a target. When it is that long, each heavy connection gets its part of

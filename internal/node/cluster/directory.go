@@ -11,7 +11,6 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/peer"
-	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/placement"
 )
 
@@ -170,7 +169,7 @@ func (f *foreign) anyNode(met []uint32, seed uint32) uint32 {
 		known = met
 	}
 	if len(known) > 0 && rand.IntN(2) == 0 {
-		return known[rand.IntN(len(known))]
+		return wire.NodeOf(known[rand.IntN(len(known))])
 	}
 	return seed
 }
@@ -180,7 +179,12 @@ func (c *Cluster) layout() []byte {
 	c.mu.Lock()
 	l := layout{Homes: c.planner.Table.Homes()}
 	c.mu.Unlock()
-	for _, index := range slices.Compact(slices.Sorted(slices.Values(l.Homes))) {
+	nodes := make([]uint32, len(l.Homes))
+	for shard, home := range l.Homes {
+		nodes[shard] = wire.NodeOf(home)
+	}
+	slices.Sort(nodes)
+	for _, index := range slices.Compact(nodes) {
 		l.Nodes = append(l.Nodes, listing{index, c.peers.Address(wire.NodeID{Operator: c.Self.Operator, Index: index})})
 	}
 	return codec.Encode(&l)
@@ -232,7 +236,7 @@ func (c *Cluster) onLayout(from wire.NodeID, data []byte) {
 		c.directory.mu.Lock()
 		homes := c.directory.operators[from.Operator].homes
 		c.directory.mu.Unlock()
-		c.loop.Post(func(core *protocol.Core) { core.SetHomes(from.Operator, homes) })
+		c.setHomes(from.Operator, homes)
 	}
 	var l layout
 	valid := codec.Decode(data, &l) == nil && len(l.Homes) == c.Network.Shards
@@ -244,7 +248,7 @@ func (c *Cluster) onLayout(from wire.NodeID, data []byte) {
 		complete = complete && (n.Address != "" || len(l.Nodes) == 1)
 	}
 	if valid { // last, so that no guess can follow it
-		defer c.loop.Post(func(core *protocol.Core) { core.SetHomes(from.Operator, l.Homes) })
+		defer c.setHomes(from.Operator, l.Homes)
 	}
 	c.mu.Lock()
 	own := c.anyShard
@@ -260,6 +264,6 @@ func (c *Cluster) onLayout(from wire.NodeID, data []byte) {
 	}
 	if valid && complete { // from now on, ask a node that this one has a link to anyway
 		f.layout, f.digest = slices.Clone(data), sha256.Sum256(data)
-		f.homes, f.contact, f.doubted = l.Homes, l.Homes[own], time.Time{}
+		f.homes, f.contact, f.doubted = l.Homes, wire.NodeOf(l.Homes[own]), time.Time{}
 	}
 }

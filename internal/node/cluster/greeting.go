@@ -27,7 +27,7 @@ func (g *siblings) AckPayload() []byte {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	sizes := g.planner.Sizes()
-	return codec.Encode(&greeting{len(g.members) == 1, sizes[:min(len(sizes), newsPerPacket)]})
+	return codec.Encode(&greeting{len(g.liveNodes()) == 1, sizes[:min(len(sizes), newsPerPacket)]})
 }
 
 // NotifyPingComplete takes the sizes that a sibling knows, and swaps state with one that takes itself to be alone.

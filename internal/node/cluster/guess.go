@@ -37,7 +37,7 @@ func (c *Cluster) onGuessedLayout(from wire.NodeID, data []byte) {
 	c.directory.mu.Lock()
 	c.directory.operators[from.Operator].noteGuess(from.Index)
 	c.directory.mu.Unlock()
-	c.loop.Post(func(core *protocol.Core) {
+	c.loops.Post(func(core *protocol.Core) {
 		if !c.directory.knowsBetter(from) {
 			core.SetHomes(from.Operator, guess.Homes)
 		}

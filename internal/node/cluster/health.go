@@ -18,14 +18,14 @@ func (c *Cluster) Health(core *protocol.Core) wire.Health {
 func (c *Cluster) Count(core *protocol.Core, confirmed func(placement.Holding) bool) (nodes, shards uint32) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	holders := map[uint32]bool{c.Self.Index: true}
+	holders, self := map[uint32]bool{c.Self.Index: true}, core.Self().Index
 	for _, held := range c.planner.Table {
 		_, lives := c.members[held.Node]
 		switch {
 		case core.Shard(held.Shard).Current():
 			shards++
-		case lives && held.Node != c.Self.Index && held.Current && !core.Unreachable(held.Node) && confirmed(held):
-			holders[held.Node] = true
+		case lives && held.Node != self && held.Current && !core.Unreachable(held.Node) && (c.isOwn(held.Node) || confirmed(held)):
+			holders[wire.NodeOf(held.Node)] = true
 			shards++
 		}
 	}
@@ -37,7 +37,7 @@ func (c *Cluster) Behind(core *protocol.Core) (shards wire.ShardSet) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, held := range c.planner.Table {
-		if (held.Node == c.Self.Index || held.Epoch == 0) && !core.Shard(held.Shard).Current() {
+		if (held.Node == core.Self().Index || held.Epoch == 0) && !core.Shard(held.Shard).Current() {
 			shards.Add(held.Shard)
 		}
 	}
@@ -52,7 +52,7 @@ func (c *Cluster) Progress(core *protocol.Core) (current, wanted int) {
 	current, wanted = core.Progress()
 	due := 0
 	for _, held := range c.planner.Table {
-		if c.planner.Due(held.Shard) && !core.Shard(held.Shard).Current() {
+		if c.loopOf(core).planner.Due(held.Shard) && !core.Shard(held.Shard).Current() {
 			due++
 		}
 	}

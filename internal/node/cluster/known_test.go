@@ -21,7 +21,7 @@ func TestANodeHasRetiredOnlyOnItsOwnWord(t *testing.T) {
 	c.planner.Table = placement.First(4, 1)
 	g := &siblings{Cluster: c, known: map[uint32]string{}, emptied: map[uint32]bool{}}
 	for index, emptied := range []bool{1: false, 2: true} {
-		card := &memberCard{placement.Member{Retiring: true}, emptied}
+		card := &memberCard{Member: placement.Member{Retiring: true}, Emptied: emptied}
 		g.NotifyUpdate(&memberlist.Node{Name: nameOf(uint32(index)), Meta: codec.Encode(card)})
 	}
 	if retired := g.retired(); !slices.Equal(retired, []uint32{2}) {

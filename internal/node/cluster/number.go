@@ -17,7 +17,7 @@ import (
 // A new node's number must be one that no node has had, or that machine could come back and answer for this one.
 // Disks forget which those are, so it is drawn at random, above any that was counted from 0.
 const (
-	firstDrawn, lastDrawn = 1_000_000, 2_000_000_000
+	firstDrawn, lastDrawn = 1_000_000, wire.MaxSplitNode
 
 	numberPatience = 15 * time.Second
 )

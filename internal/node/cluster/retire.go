@@ -31,7 +31,7 @@ func (c *Cluster) Retire() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for index, m := range c.members {
-		if index != c.Self.Index && !m.Retiring {
+		if !c.isOwn(index) && !m.Retiring {
 			err := c.saveRetiring()
 			c.retiring = c.retiring || err == nil
 			c.changed.Raise()
@@ -55,7 +55,7 @@ func (c *Cluster) resumeRetirement(ctx context.Context) error {
 		return err
 	}
 	var replicas int
-	if !c.loop.Do(ctx, func(core *protocol.Core) { replicas = len(slices.Collect(core.Shards)) }) {
+	if !c.loops[0].Do(ctx, func(core *protocol.Core) { replicas = len(slices.Collect(core.Shards)) }) {
 		return ctx.Err()
 	}
 	if replicas > 0 {
@@ -127,7 +127,7 @@ func (g *siblings) announceRetirement() {
 func (g *siblings) liveSiblings() (addresses []string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for index := range g.members {
+	for _, index := range g.liveNodes() {
 		if index != g.Self.Index {
 			addresses = append(addresses, g.known[index])
 		}

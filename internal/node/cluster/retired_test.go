@@ -38,12 +38,16 @@ func newRetiree(t *testing.T, index int) *retiree {
 		members: map[uint32]placement.Member{n.ID.Index: {Retiring: true}}, retiring: true,
 		planner: placement.Planner{Self: n.ID.Index, Grace: placement.DefaultGrace, Table: placement.First(1, 1)},
 	}
+	c.directory.init(c.Network)
+	c.Working = 1
+	c.addLoops(1)
 	return &retiree{siblings: &siblings{Cluster: c, known: map[uint32]string{}, emptied: map[uint32]bool{}}, t: t, scene: s, node: n}
 }
 
 func (r *retiree) planFor(d time.Duration) {
 	for end := r.now + d; r.now < end; r.now += planEvery {
 		r.node.Steer(func(core *protocol.Core) { r.planAmong(core, r.now) })
+		r.sumUp()
 		r.scene.Run(planEvery)
 	}
 }

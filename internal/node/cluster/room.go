@@ -2,11 +2,14 @@ package cluster
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/loop"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/placement"
 )
@@ -26,7 +29,7 @@ const (
 // A roomGauge measures the disk.
 type roomGauge struct {
 	measured, warned time.Time
-	tables           map[format.Shard]uint64 // bytes, as last weighed
+	tables           [wire.MaxLoops]map[format.Shard]uint64 // bytes, as last weighed
 	tablesDue        time.Time
 	saved            map[format.Shard]uint64 // bytes, as in sizesFile
 }
@@ -55,38 +58,52 @@ func (c *Cluster) measureRoom(ctx context.Context) {
 	}
 	c.mu.Unlock()
 	g, now := &c.room, time.Now()
-	if c.Gossip == "" || now.Sub(g.measured) < every {
+	if c.alone() || now.Sub(g.measured) < every {
 		return
 	}
 	g.measured = now
 	if !moving && now.After(g.tablesDue) {
-		g.tables = c.Tables()
+		for k, l := range c.loops {
+			g.tables[k] = l.Disk.TablesByShard()
+		}
 		g.tablesDue = now.Add(min(tablesRest*time.Since(now), 10*time.Minute))
 	}
-	used, spare, err := c.Usage()
-	if err != nil { // the disk's own watcher reports that
-		return
+	var used [wire.MaxLoops]int64
+	var spare int64
+	for k, l := range c.loops {
+		var err error
+		if used[k], spare, err = l.Disk.Usage(); err != nil { // the disk's own watcher reports that
+			return
+		}
 	}
 	if cramped && now.Sub(g.warned) >= warnEvery {
 		g.warned = now
 		c.Log.Warn("the disk has no room for more of the operator's shards; grow it, or add or start a node", "spare_mib", max(spare, 0)>>20)
 	}
-	c.loop.Do(ctx, func(core *protocol.Core) {
-		own, waiting := map[format.Shard]uint64{}, core.WaitingBytes()
-		for s := range core.Shards {
-			own[s.ID] = g.tables[s.ID] + waiting[s.ID]
-		}
-		apportion(own, uint64(used))
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		for id, bytes := range own {
-			if core.Shard(id).Current() {
-				c.planner.SetSize(id, bytes)
-			}
-		}
-		c.planner.SetRoom(max(spare/3, spare-passingBytes))
-		c.saveSizes()
+	sizes, _ := loop.GetAll(ctx, c.loops, func(core *protocol.Core) map[format.Shard]uint64 {
+		k := wire.LoopOf(core.Self().Index)
+		return currentSizes(core, g.tables[k], uint64(used[k]))
 	})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, own := range sizes {
+		for id, bytes := range own {
+			c.planner.SetSize(id, bytes)
+		}
+	}
+	c.planner.SetRoom(max(spare/3, spare-passingBytes))
+	c.saveSizes()
+}
+
+// currentSizes returns the bytes of the shards that a loop votes in, given those of its tables and of its whole store.
+func currentSizes(core *protocol.Core, tables map[format.Shard]uint64, store uint64) map[format.Shard]uint64 {
+	own, waiting := map[format.Shard]uint64{}, core.WaitingBytes()
+	for s := range core.Shards {
+		own[s.ID] = tables[s.ID] + waiting[s.ID]
+	}
+	apportion(own, store)
+	maps.DeleteFunc(own, func(id format.Shard, _ uint64) bool { return !core.Shard(id).Current() })
+	return own
 }
 
 func (c *Cluster) loadSizes() {

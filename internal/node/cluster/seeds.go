@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/pause"
 )
 
@@ -35,9 +36,8 @@ func (g *siblings) remember() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	staying := maps.Clone(g.known)
-	for _, index := range g.retired() {
-		delete(staying, index)
-	}
+	retired := g.retired()
+	maps.DeleteFunc(staying, func(number uint32, _ string) bool { return slices.Contains(retired, wire.NodeOf(number)) })
 	if !maps.Equal(staying, g.remembered) {
 		data, _ := json.Marshal(staying) // a map of strings cannot fail
 		g.saver.save(siblingsFile, data)
@@ -97,11 +97,11 @@ func (g *siblings) candidates(membersToo bool) []string {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	skipped := map[string]bool{g.known[g.Self.Index]: true}
-	for index := range g.members {
+	for _, index := range g.liveNodes() {
 		skipped[g.known[index]] = !membersToo || index == g.Self.Index
 	}
 	seeds = slices.DeleteFunc(seeds, func(addr string) bool { return skipped[addr] })
-	recalled := slices.DeleteFunc(slices.Collect(maps.Values(g.known)), func(addr string) bool { return skipped[addr] || slices.Contains(seeds, addr) })
+	recalled := slices.DeleteFunc(slices.Compact(slices.Sorted(maps.Values(g.known))), func(addr string) bool { return skipped[addr] || slices.Contains(seeds, addr) })
 	rand.Shuffle(len(recalled), func(i, j int) { recalled[i], recalled[j] = recalled[j], recalled[i] })
 	return append(seeds, recalled[:min(len(recalled), joinRecalled)]...)
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net"
 	"slices"
 	"strconv"
@@ -46,9 +45,9 @@ type siblings struct {
 	seekVia   []wire.NodeID // the peers that it has yet to ask
 
 	// Under the cluster's lock.
-	known      map[uint32]string // the gossip address of every node that runs, or has not retired
+	known      map[uint32]string // the gossip address of every loop whose node runs, or has not retired
 	remembered map[uint32]string // as last given to the saver
-	emptied    map[uint32]bool   // the members whose cards say so
+	emptied    map[uint32]bool   // the nodes whose cards say so
 	final      bool              // this node's disk says that it has retired
 }
 
@@ -57,12 +56,16 @@ func nameOf(index uint32) string { return strconv.FormatUint(uint64(index), 10) 
 type memberCard struct {
 	placement.Member
 	Emptied bool // it has retired, and has no replica left
+
+	Loops, Resting uint8 // how many it runs, and how many of the last of those should hold no shard
 }
 
 func (m *memberCard) Code(c *codec.Coder) {
 	c.Text(&m.Address, wire.MaxAddress)
 	c.Bool(&m.Retiring)
 	c.Bool(&m.Emptied)
+	codec.Uint(c, &m.Loops)
+	codec.Uint(c, &m.Resting)
 }
 
 func joinSiblings(ctx context.Context, c *Cluster) (*siblings, error) {
@@ -73,7 +76,7 @@ func joinSiblings(ctx context.Context, c *Cluster) (*siblings, error) {
 	g.queue.NumNodes = func() int {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		return len(c.members)
+		return len(c.liveNodes())
 	}
 	var list *memberlist.Memberlist
 	config, err := c.gossipConfig()
@@ -155,7 +158,7 @@ func (g *siblings) tell(news placement.Holdings) {
 func (g *siblings) firstSiblings() (first []memberlist.Address) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	members := slices.Sorted(maps.Keys(g.members))
+	members := g.liveNodes()
 	for _, index := range members[:min(len(members), toldAtOnce)] {
 		if index != g.Self.Index {
 			first = append(first, memberlist.Address{Addr: g.known[index], Name: nameOf(index)})
@@ -167,7 +170,9 @@ func (g *siblings) firstSiblings() (first []memberlist.Address) {
 func (g *siblings) card() *memberCard {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return &memberCard{placement.Member{Address: g.Advertise, Retiring: g.retiring}, g.final}
+	card := g.ownCard()
+	card.Emptied = g.final
+	return &card
 }
 
 // NodeMeta and the methods below are memberlist's delegates.
@@ -235,8 +240,14 @@ func (g *siblings) NotifyUpdate(n *memberlist.Node) {
 	defer g.changed.Raise()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	card.Retired = card.Emptied
-	g.members[uint32(index)], g.known[uint32(index)] = card.Member, n.Address()
+	g.setMembers(uint32(index), card)
+	// A loop that the node no longer runs stays known. It is asked for, and the node then starts it again.
+	for _, number := range allLoops(uint32(index)) {
+		_, lives := g.members[number]
+		if _, known := g.known[number]; lives || known {
+			g.known[number] = n.Address()
+		}
+	}
 	g.emptied[uint32(index)] = card.Emptied
 }
 
@@ -246,8 +257,10 @@ func (g *siblings) NotifyLeave(n *memberlist.Node) {
 	defer g.mu.Unlock()
 	if index, err := strconv.ParseUint(n.Name, 10, 32); err == nil && uint32(index) != g.Self.Index {
 		if slices.Contains(g.retired(), uint32(index)) { // or else it has died on its way out
-			delete(g.known, uint32(index))
+			for _, number := range allLoops(uint32(index)) {
+				delete(g.known, number)
+			}
 		}
-		delete(g.members, uint32(index))
+		g.dropMembers(uint32(index))
 	}
 }

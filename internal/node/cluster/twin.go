@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/hashicorp/memberlist"
@@ -39,7 +40,7 @@ func (g *siblings) yieldToTwin() error {
 	case t == nil || time.Since(t.seen) >= twinFor:
 	case g.final:
 		return fmt.Errorf("%w, and the node that gossips at %s has its index: keep it stopped, and disable its service", ErrRetired, t.address)
-	case g.planner.Usurped():
+	case slices.ContainsFunc(g.own, func(own *ownLoop) bool { return own.planner.Usurped() }):
 		return fmt.Errorf("the node that gossips at %s has replaced this one as node %d: keep this one stopped, or give it an empty disk and a new index", t.address, g.Self.Index)
 	}
 	return nil
@@ -89,26 +90,34 @@ type sight struct {
 
 // watchForTwin notices a later life of this node: one that the peers show, or that no sibling can account for. The caller holds the lock.
 func (c *Cluster) watchForTwin(core *protocol.Core, now time.Duration) {
-	v := sight{whole: true, usurped: c.planner.Usurped(), hasSibling: len(c.planner.Known) > 1}
+	own := c.loopOf(core)
+	v := sight{whole: true, usurped: own.planner.Usurped()}
+	v.hasSibling = slices.ContainsFunc(c.planner.Known, func(number uint32) bool { return !c.isOwn(number) })
+	var passed wire.ShardSet // to another loop of this node, whose life is no twin's
 	for s := range core.Shards {
 		v.whole = v.whole && s.Current()
 		if s.Current() {
 			v.current.Add(s.ID)
+		} else if c.takenByMate(own, s.ID) {
+			passed.Add(s.ID)
 		} else if s.Superseded() {
 			v.superseded = append(v.superseded, s.ID)
 		}
 	}
+	if passed.Len() > 0 {
+		own.standing.voted = own.standing.voted.Intersection(passed.Others(c.Network))
+	}
 	v.successor = func(id format.Shard) (twin, told bool) {
 		node, told := core.Successor(core.Shard(id))
-		return node == c.Self.Index, told
+		return node == core.Self().Index, told
 	}
-	served := c.standing.served
+	served := own.standing.served
 	v.writable = served || v.whole && core.Writable().Len() > 0
 	if c.Gossip != "" {
 		v.siblingVotes = func(id format.Shard) bool { return core.Prospect(id) == catchup.Taken }
 	}
-	c.standing.take(v, now)
-	if c.standing.served && !served {
+	own.standing.take(v, now)
+	if own.standing.served && !served && !slices.ContainsFunc(c.own, func(mate *ownLoop) bool { return !mate.standing.served && mate.replicas > 0 }) {
 		c.Log.Debug("in touch with a majority")
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // Check returns a setting with which no disk can be opened, and why.
@@ -16,6 +18,9 @@ func (d Config) Check() (setting string, err error) {
 		if info, err := os.Stat(folder[1]); err == nil && !info.IsDir() || errors.Is(err, syscall.ENOTDIR) {
 			return folder[0], fmt.Errorf("%s (%s) must be a folder, and a file is in its way", folder[0], folder[1])
 		}
+	}
+	if err := d.checkWhole(); err != nil {
+		return "data", err
 	}
 	return d.counterSetting(), checkCounterApart(d)
 }
@@ -75,8 +80,13 @@ func followLinks(path string) string {
 	return followLinks(parent + "/" + target)
 }
 
-// InStore reports whether an absolute path is the store's folder, or lies below it.
+// InStore reports whether an absolute path is a store's folder or a later loop's, or lies below one.
 func (d Config) InStore(path string) bool {
+	for k := 1; k < wire.MaxLoops; k++ {
+		if isWithin(followLinks(path), followLinks(LoopFolder(d.Data, k))) {
+			return true
+		}
+	}
 	return isWithin(followLinks(path), followLinks(filepath.Join(d.Data, storeFolder)))
 }
 

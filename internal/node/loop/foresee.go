@@ -15,7 +15,7 @@ const spareCores = 4
 // foresee has the calling goroutine make the store's slow reads.
 func (l *Loop) foresee(read func(*host.Foresight)) {
 	if runtime.GOMAXPROCS(0) >= spareCores {
-		l.disk.Store.Foresee(func(r kv.Reader) { read(&host.Foresight{Net: l.core.Network(), Reader: r}) })
+		l.Disk.Store.Foresee(func(r kv.Reader) { read(&host.Foresight{Net: l.core.Network(), Reader: r}) })
 	}
 }
 

@@ -45,7 +45,7 @@ const (
 // A strain is what sets a node's tick.
 type strain struct {
 	nodes    int     // of its operator
-	busy     float64 // the share of its cores that it uses
+	busy     float64 // the share of its cores that it uses, or of the time that its fullest loop works
 	crowding float64 // how long it waits for a core, as a multiple of how long it runs
 	awaited  float64 // writes and calls a second
 }
@@ -65,7 +65,7 @@ type ticker struct {
 	gather  atomic.Int64
 	awaited atomic.Int64 // since the last look
 
-	// Only FitTick touches these.
+	// Only fitTick touches these.
 	looked  time.Time
 	strain  strain // smoothed
 	threads map[int]threadTimes
@@ -74,23 +74,34 @@ type ticker struct {
 // Tick is how long the node lets its work gather.
 func (l *Loop) Tick() time.Duration { return max(time.Duration(l.ticker.length.Load()), shortestTick) }
 
-// FitTick sets the tick, given the operator's nodes and the cores that this one uses. Only one goroutine may call it.
-func (l *Loop) FitTick(nodes int, cores float64) {
+// FitTicks sets each loop's tick, given the operator's nodes and the cores that this one uses. Only one goroutine may call it.
+// One full loop binds a node as full cores do, however many are idle.
+func (h House) FitTicks(nodes int, cores float64) {
+	all := runtime.GOMAXPROCS(0)
+	busy := cores / float64(all)
+	for _, l := range h {
+		busy = max(busy, l.Share())
+	}
+	for _, l := range h {
+		l.fitTick(nodes, busy, max(all/len(h), 1))
+	}
+}
+
+func (l *Loop) fitTick(nodes int, busy float64, ownCores int) {
 	t, s := &l.ticker, &l.ticker.strain
 	since := time.Since(t.looked)
 	if since < retickEvery {
 		return
 	}
 	t.looked = time.Now()
-	s.nodes, s.busy = nodes, cores/float64(runtime.GOMAXPROCS(0))
+	s.nodes, s.busy = nodes, busy
 	s.awaited += (float64(t.awaited.Swap(0))/since.Seconds() - s.awaited) / 4
 	if times := t.sampleThread(); times.ran > 0 {
 		s.crowding += (float64(times.waited)/float64(times.ran) - s.crowding) / 4
 	}
 	t.length.Store(int64(s.tick()))
 	t.gather.Store(int64(s.gather()))
-	busy := s.busy
-	l.Post(func(core *protocol.Core) { core.SetBusy(busy, runtime.GOMAXPROCS(0)) })
+	l.Post(func(core *protocol.Core) { core.SetBusy(busy, ownCores) })
 }
 
 // countAwaited counts what clients wait for in a peer's mail: writes, calls and roots.

@@ -11,13 +11,13 @@ import (
 
 // WatchDisk tells the protocol how full the disk is, and logs the progress of a catch-up, until ctx ends.
 func (l *Loop) WatchDisk(ctx context.Context, progress func(*protocol.Core) (current, wanted int)) error {
-	was, behind, log := lane.Roomy, true, l.disk.Log
-	damaged, err := l.disk.Damaged()
+	was, behind, log := lane.Roomy, true, l.Disk.Log
+	damaged, err := l.Disk.Damaged()
 	if err != nil {
 		return err
 	}
 	for tick := 0; ; tick++ {
-		room, err := l.disk.Room()
+		room, err := l.Disk.Room()
 		if err != nil {
 			return err
 		}
@@ -45,10 +45,10 @@ func (l *Loop) WatchDisk(ctx context.Context, progress func(*protocol.Core) (cur
 			log.Info("voting", "shards", wanted)
 		}
 		if spent {
-			damaged, err = nil, l.disk.RemoveDamaged()
+			damaged, err = nil, l.Disk.RemoveDamaged()
 		}
 		was, behind = space, current < wanted || wanted == 0
-		if err != nil || !l.disk.AwaitLessRoom(ctx, room, 500*time.Millisecond) {
+		if err != nil || !l.Disk.AwaitLessRoom(ctx, room, 500*time.Millisecond) {
 			return err
 		}
 	}

@@ -29,11 +29,11 @@ type addressBook struct {
 	callers   map[wire.NodeID][]*caller // the last has the mail
 }
 
-// Address returns the address that a node has given, or nothing.
+// Address returns the address that a node, or a loop's node, has given, or nothing.
 func (p *Peers) Address(id wire.NodeID) string {
 	p.book.mu.Lock()
 	defer p.book.mu.Unlock()
-	return p.book.addresses[id]
+	return p.book.addresses[id.Node()]
 }
 
 // Met returns the numbers of an operator's nodes that have given an address.
@@ -50,6 +50,7 @@ func (p *Peers) Met(operator uint8) (nodes []uint32) {
 
 // Learn notes what others say of a node's address. That may be old, so it counts only while the node itself is not connected.
 func (p *Peers) Learn(id wire.NodeID, addr string) {
+	id = id.Node()
 	p.changeBook(id, func(b *addressBook) { b.addresses[id] = addr })
 }
 
@@ -102,7 +103,7 @@ func (p *Peers) offerTurn(c *caller) {
 			b.callers[c.id] = append(b.callers[c.id], c)
 		}
 	})
-	p.cfg.Loop.Post(func(core *protocol.Core) { core.TellEpochs(c.id) })
+	p.cfg.Loops.Post(func(core *protocol.Core) { core.TellEpochs(c.id) })
 }
 
 // answers reports whether a node of an operator can be reached at an address.

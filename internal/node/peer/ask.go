@@ -96,7 +96,7 @@ func (p *Peers) doubt(sibling uint32) {
 
 // Doubted reports whether a sibling has answered no question since a connection from it began or ended.
 func (p *Peers) Doubted(sibling uint32) bool {
-	_, doubted := p.questions.doubted.Load(sibling)
+	_, doubted := p.questions.doubted.Load(wire.NodeOf(sibling))
 	return doubted
 }
 

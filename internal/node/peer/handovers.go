@@ -96,7 +96,7 @@ func (p *Peers) forgetNodesOf(seat uint8) {
 	p.book.mu.Unlock()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, l := range p.byNode {
+	for _, l := range p.links {
 		l.stir()
 	}
 }

@@ -27,7 +27,7 @@ type hearing struct {
 }
 
 func (p *Peers) newHearing(from wire.NodeID) *hearing {
-	first, _ := p.hearings.LoadOrStore(from, &hearing{lastFrame: new(atomic.Pointer[time.Time])})
+	first, _ := p.hearings.LoadOrStore(from.Node(), &hearing{lastFrame: new(atomic.Pointer[time.Time])})
 	return &hearing{lastFrame: first.(*hearing).lastFrame}
 }
 
@@ -47,7 +47,7 @@ func (w *writer) Take(frame []byte) {
 		w.dismissed(frame)
 		_ = w.conn.Close()
 	} else if w.peers.hears(w.to) { // a peer whose own link is cut is of no use
-		w.peers.cfg.Loop.Post(func(core *protocol.Core) { core.Alive(w.to) })
+		w.sender().Post(func(core *protocol.Core) { core.Alive(w.to) })
 	}
 }
 
@@ -59,7 +59,7 @@ func (l *link) dismissed(frame []byte) {
 		return
 	}
 	if l.refusal.Swap(problem.Detail) != problem.Detail {
-		l.peers.cfg.Log.Warn("a peer turns this node away", "operator", l.to.Operator, "node", l.to.Index, "it_says", problem.Detail)
+		l.peers.cfg.Log.Warn("a peer turns this node away", "operator", l.to.Operator, "node", l.to.Node().Index, "it_says", problem.Detail)
 	}
 	_ = l.peers.Adopt(handovers...) // any that do not hold change nothing
 }
@@ -74,7 +74,7 @@ func (p *Peers) HearsOperator(of wire.NodeID) bool {
 
 // lastHeard returns when a node of another operator last sent a frame, or zero.
 func (p *Peers) lastHeard(from wire.NodeID) time.Time {
-	if h, found := p.hearings.Load(from); found {
+	if h, found := p.hearings.Load(from.Node()); found {
 		if last := h.(*hearing).lastFrame.Load(); last != nil {
 			return *last
 		}
@@ -87,7 +87,7 @@ func (p *Peers) StandIn(absent wire.NodeID) (standIn wire.NodeID, found bool) {
 	p.book.mu.Lock()
 	defer p.book.mu.Unlock()
 	for id, open := range p.book.callers {
-		if id.Operator == absent.Operator && id != absent && len(open) > 0 && (!found || p.lastHeard(id).After(p.lastHeard(standIn))) {
+		if id.Operator == absent.Operator && id != absent.Node() && len(open) > 0 && (!found || p.lastHeard(id).After(p.lastHeard(standIn))) {
 			standIn, found = id, true
 		}
 	}

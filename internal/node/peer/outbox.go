@@ -28,9 +28,9 @@ type queued struct {
 	since    time.Time
 }
 
-// Send queues the protocol's envelope, which must not change afterwards. It never blocks on the peer.
-func (p *Peers) Send(to wire.NodeID, e *wire.Envelope) {
-	l, item := p.get(to), queued{e, sizeOf(e), time.Now()}
+// Send queues an envelope of this node's kth loop, which must not change afterwards. It never blocks on the peer.
+func (p *Peers) Send(k int, to wire.NodeID, e *wire.Envelope) {
+	l, item := p.get(route{k, to}), queued{e, sizeOf(e), time.Now()}
 	l.working.Store(true)
 	l.mu.Lock()
 	l.dropStale(item.since)
@@ -42,10 +42,10 @@ func (p *Peers) Send(to wire.NodeID, e *wire.Envelope) {
 	l.stir()
 }
 
-// Notify sends a notice, which may be lost. It goes ahead of the protocol's envelopes.
+// Notify sends a node a notice, which may be lost. It goes ahead of the protocol's envelopes.
 func (p *Peers) Notify(to wire.NodeID, topic Topic, data []byte) {
 	e := &wire.Envelope{Messages: []wire.Message{{Body: &wire.Notice{Topic: topic, Data: data}}}}
-	l := p.get(to)
+	l := p.get(route{to: to.Node()})
 	l.mu.Lock()
 	if len(l.notices) < maxNotices {
 		l.notices = append(l.notices, queued{envelope: e, since: time.Now()})

@@ -17,7 +17,7 @@ func unopened(t *testing.T, queueBytes int64) (*Peers, *link) {
 	}
 	p := New(t.Context(), Config{Network: net, QueueBytes: queueBytes})
 	l := &link{peers: p}
-	p.byNode[wire.NodeID{}] = l
+	p.links[route{}] = l
 	return p, l
 }
 
@@ -29,7 +29,7 @@ func appendOf(clock uint64, bytes int) *wire.Envelope {
 func TestNoticesOvertakeAFullQueueThatKeepsItsOrder(t *testing.T) {
 	p, l := unopened(t, 1<<20)
 	for clock := range uint64(10) {
-		p.Send(wire.NodeID{}, appendOf(clock, 256<<10))
+		p.Send(0, wire.NodeID{}, appendOf(clock, 256<<10))
 	}
 	p.Notify(wire.NodeID{}, TopicHealth, nil)
 	if _, notice := l.next().Messages[0].Body.(*wire.Notice); !notice {
@@ -48,7 +48,7 @@ func TestNoticesOvertakeAFullQueueThatKeepsItsOrder(t *testing.T) {
 func TestMailWaitsLongerForASlowPeerThanForADeadOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, l := unopened(t, maxQueued)
-		p.Send(wire.NodeID{}, appendOf(1, 8))
+		p.Send(0, wire.NodeID{}, appendOf(1, 8))
 		time.Sleep(2 * staleWhenDown)
 		if !l.expire() {
 			t.Error("a slow peer's mail was dropped")

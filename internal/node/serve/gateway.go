@@ -57,7 +57,7 @@ func (s *Server) checkAppointment(conn *transport.Conn, a *format.Appointment) *
 }
 
 func (s *Server) gatewayRevoked(key format.Address) bool {
-	return s.Revoked.Has(access.Name{Operator: s.Self.Operator, ID: format.GatewayID(key)})
+	return s.Loops.Revokes(access.Name{Operator: s.Self.Operator, ID: format.GatewayID(key)})
 }
 
 func (s *Server) serveGateway(conn *transport.Conn) {
@@ -173,7 +173,7 @@ func (g *gateway) pulse() error {
 		g.certified = now
 		g.Put(parcel.Certificate, 0, certificate)
 	}
-	state := parcel.State{Welcoming: sure && !s.Stopping() && !s.Cluster.Retiring() && s.Loop.Voting(), Settled: g.leaving && !g.owesAnswers()}
+	state := parcel.State{Welcoming: sure && !s.Stopping() && !s.Cluster.Retiring() && s.Loops.Voting(), Settled: g.leaving && !g.owesAnswers()}
 	g.Put(parcel.Pulse, 0, codec.Encode(&state))
 	return nil
 }

@@ -10,7 +10,7 @@ import (
 // seatOfPeer checks that a connection holds the key of the seat that its hello names, and returns that tenure.
 func (s *Server) seatOfPeer(conn *transport.Conn, hello *front.Hello) (*format.Tenure, *wire.Problem) {
 	denied := wire.Problemf(wire.Denied, "a peer must hold its operator's key, and be another node")
-	if int(hello.Peer.Operator) >= len(s.Network.Operators) || hello.Peer.NodeID == s.Self || conn.PeerKey() == nil {
+	if int(hello.Peer.Operator) >= len(s.Network.Operators) || hello.Peer.Node() == s.Self || conn.PeerKey() == nil {
 		return nil, denied
 	}
 	if h := hello.Handover; h != nil && int(h.Generation) > s.Network.Generation()+1 {

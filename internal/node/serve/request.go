@@ -19,8 +19,10 @@ func (c *client) take(r *wire.Request) *wire.Problem {
 		return wire.Problemf(wire.NotReady, "this gateway is stopping")
 	}
 	_, ping := r.Body.(*wire.Ping)
+	var stuck int
 	if ping {
-		if pong := c.server.Loop.Pong(); pong != nil {
+		var pong *wire.Pong
+		if pong, stuck = c.server.Loops.Pong(); pong != nil {
 			c.reply(wire.Reply{ID: r.ID, Body: pong})
 			return nil
 		}
@@ -36,7 +38,7 @@ func (c *client) take(r *wire.Request) *wire.Problem {
 		return wire.Problemf(wire.Overloaded, "a connection may have %d requests open, each with its own id", wire.MaxOpen)
 	}
 	if ping { // its answer will show that the disk moves again
-		batch := &c.station.intake.Batch
+		batch := &c.station.intakes[stuck].Batch
 		batch.Calls = append(batch.Calls, c.callOf(r))
 	} else {
 		c.station.offer(c, r)

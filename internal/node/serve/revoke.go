@@ -2,10 +2,12 @@ package serve
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/loop"
 	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/access"
@@ -35,14 +37,18 @@ func (s *Server) AwaitLists() {
 }
 
 // Guard has the node learn the revocations that it has missed, ends the connections
-// of revoked tokens, and tells the Core whom to pass revocations on to, until ctx ends.
+// of revoked tokens, and tells each Core whom to pass revocations on to, until ctx ends.
+// One loop's learning is enough to serve tokens, since a token that any loop knows to be revoked is barred.
 func (s *Server) Guard(ctx context.Context) error {
-	learnt, grown := make(chan struct{}), pause.NewSignal()
-	var learning access.Learning
-	s.Loop.Do(ctx, func(core *protocol.Core) {
+	learnt, grown := pause.NewSignal(), pause.NewSignal()
+	learnings, started := loop.GetAll(ctx, s.Loops, func(core *protocol.Core) access.Learning {
 		core.Access().Grew = grown.Raise
-		learning = core.Access().LearnAtStart(func() { close(learnt) })
+		return core.Access().LearnAtStart(learnt.Raise)
 	})
+	if !started {
+		return nil
+	}
+	var hopeless [wire.MaxLoops]atomic.Bool
 	look, neighbours := time.NewTicker(lookEvery), time.NewTimer(0)
 	defer look.Stop()
 	for awaited := learnt; ; {
@@ -50,17 +56,27 @@ func (s *Server) Guard(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-grown:
-			s.Log.Info("revoked tokens", "known", s.Revoked.Len(), "connections_closed", s.expel())
+			s.Log.Info("revoked tokens", "known", s.Loops.Revocations(), "connections_closed", s.expel())
 		case <-look.C:
-			s.Loop.Post(func(core *protocol.Core) { s.explain(learning.Hopeful() || core.Writable().Len() > 0) })
+			s.Loops.Post(func(core *protocol.Core) {
+				k := wire.LoopOf(core.Self().Index)
+				hopeless[k].Store(!learnings[k].Hopeful() && core.Writable().Len() == 0)
+				hopeful := false
+				for k := range s.Loops {
+					hopeful = hopeful || !hopeless[k].Load()
+				}
+				s.explain(hopeful)
+			})
 		case <-awaited:
 			s.expel() // first, since the last list may have revoked a token that is connected
 			s.unsure.Store(nil)
 			look.Stop()
 			awaited = nil
 		case <-neighbours.C:
-			nodes := s.Cluster.Neighbours()
-			s.Loop.Post(func(core *protocol.Core) { core.Access().SetNeighbours(core.Access().WithPartners(nodes)) })
+			for k, l := range s.Loops {
+				nodes := s.Cluster.Neighbours(k)
+				l.Post(func(core *protocol.Core) { core.Access().SetNeighbours(core.Access().WithPartners(nodes)) })
+			}
 			neighbours.Reset(neighboursEvery)
 		}
 	}
@@ -87,7 +103,7 @@ func (s *Server) MarkRecovery(ctx context.Context) (access.Spread, error) {
 
 func (s *Server) spread(ctx context.Context, begin func(*access.Access, func(access.Spread)) error) (access.Spread, error) {
 	spread, refusal := make(chan access.Spread, 1), make(chan error, 1)
-	s.Loop.Post(func(core *protocol.Core) {
+	s.Loops[0].Post(func(core *protocol.Core) { // it asks the holder of every shard, and so the other loops too
 		if err := begin(core.Access(), func(got access.Spread) { spread <- got }); err != nil {
 			refusal <- err
 		}
@@ -105,12 +121,14 @@ func (s *Server) spread(ctx context.Context, begin func(*access.Access, func(acc
 // IsRevoked answers for all revocations that were safe when it was called, however long the node has run.
 func (s *Server) IsRevoked(ctx context.Context, name access.Name) (bool, error) {
 	learnt := pause.NewSignal()
-	var learning access.Learning
-	s.Loop.Post(func(core *protocol.Core) { learning = core.Access().Learn(learnt.Raise) })
-	defer s.Loop.Post(func(*protocol.Core) { learning.Cancel() })
+	for _, l := range s.Loops { // any of them may hold the only shards that have a majority
+		var learning access.Learning
+		l.Post(func(core *protocol.Core) { learning = core.Access().Learn(learnt.Raise) })
+		defer l.Post(func(*protocol.Core) { learning.Cancel() })
+	}
 	select {
 	case <-learnt:
-		return s.Revoked.Has(name), nil
+		return s.Loops.Revokes(name), nil
 	case <-ctx.Done():
 		return false, errNoMajority
 	}
@@ -119,7 +137,7 @@ func (s *Server) IsRevoked(ctx context.Context, name access.Name) (bool, error) 
 // Lapsed returns why a token that was verified no longer gives access, or nil.
 func (s *Server) Lapsed(token *format.Token) *wire.Problem {
 	switch {
-	case s.Revoked.Bars(token):
+	case s.Loops.Bars(token):
 		return RevokedProblem()
 	case token.Expires.Passed(time.Now()):
 		return expiredProblem()
@@ -146,7 +164,7 @@ func (s *Server) expel() (count int) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, c := range s.byID {
-		if s.Revoked.Bars(c.Token) && c.expel(RevokedProblem()) {
+		if s.Loops.Bars(c.Token) && c.expel(RevokedProblem()) {
 			count++
 		}
 	}

@@ -10,7 +10,7 @@ import (
 const timeEvery = 10 * time.Second
 
 func (c *client) welcome() *wire.Welcome {
-	welcome := &wire.Welcome{Challenge: c.Challenge, Time: c.server.Loop.NetworkTime()}
+	welcome := &wire.Welcome{Challenge: c.Challenge, Time: c.server.Loops.NetworkTime()}
 	if welcome.Time != 0 {
 		c.timeDue = c.station.Clock() + timeEvery
 	}
@@ -22,7 +22,7 @@ func (c *client) tellTime() {
 	if !c.following || c.station.Clock() < c.timeDue {
 		return
 	}
-	if now := c.server.Loop.NetworkTime(); now != 0 {
+	if now := c.server.Loops.NetworkTime(); now != 0 {
 		c.timeDue = c.station.Clock() + timeEvery
 		c.queue(wire.Reply{Body: &wire.Clock{Time: now}})
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/node/loop"
 	"noterelay.example/noterelay/internal/node/peer"
 	"noterelay.example/noterelay/internal/node/serve"
 	"noterelay.example/noterelay/internal/node/web"
@@ -16,7 +17,7 @@ import (
 func TestTheLivePageAdmitsNobodyWhileTheRevocationsAreFetched(t *testing.T) {
 	key := format.GenerateKey()
 	net := try.Value(format.NewNetwork("test", 1, []format.Operator{{Name: "only", Key: key.Address(), Seeds: []string{"127.0.0.1:1"}}}))
-	server := serve.New(serve.Config{Network: net, Peers: peer.New(t.Context(), peer.Config{Network: net}), Revoked: new(access.List)})
+	server := serve.New(serve.Config{Network: net, Peers: peer.New(t.Context(), peer.Config{Network: net}), Loops: loop.House{{Revoked: new(access.List)}}})
 	n := &Node{Parts: Parts{Config: server.Config, Server: server}}
 
 	request, answer := httptest.NewRequest(http.MethodGet, "/live.json", nil), httptest.NewRecorder()

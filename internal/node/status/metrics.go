@@ -73,7 +73,7 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("connections_through_gateways", "Those that its gateways hold for it.", float64(s.Server.Guests()), nil)
 	gauge("links_from_gateways", "Open links from gateways.", float64(s.Server.GatewayLinks()), nil)
 	gauge("connections_limit", "The most client connections.", float64(s.MaxConnections), nil)
-	gauge("revoked_tokens", "Revoked tokens that this node knows of.", float64(s.Revoked.Len()), nil)
+	gauge("revoked_tokens", "Revoked tokens that this node knows of.", float64(s.Loops.Revocations()), nil)
 	gauge("web_certificate_expiry_timestamp_seconds", "When the certificate for browsers expires, or 0 if there is none.", float64(s.webExpiry.Load()), nil)
 	var resumed float64
 	if u := s.unvouched(s.life); u != nil {

@@ -97,5 +97,8 @@ func (t *Turns) Stalled() time.Duration {
 	return max(t.liveness.sync.elapsed(now), t.liveness.turn.elapsed(now))
 }
 
+// Share is the part of the time that turns have lately taken.
+func (t *Turns) Share() float64 { return float64(t.liveness.turn.percent.Load()) / 100 }
+
 // WaitsForDisk reports whether syncs take so long that the node declines requests.
 func (t *Turns) WaitsForDisk() bool { return t.liveness.waitsForDisk(t.machine.Now()) }

@@ -167,3 +167,9 @@ func (u *CatchUp) onLastVoter(m *wire.LastVoter) {
 		u.of(s).lastVoters = append(u.of(s).lastVoters, m.Node)
 	}
 }
+
+// reachesOut reports whether some siblings include a loop of another node. A node's own loops
+// start together and may have lost their disks together, so their word shows nothing of the rest of the operator.
+func (u *CatchUp) reachesOut(siblings []uint32) bool {
+	return slices.ContainsFunc(siblings, func(number uint32) bool { return wire.NodeOf(number) != wire.NodeOf(u.h.Self.Index) })
+}

@@ -70,7 +70,7 @@ func (u *CatchUp) gather(r *shard) gathered {
 // peers may be old disks, so no timeout may use up one of the losses that are allowed. The last voters may be
 // out of date, so a node that has heard from no sibling who holds what can spare none.
 func (u *CatchUp) cannotSpare(r *shard, sibling uint32) bool {
-	return r.Kind() == wire.Bad && (r.leapt < replica.Leaps || slices.Contains(r.lastVoters, sibling) || len(u.siblings.known) == 0)
+	return r.Kind() == wire.Bad && (r.leapt < replica.Leaps || slices.Contains(r.lastVoters, sibling) || !u.reachesOut(u.siblings.known))
 }
 
 // readCopy reports whether the replica holds all of a sibling's copy. Otherwise it asks for more.

@@ -87,7 +87,7 @@ func (u *CatchUp) listedBy(peer wire.NodeID) []uint32 { return u.siblingsAmong(u
 // A Company is what the other operators remember of this node's siblings.
 type Company struct {
 	Siblings []uint32 // that any of them lists
-	None     bool     // all of them answer, none lists a sibling, and enough have a list to meet every majority
+	None     bool     // all of them answer, none lists another node, and enough have a list to meet every majority
 }
 
 // Company asks the peers in a shard, and judges by what they have lately said.
@@ -102,7 +102,7 @@ func (u *CatchUp) Company(id format.Shard) (c Company) {
 			listing = listing.With(operator)
 		}
 	}
-	c.None = all && len(c.Siblings) == 0 && u.meetsEveryMajority(listing)
+	c.None = all && !u.reachesOut(c.Siblings) && u.meetsEveryMajority(listing)
 	return c
 }
 

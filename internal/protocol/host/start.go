@@ -55,8 +55,8 @@ func (h *Host) Start(counter *wire.DiskStamp) (wire.Kind, error) {
 	}
 	found := h.Disk.Load(tableNode.Key(0), &h.record)
 	if r := h.record; r.Network != want.Network || r.Node != want.Node {
-		return 0, fmt.Errorf("%w to node %d of operator %d in network %.8s, not to node %d of operator %d in network %.8s",
-			ErrOthersDisk, r.Node.Index, r.Node.Operator, r.Network, want.Node.Index, want.Node.Operator, want.Network)
+		return 0, fmt.Errorf("%w to %s of operator %d in network %.8s, not to %s of operator %d in network %.8s",
+			ErrOthersDisk, wire.LoopName(r.Node.Index), r.Node.Operator, r.Network, wire.LoopName(want.Node.Index), want.Node.Operator, want.Network)
 	}
 	h.loadShards()
 	previous := h.record.Previous

@@ -6,6 +6,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 const (
@@ -59,6 +60,8 @@ type Balancer struct {
 	span    time.Duration
 	version uint64        // of the pins
 	changed time.Duration // when the span last did
+
+	lasting lasting
 }
 
 type report struct {
@@ -85,7 +88,10 @@ func (b *Balancer) Step(now time.Duration, p *Planner) bool {
 			delete(b.reports, node)
 		}
 	}
-	if !b.Busy() || b.sum == nil || p.rearranging() { // by the next step, every node has reported on the same traffic
+	if !b.Busy() || p.rearranging() {
+		b.sum, b.lasting.work = nil, nil
+	}
+	if b.sum == nil { // by the next step, every node has reported on the same traffic
 		b.begin(now, p)
 		return false
 	}
@@ -96,21 +102,29 @@ func (b *Balancer) Step(now time.Duration, p *Planner) bool {
 	}
 	work := b.mean()
 	b.sum = nil
-	s := newScale(work, p.wanted)
+	s := newScale(work, nodesOf(p.wanted))
 	before := s.worst()
-	s.level(slices.DeleteFunc(slices.Clone(p.nodes), p.isSilent))
-	return before >= worthMoving*s.worst() && p.Pins.Merge(p.Pins.Next(p.nodes, s.homes))
+	s.level(union(nodesOf(slices.DeleteFunc(slices.Clone(p.nodes), p.isSilent))))
+	if before < worthMoving*s.worst() {
+		return b.lasting.levelLoops(p, work, now-b.began)
+	}
+	return p.Pins.Merge(p.Pins.Next(union(nodesOf(p.nodes)), s.homes))
 }
 
 // Copy takes another operator's newer pins, if they are for the same nodes and do no harm here. It reports whether it did.
 // Operators that place alike have four peers a node, and the largest batches.
 func (b *Balancer) Copy(p *Planner, theirs Pins) bool {
-	if theirs.Version <= p.Pins.Version || len(p.nodes) == 0 || !slices.Equal(theirs.Nodes, p.nodes) {
+	if theirs.Version <= p.Pins.Version || len(p.nodes) == 0 || !slices.Equal(theirs.Nodes, union(nodesOf(p.nodes))) {
 		return false
 	}
 	if b.sum != nil && b.samples > 0 {
 		work := b.mean()
-		if newScale(work, theirs.Homes(len(work), p.nodes)).worst() > worthMoving*newScale(work, p.wanted).worst() {
+		homes := theirs.Homes(len(work), p.nodes)
+		worse := func(then, now []uint32) bool {
+			return newScale(work, then).worst() > worthMoving*newScale(work, now).worst()
+		}
+		// Pins between nodes are made without a look at the loops, so those count only if no shard changes its node.
+		if nodes := nodesOf(homes); worse(nodes, nodesOf(p.wanted)) || slices.Equal(nodes, nodesOf(p.wanted)) && worse(homes, p.wanted) {
 			return false
 		}
 	}
@@ -141,7 +155,7 @@ func (b *Balancer) sample(p *Planner) {
 	b.samples++
 	for node, r := range b.reports {
 		for _, load := range r.loads {
-			if int(load.Shard) < len(p.Table) && p.Table[load.Shard].Node == node {
+			if int(load.Shard) < len(p.Table) && wire.NodeOf(p.Table[load.Shard].Node) == wire.NodeOf(node) {
 				b.sum[load.Shard] += float64(load.Work)
 			}
 		}

@@ -34,12 +34,12 @@ type vacancy struct {
 func (p *Planner) claim(now time.Duration, id format.Shard, replicas Replicas) catchup.Order {
 	v, prospect := p.watch(now, id, replicas)
 	taken, free := p.askSiblings(id, now-v.since, replicas)
-	if len(p.siblings) == 0 {
-		free = p.alone(id, now-v.since, prospect, replicas)
+	if !p.Sole && !slices.ContainsFunc(p.siblings, func(node uint32) bool { return !p.isMate(node) }) {
+		free = free && p.alone(id, now-v.since, prospect, replicas)
 	}
 	taken = taken || free && p.forgottenHolds(id, replicas)
-	// A whole disk was outranked by another machine, even if nobody has heard of that yet.
-	wary := p.voted[id] && (now-v.since < unmet || p.twinHolds(id, replicas.Shard(id)))
+	// A whole disk was outranked by another machine, even if nobody has heard of that yet. A sole node ends if it was.
+	wary := p.voted[id] && !p.Sole && (now-v.since < unmet || p.twinHolds(id, replicas.Shard(id)))
 	switch {
 	case taken || prospect == catchup.Taken:
 		v.counted = 0
@@ -60,7 +60,7 @@ func (p *Planner) forgottenHolds(id format.Shard, replicas Replicas) bool {
 	})
 }
 
-// alone reports whether a node that knows of no sibling may take it that there is none, once it has waited so long.
+// alone reports whether a node that knows only of its own loops may take it that it has no sibling, once it has waited so long.
 func (p *Planner) alone(id format.Shard, waited time.Duration, prospect catchup.Prospect, replicas Replicas) bool {
 	if p.Table[id].Epoch == 0 { // it may have lost its memory of them, and its settings may name one that has retired
 		return waited >= unmet && (!p.Joins || replicas.Company(id).None)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/catchup"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/replica"
@@ -20,9 +21,10 @@ const (
 	movesAtOnce = 16
 )
 
-// A Member is a live node of the operator.
+// A Member is a live loop of the operator.
 type Member struct {
 	Address  string
+	Resting  bool // it is a loop that its node has no use for, and only gives shards away
 	Retiring bool
 	Retired  bool // and takes no shard again
 }
@@ -49,6 +51,7 @@ type Planner struct {
 	Pins     Pins
 	Known    []uint32 // nodes of the operator that have not retired, live or not
 	Joins    bool     // the node's settings name a sibling
+	Sole     bool     // they rule one out, so only its own loops hold shards
 	Retired  bool     // the node may be deleted at any moment, so it takes nothing
 
 	siblings  []uint32                 // that may have a replica: members, holders and known nodes
@@ -66,14 +69,19 @@ type Planner struct {
 	vacancies map[format.Shard]*vacancy
 	replacing map[format.Shard]bool // it has claimed the shard from a silent node, and has yet to vote
 	voted     map[format.Shard]bool // in this process, and no other node is known to have the shard since
+	ordered   wire.ShardSet         // to hold, at the last Step
+	cramped   bool
 
-	room room
+	room  room       // of the first loop's planner, for all
+	first *Planner   // that planner, or nil in itself
+	mates []*Planner // the others, in that one
 }
 
 // Step gives the replicas their orders, given the live members. It returns news to gossip.
 func (p *Planner) Step(now time.Duration, members map[uint32]Member, replicas Replicas) (news Holdings) {
+	p.followFirst()
 	p.count(now, members, replicas)
-	p.waiting, p.usurped, p.room.cramped = false, false, false
+	p.waiting, p.usurped, p.cramped, p.ordered = false, false, false, wire.ShardSet{}
 	for id := range format.Shard(len(p.Table)) {
 		s := replicas.Shard(id)
 		p.note(id, s)
@@ -88,7 +96,9 @@ func (p *Planner) Step(now time.Duration, members map[uint32]Member, replicas Re
 		}
 		order := p.order(now, members, id, replicas)
 		replicas.Place(id, order)
-		if !order.Hold {
+		if order.Hold {
+			p.ordered.Add(id)
+		} else {
 			delete(p.replacing, id)
 		}
 		if v := p.vacancies[id]; v != nil && v.seen != now {
@@ -176,7 +186,9 @@ func (p *Planner) HandedOver(replicas Replicas) bool {
 }
 
 // Moving reports whether a shard is on its way here from a sibling, or is about to be.
-func (p *Planner) Moving() bool { return len(p.moving) > 0 || p.waiting }
+func (p *Planner) Moving() bool {
+	return len(p.moving) > 0 || p.waiting || slices.ContainsFunc(p.mates, (*Planner).Moving)
+}
 
 // rearranging reports whether any shard has yet to pass from one live node to another.
 func (p *Planner) rearranging() bool {
@@ -238,8 +250,9 @@ func (p *Planner) count(now time.Duration, members map[uint32]Member, replicas R
 		p.voted, p.replacing, p.turnsEnd = map[format.Shard]bool{}, map[format.Shard]bool{}, map[format.Shard]time.Duration{}
 	}
 	live := slices.Sorted(maps.Keys(members))
-	staying := slices.DeleteFunc(slices.Clone(live), func(node uint32) bool { return members[node].Retiring })
-	able := orAll(slices.DeleteFunc(slices.Clone(live), func(node uint32) bool { return members[node].Retired }), live)
+	working := slices.DeleteFunc(slices.Clone(live), func(node uint32) bool { return members[node].Resting })
+	staying := slices.DeleteFunc(slices.Clone(working), func(node uint32) bool { return members[node].Retiring })
+	able := orAll(slices.DeleteFunc(slices.Clone(working), func(node uint32) bool { return members[node].Retired }), working)
 	if heirs := orAll(staying, able); !slices.Equal(heirs, p.heirs) || p.pinned != p.Pins.Version {
 		p.heirs, p.fallsTo = heirs, p.Pins.Homes(len(p.Table), heirs)
 	}
@@ -342,7 +355,8 @@ func (p *Planner) order(now time.Duration, members map[uint32]Member, id format.
 		return hold
 	}
 	_, member := members[held.Node]
-	vacant, mine := held.Epoch == 0 || p.isSilent(held.Node), p.wanted[id] == p.Self && now-p.since >= settle
+	vacant, mine := held.Epoch == 0 || p.isSilent(held.Node), p.wanted[id] == p.Self
+	mine = mine && (now-p.since >= settle || vacant && p.Sole)
 	switch {
 	case promised(s) && !vacant:
 	case vacant && mine && claimed: // and about to say so

@@ -32,10 +32,10 @@ func (ss *Sizes) Code(c *codec.Coder) { codec.List(c, (*[]Size)(ss), format.MaxS
 
 // room is what a planner knows of the disks.
 type room struct {
-	sizes             map[format.Shard]Size
-	mean              uint64 // of those, which stands in for one that is unknown
-	free              int64  // bytes that are not set aside yet
-	measured, cramped bool
+	sizes    map[format.Shard]Size
+	mean     uint64 // of those, which stands in for one that is unknown
+	free     int64  // bytes that are not set aside yet
+	measured bool
 }
 
 // SetSize is for a shard that this node votes in. Its word then outranks all that it has heard.
@@ -72,7 +72,7 @@ func (p *Planner) SetRoom(bytes int64) {
 	}
 	r.mean, r.free, r.measured = total/uint64(max(len(r.sizes), 1)), bytes, true
 	for id := range format.Shard(len(p.Table)) {
-		if p.moving[id] != nil || p.replacing[id] {
+		if coming := func(to *Planner) bool { return to.moving[id] != nil || to.replacing[id] }; coming(p) || slices.ContainsFunc(p.mates, coming) {
 			r.free -= r.sizeOf(id)
 		}
 	}
@@ -86,16 +86,18 @@ func (r *room) sizeOf(id format.Shard) int64 {
 }
 
 // Cramped reports whether, at the last Step, a shard stayed away for lack of room.
-func (p *Planner) Cramped() bool { return p.room.cramped }
+func (p *Planner) Cramped() bool {
+	return p.cramped || slices.ContainsFunc(p.mates, (*Planner).Cramped)
+}
 
 // makeRoom reports whether a shard may begin to come, and sets its room aside. s may be nil.
 func (p *Planner) makeRoom(id format.Shard, s *host.Replica) bool {
-	r := &p.room
+	r := &cmp.Or(p.first, p).room
 	if !r.measured || p.replacing[id] || s != nil && s.Last() != 0 { // most of it is here
 		return true
 	}
 	if r.free <= r.sizeOf(id) {
-		r.cramped = true
+		p.cramped = true
 		return false
 	}
 	r.free -= r.sizeOf(id)

@@ -4,6 +4,8 @@
 // from its own view what it should take: the Spread of the shards over the nodes,
 // but for the Pins by which a Balancer evens out their load. Views may differ:
 // epochs, not this package, keep two nodes from both speaking for a shard.
+//
+// Each loop of a node has a Planner, and counts as a node wherever the code does not tell the two apart.
 package placement
 
 import "slices"
@@ -14,9 +16,13 @@ import "slices"
 // The hash leaves the operator out. Operators whose nodes have the same numbers
 // then place alike, so a node has four peers and its batches stay large.
 func Spread(shards int, nodes []uint32) []uint32 {
+	return spread(shards, nodes, (shards*9/8+len(nodes)-1)/len(nodes))
+}
+
+// spread gives no node more shards than the limit.
+func spread(shards int, nodes []uint32, limit int) []uint32 {
 	homes, load := make([]uint32, shards), make([]int, len(nodes))
 	nodes = slices.Sorted(slices.Values(nodes))
-	limit := (shards*9/8 + len(nodes) - 1) / len(nodes)
 	for shard := range homes {
 		best, top := -1, uint64(0)
 		for i, node := range nodes {

@@ -7,6 +7,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // A Holding says that a node has claimed a shard in an epoch. Epoch 0 means that nobody is known to.
@@ -25,7 +26,7 @@ func (h *Holding) Code(c *codec.Coder) {
 	c.Bool(&h.Current)
 }
 
-// after orders any two holdings of a shard. Two nodes share an epoch only if their first disks were made inconsistently.
+// after orders any two holdings of a shard. Two nodes share an epoch only in a first placement.
 func (h Holding) after(old Holding) bool {
 	order := cmp.Or(cmp.Compare(h.Epoch, old.Epoch), cmp.Compare(h.Node, old.Node))
 	return order > 0 || order == 0 && h.Current && !old.Current
@@ -60,6 +61,17 @@ func First(shards, nodes int) Table {
 		t[shard].Epoch, t[shard].Node, t[shard].Current = format.FirstEpoch, node, true
 	}
 	return t
+}
+
+// Split deals a node's shards in a first placement to so many loops. Its siblings take those for
+// loop 0's, until they hear otherwise: of two holdings in one epoch, that of the higher number wins.
+func (t Table) Split(node uint32, loops int) {
+	places := splitAmong(len(t), 1<<loops-1)
+	for shard := range t {
+		if t[shard].Node == node {
+			t[shard].Node = wire.LoopNumber(node, int(places[shard]%wire.MaxLoops))
+		}
+	}
 }
 
 // Merge takes the holdings that are newer than the table's, and returns them.
