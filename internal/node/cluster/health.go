@@ -6,33 +6,20 @@ import (
 	"noterelay.example/noterelay/internal/protocol/placement"
 )
 
-// Health is the node's health, widened to its operator's shards. Its own count is exact, and the siblings' is gossip.
-func (c *Cluster) Health(core *protocol.Core) wire.Health {
-	health := core.Health()
-	health.Nodes, health.Shards = c.Count(core, func(placement.Holding) bool { return true })
-	return health
-}
-
-// Count returns how many nodes hold the operator's current shards, and how many those are.
-// Gossip is slow to tell of a sibling that has died or lost its disk, so its holdings count only if confirmed.
-func (c *Cluster) Count(core *protocol.Core, confirmed func(placement.Holding) bool) (nodes, shards uint32) {
+// Elsewhere returns the holdings in which, by the gossip, a loop of a live sibling votes.
+// Gossip is slow to tell of one that has died or lost its disk.
+func (c *Cluster) Elsewhere(core *protocol.Core) (holdings []placement.Holding) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	holders, self := map[uint32]bool{c.Self.Index: true}, core.Self().Index
 	for _, held := range c.planner.Table {
-		_, lives := c.members[held.Node]
-		switch {
-		case core.Shard(held.Shard).Current():
-			shards++
-		case lives && held.Node != self && held.Current && !core.Unreachable(held.Node) && (c.isOwn(held.Node) || confirmed(held)):
-			holders[wire.NodeOf(held.Node)] = true
-			shards++
+		if _, lives := c.members[held.Node]; lives && !c.isOwn(held.Node) && held.Current && !core.Unreachable(held.Node) {
+			holdings = append(holdings, held)
 		}
 	}
-	return uint32(len(holders)), shards
+	return holdings
 }
 
-// Behind returns the shards that this node cannot vote in, though it knows of no other holder.
+// Behind returns the shards that a loop cannot vote in, though it knows of no other holder.
 func (c *Cluster) Behind(core *protocol.Core) (shards wire.ShardSet) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -44,17 +31,22 @@ func (c *Cluster) Behind(core *protocol.Core) (shards wire.ShardSet) {
 	return shards
 }
 
-// Progress counts the shards that this node should hold, and those of them that are current.
-// Unlike the protocol's own count, it has those that the node still waits to claim.
-func (c *Cluster) Progress(core *protocol.Core) (current, wanted int) {
+// Wanted returns the shards that a loop should hold.
+// Unlike the protocol's own list, it has those that the loop still waits to claim.
+func (c *Cluster) Wanted(core *protocol.Core) wire.ShardSet {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	current, wanted = core.Progress()
-	due := 0
+	shards, planner := core.Wanted(), c.loopOf(core).planner
 	for _, held := range c.planner.Table {
-		if c.loopOf(core).planner.Due(held.Shard) && !core.Shard(held.Shard).Current() {
-			due++
+		if planner.Due(held.Shard) && !core.Shard(held.Shard).Current() {
+			shards.Add(held.Shard)
 		}
 	}
-	return current, max(wanted, current+due)
+	return shards
+}
+
+// Progress counts those shards, and those of them that are current.
+func (c *Cluster) Progress(core *protocol.Core) (current, wanted int) {
+	current, _ = core.Progress()
+	return current, c.Wanted(core).Len()
 }

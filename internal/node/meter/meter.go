@@ -4,6 +4,7 @@ package meter
 import (
 	"cmp"
 	"math"
+	"strconv"
 	"sync"
 	"time"
 
@@ -38,7 +39,8 @@ type Meter struct {
 	troubled               prometheus.Counter
 	declined               map[wire.Reason]prometheus.Counter
 	ack, commit, syncs     prometheus.Histogram
-	waits, turns           prometheus.Histogram
+	waits                  prometheus.Histogram
+	turns                  *prometheus.HistogramVec
 	disk, peers, window    prometheus.Gauge
 
 	mu     sync.Mutex
@@ -57,9 +59,10 @@ func NewRegistry() *prometheus.Registry {
 func New() *Meter {
 	m := &Meter{Registry: NewRegistry(), declined: map[wire.Reason]prometheus.Counter{}, read: time.Now()}
 	add := promauto.With(m.Registry)
-	histogram := func(name, help string) prometheus.Histogram {
-		return add.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(firstBucket, bucketRatio, buckets)})
+	seconds := func(name, help string) prometheus.HistogramOpts {
+		return prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(firstBucket, bucketRatio, buckets)}
 	}
+	histogram := func(name, help string) prometheus.Histogram { return add.NewHistogram(seconds(name, help)) }
 	m.saved = add.NewCounter(prometheus.CounterOpts{Name: "noterelay_notes_saved_total", Help: "Receipts given to this node's clients."})
 	m.paid = add.NewCounter(prometheus.CounterOpts{Name: "noterelay_notes_paid_total", Help: "Notes sent by the transitions that this node's writers committed."})
 	m.committed = add.NewCounter(prometheus.CounterOpts{Name: "noterelay_transitions_committed_total", Help: "Certificates given to this node's writers."})
@@ -67,7 +70,7 @@ func New() *Meter {
 	m.commit = histogram("noterelay_commit_seconds", "From reading a transition to its certificate.")
 	m.syncs = histogram("noterelay_sync_seconds", "Writing and syncing one round.")
 	m.waits = histogram("noterelay_admission_wait_seconds", "How long the first request of each batch waited to be admitted.")
-	m.turns = histogram("noterelay_turn_seconds", "One turn of the loop. The rate of its sum is the share of the time that the loop is busy.")
+	m.turns = add.NewHistogramVec(seconds("noterelay_turn_seconds", "One turn of a loop. The rate of its sum is the share of the time that the loop is busy."), []string{"loop"})
 	delays := add.NewGaugeVec(prometheus.GaugeOpts{Name: "noterelay_delay_seconds", Help: "How long admitted work waits, as clients are told."}, []string{"for"})
 	m.disk, m.peers = delays.WithLabelValues("disk"), delays.WithLabelValues("peers")
 	m.window = add.NewGauge(prometheus.GaugeOpts{Name: "noterelay_window_notes", Help: "The notes that each connection may have unanswered."})
@@ -93,8 +96,8 @@ func (m *Meter) Granted(grant wire.Grant) {
 	m.window.Set(float64(grant.Windows[wire.NotesClass]))
 }
 
-// Turned counts a turn of the loop.
-func (m *Meter) Turned(took time.Duration) { m.turns.Observe(took.Seconds()) }
+// Turns returns what counts the seconds of each turn of the node's kth loop.
+func (m *Meter) Turns(k int) prometheus.Observer { return m.turns.WithLabelValues(strconv.Itoa(k)) }
 
 // A Write is what the meter needs to know of a request that it times.
 type Write struct {

@@ -19,7 +19,6 @@ import (
 	"noterelay.example/noterelay/internal/node/web"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/access"
-	"noterelay.example/noterelay/internal/protocol/tier"
 )
 
 const majorityPatience = 3 * time.Second // for the voters to say what is revoked
@@ -66,9 +65,9 @@ func (p *Process) AdminRoutes(net *format.Network, secret string) http.Handler {
 func (n *Node) serveAdminView(r *http.Request) (any, error) {
 	handovers := n.Network.Generation() // first, so that the view counts no holder whom these have replaced
 	view, network := n.view(wish{fresh: true, guards: r.URL.Query().Has("guard"), asked: firstAsked(r)})
-	own, all := loop.Get(n.life, n.Loop, held), wire.ShardSet{}.Others(n.Network)
+	own, all := n.held(n.life), wire.ShardSet{}.Others(n.Network)
 	view.Without = &web.Without{Node: network.Without(view.Operator, own).Refusals(), NodeScarce: network.Scarce(view.Operator, own)}
-	if trouble := loop.Get(n.life, n.Loop, (*protocol.Core).Archive).Trouble; trouble != nil {
+	if trouble := n.archive(n.life).Trouble; trouble != nil {
 		view.ArchiveError = trouble.Error()
 	}
 	view.WebCertificate, view.Handovers = n.webCertificate(), handovers
@@ -85,10 +84,16 @@ func firstAsked(r *http.Request) time.Time {
 	return time.Now().Add(-max(age, 0))
 }
 
-// held returns the shards that a node has a replica of, current or not.
-func held(core *protocol.Core) (shards wire.ShardSet) {
-	for s := range core.Shards {
-		shards.Add(s.ID)
+// held returns the shards that the node has a replica of, current or not.
+func (n *Node) held(ctx context.Context) (shards wire.ShardSet) {
+	loops, _ := loop.GetAll(ctx, n.Loops, func(core *protocol.Core) (own wire.ShardSet) {
+		for s := range core.Shards {
+			own.Add(s.ID)
+		}
+		return own
+	})
+	for _, own := range loops {
+		shards = shards.Union(own)
 	}
 	return shards
 }
@@ -119,14 +124,11 @@ var errNotRunning = errors.New("the node is opening its disk, or waiting for roo
 func (n *Node) serveHolding(r *http.Request) (any, error) {
 	judged, advancing := n.judgeCopy(r.Context(), firstAsked(r))
 	shards, safe := n.Cluster.Holding()
-	ctx, cancel := context.WithTimeout(r.Context(), majorityPatience) // the loop may be stuck
+	ctx, cancel := context.WithTimeout(r.Context(), majorityPatience) // a loop may be stuck
 	defer cancel()
-	holding := admin.Holding{Operator: int(n.Self.Operator), Shards: shards, SafeToStop: safe, Unchecked: true, Copy: judged, Advancing: advancing}
-	holding.Gateways = n.Server.GatewayLinks() > 0
-	if f := loop.Get(ctx, n.Loop, func(core *protocol.Core) *tier.Figures { return new(core.Archive()) }); f != nil {
-		holding.Owes, holding.Unchecked = f.Owed+f.Gone > 0, f.Unchecked
-	}
-	return holding, nil
+	archive := n.archive(ctx)
+	return admin.Holding{Operator: int(n.Self.Operator), Shards: shards, SafeToStop: safe, Owes: archive.Owed+archive.Gone > 0, Unchecked: archive.Unchecked,
+		Gateways: n.Server.GatewayLinks() > 0, Copy: judged, Advancing: advancing}, nil
 }
 
 func (n *Node) serveRetire(r *http.Request) (any, error) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/loop"
 	"noterelay.example/noterelay/internal/outlook"
 	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/protocol"
@@ -13,14 +14,17 @@ import (
 // A node can miss a write or lose a pack, and not notice. So its copy is called whole only to a guard,
 // once it has compared its replicas with a majority and listed its archive, both after the guard asked.
 
-// check has that done, and adds to this node's report what is left of it.
+// check has that done in one loop, and adds to its report what is left of it.
 // The question's age is taken before the wait for the loop, whose clock may lag.
-func (n *Node) check(core *protocol.Core, r *report, asked time.Time, age time.Duration) {
+func (r *report) check(core *protocol.Core, age time.Duration) {
 	r.uncompared = core.Uncompared(age)
 	r.unlisted, r.advancing = core.Unlisted(age)
 	r.advancing = r.advancing || r.uncompared.Len() > 0 && core.Advancing(age)
-	_, wanted := n.Cluster.Progress(core)
-	if last := n.checked.Load(); n.judge(r.guarded(), wanted) == outlook.Unchecked && (last == nil || asked.After(*last)) {
+}
+
+// noteCheck records when a guard asked, if this node's report shows that its copy has passed.
+func (n *Node) noteCheck(r *report, asked time.Time) {
+	if last := n.checked.Load(); n.judge(r.guarded(), r.wanted.Len()) == outlook.Unchecked && (last == nil || asked.After(*last)) {
 		n.checked.Store(&asked)
 	}
 }
@@ -46,7 +50,8 @@ func (n *Node) judgeCopy(ctx context.Context, asked time.Time) (judged outlook.C
 	ctx, cancel := context.WithTimeout(ctx, majorityPatience)
 	defer cancel()
 	judged = outlook.Unknown
-	for going := n.Loop.Do(ctx, func(*protocol.Core) {}); going; going = pause.For(ctx, majorityPatience/100) {
+	_, going := loop.GetAll(ctx, n.Loops, func(*protocol.Core) bool { return true }) // since one may be stuck
+	for ; going; going = pause.For(ctx, majorityPatience/100) {
 		r := n.operatorReport(n.life, wish{guards: true, asked: asked})
 		byItsWord := n.judge(&r.Health, n.Network.Shards)
 		judged, advancing = n.judge(r.guarded(), n.Network.Shards).Checked(), r.advancing && byItsWord == outlook.Unchecked

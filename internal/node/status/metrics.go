@@ -2,6 +2,7 @@ package status
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"noterelay.example/noterelay/internal/node/peer"
 	"noterelay.example/noterelay/internal/outlook"
 	"noterelay.example/noterelay/internal/protocol/lane"
+	"noterelay.example/noterelay/internal/protocol/mailbox"
 )
 
 // stateCollector reads the node's state when it is scraped, so that nothing is kept up to date between scrapes.
@@ -42,8 +44,9 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	if err != nil {
 		return
 	}
-	if fullest := s.Node.fullest(s.life); len(fullest) > 0 {
-		s.Deepest = fullest[0].Notes
+	s.list(slices.Concat(askMembers(s.Node, func(m *member) []mailbox.Depth { return m.fullest(s.life) })...))
+	for k, shards := range s.byLoop {
+		gauge("loop_shards", "Shards in which one of this node's loops votes.", float64(shards), prometheus.Labels{"loop": strconv.Itoa(k)})
 	}
 	ability := outlook.Of(s.Network, s.Stance)
 	gauge("shards_current", "Shards in which this node votes.", float64(max(s.current-s.Stance.Hung.Len(), 0)), nil)

@@ -25,7 +25,7 @@ func (p *Process) ProbeWhileClosed(ctx context.Context) error {
 // stalled returns how long the process has been waiting for its disk.
 func (p *Process) stalled() time.Duration {
 	if n := p.Running.Load(); n != nil {
-		return n.Loop.Stalled()
+		return n.Loops.Stalled()
 	}
 	if since := p.probing.Load(); since != nil {
 		return time.Since(*since)

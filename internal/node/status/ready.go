@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/outlook"
-	"noterelay.example/noterelay/internal/protocol"
 )
 
 const (
@@ -59,26 +58,21 @@ func (p *Process) routable(ctx context.Context) error {
 type state struct {
 	*Node
 	*report
-	current, wanted int
-	level           bool
+	current, wanted int // the shards that it should hold, and those of them that are current
 }
 
 func (p *Process) state(ctx context.Context) (*state, error) {
-	s := &state{Node: p.Running.Load()}
-	if s.Node == nil {
+	n := p.Running.Load()
+	if n == nil {
 		return nil, errNotRunning
 	}
 	ctx, cancel := context.WithTimeout(ctx, loopPatience)
 	defer cancel()
-	read := func(core *protocol.Core) {
-		s.report = s.look(core)
-		s.current, s.wanted = s.Cluster.Progress(core)
-		s.level = core.HasAll()
-	}
-	if !s.Loop.Do(ctx, read) {
+	r := n.health(ctx)
+	if r == nil {
 		return nil, errors.New("the protocol's loop does not answer")
 	}
-	return s, nil
+	return &state{n, r, r.current.Intersection(r.wanted).Len(), r.wanted.Len()}, nil
 }
 
 // voting counts the shards in which this node votes.
@@ -107,7 +101,7 @@ func (s *state) ready() error {
 		return s.Server.Unsure()
 	case s.DiskFull:
 		return errors.New("the disk is nearly full, so new notes are declined")
-	case s.Loop.WaitsForDisk():
+	case s.Loops.WaitsForDisk():
 		return errors.New("the disk is so slow that requests are declined")
 	case s.wanted == 0:
 		return cmp.Or(s.forwards(), s.unsure())

@@ -4,21 +4,28 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/admin"
 	"noterelay.example/noterelay/internal/node/loop"
 	"noterelay.example/noterelay/internal/protocol"
+	"noterelay.example/noterelay/internal/protocol/catchup"
 )
 
 const consentLasts = 10 * time.Second // 'node recover' renews it while it runs
 
 // serveRecover gives the administrator's consent to a merge, unless that would leave out a store on this disk.
 func (n *Node) serveRecover(r *http.Request) (any, error) {
-	damaged, err := n.Disk.Damaged()
-	if err != nil {
-		return nil, err
+	var damaged []string
+	for _, m := range n.members {
+		more, err := m.Disk.Damaged()
+		if err != nil {
+			return nil, err
+		}
+		damaged = append(damaged, more...)
 	}
 	if len(damaged) > 0 {
 		return &admin.Wait{
@@ -26,15 +33,22 @@ func (n *Node) serveRecover(r *http.Request) (any, error) {
 			Advice: `To give those up, move it out of the data folder. In docs/runbook.md, see "Too many old disks".`,
 		}, nil
 	}
-	n.Loop.Post(func(core *protocol.Core) { core.AgreeToMerge(consentLasts) })
+	n.Loops.Post(func(core *protocol.Core) { core.AgreeToMerge(consentLasts) })
 	n.agreed.Do(func() { n.Log.Warn("the administrator agrees to a recovery from too many old disks") })
 	return n.recovery(r.Context()), nil
 }
 
 // recovery says what a merge that the administrator has agreed to waits for, or returns nil.
 func (n *Node) recovery(ctx context.Context) *admin.Wait {
-	switch r := loop.Get(ctx, n.Loop, (*protocol.Core).Recovery); {
-	case r == nil:
+	loops, _ := loop.GetAll(ctx, n.Loops, (*protocol.Core).Recovery)
+	var r catchup.Recovery
+	for _, more := range loops {
+		if more != nil {
+			r.Absent, r.Unwilling, r.Operators = append(r.Absent, more.Absent...), append(r.Unwilling, more.Unwilling...), r.Operators|more.Operators
+		}
+	}
+	r.Unwilling = slices.DeleteFunc(r.Unwilling, func(m uint32) bool { return wire.NodeOf(m) == n.Self.Index }) // its loops agree together
+	switch {
 	case len(r.Absent) > 0:
 		return &admin.Wait{
 			Text:   fmt.Sprintf("The recovery waits for this operator's %s, whose data it must merge, and gets no answer.", numbered(r.Absent)),
@@ -52,9 +66,10 @@ func (n *Node) recovery(ctx context.Context) *admin.Wait {
 	return nil
 }
 
-func numbered(nodes []uint32) string {
+// numbered names the nodes of some members.
+func numbered(members []uint32) string {
 	var list []string
-	for _, index := range nodes {
+	for _, index := range nodesOf(members) {
 		list = append(list, fmt.Sprint("node ", index))
 	}
 	return strings.Join(list, " and ")

@@ -1,6 +1,8 @@
 package status
 
 import (
+	"cmp"
+	"context"
 	"math"
 	"time"
 
@@ -60,10 +62,39 @@ func (s *storage) forView() web.Storage {
 	return view
 }
 
-// storage joins the Core's figures to the last weighing.
-func (n *Node) storage(core *protocol.Core) storage {
+// weighed is the last weighing of the node's stores.
+func (n *Node) weighed() storage {
+	return storage{hot: n.hotBytes.Load(), spare: n.spareBytes.Load(), hoursLeft: n.hoursLeft.Load(), tooEarly: !n.hasTrend.Load()}
+}
+
+// archived is what one loop has in the archive.
+func archived(core *protocol.Core) storage {
 	f := core.Archive()
-	return storage{n.hotBytes.Load(), f.Bytes, uint64(f.Owed + f.Gone), f.Trouble != nil, n.spareBytes.Load(), n.hoursLeft.Load(), !n.hasTrend.Load()}
+	return storage{archived: f.Bytes, owed: uint64(f.Owed + f.Gone), failing: f.Trouble != nil, spare: noEnd, hoursLeft: noEnd}
+}
+
+// archive adds up the loops' figures. It is unchecked unless all of them answer.
+func (n *Node) archive(ctx context.Context) tier.Figures {
+	loops, all := loop.GetAll(ctx, n.Loops, (*protocol.Core).Archive)
+	sum := tier.Figures{Unchecked: !all}
+	for _, f := range loops {
+		sum.Packs, sum.Bytes, sum.Gone, sum.Owed = sum.Packs+f.Packs, sum.Bytes+f.Bytes, sum.Gone+f.Gone, sum.Owed+f.Owed
+		sum.NoRoom, sum.Trouble, sum.Unchecked = sum.NoRoom || f.NoRoom, cmp.Or(sum.Trouble, f.Trouble), sum.Unchecked || f.Unchecked
+	}
+	return sum
+}
+
+// usage returns the bytes that the node's stores take, and by how many they can grow before the disk is low.
+func (n *Node) usage() (used, spare int64, _ error) {
+	spare = math.MaxInt64
+	for _, m := range n.members {
+		own, room, err := m.Disk.Usage()
+		if err != nil {
+			return 0, 0, err
+		}
+		used, spare = used+own, min(spare, room)
+	}
+	return used, spare, nil
 }
 
 // A trend is the disk's spare bytes at each trendStep, the oldest first.
@@ -93,14 +124,14 @@ func (n *Node) watchStorage() {
 	var was tier.Figures
 	warned := false
 	for going := true; going; going = pause.For(n.life, weighEvery) {
-		if used, spare, err := n.Disk.Usage(); err == nil {
+		if used, spare, err := n.usage(); err == nil {
 			n.hotBytes.Store(uint64(used))
 			n.spareBytes.Store(uint64(max(spare, 0)))
 			now := time.Now()
 			n.hoursLeft.Store(room.hoursLeft(spareAt{now, spare}))
 			n.hasTrend.Store(now.Sub(room[0].at) >= trendLeast)
 		}
-		f := loop.Get(n.life, n.Loop, (*protocol.Core).Archive)
+		f := n.archive(n.life)
 		switch {
 		case n.life.Err() != nil:
 		case f.Trouble != nil && was.Trouble == nil:

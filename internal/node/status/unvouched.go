@@ -3,17 +3,25 @@ package status
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"noterelay.example/noterelay/internal/node/loop"
 	"noterelay.example/noterelay/internal/node/web"
 	"noterelay.example/noterelay/internal/protocol"
+	"noterelay.example/noterelay/internal/protocol/catchup"
 )
 
 // unvouched tells of the shards that have resumed from disks that may be old, or returns nil.
 func (n *Node) unvouched(ctx context.Context) *web.Unvouched {
-	u := loop.Get(ctx, n.Loop, (*protocol.Core).Unvouched)
-	if u == nil {
+	loops, _ := loop.GetAll(ctx, n.Loops, (*protocol.Core).Unvouched)
+	u := catchup.Unvouched{Ago: math.MaxInt64}
+	for _, more := range loops {
+		if more != nil {
+			u = catchup.Unvouched{Shards: u.Shards.Union(more.Shards), Operators: u.Operators | more.Operators, Ago: min(u.Ago, more.Ago)}
+		}
+	}
+	if u.Operators == 0 {
 		return nil
 	}
 	return &web.Unvouched{

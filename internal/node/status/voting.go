@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -24,11 +25,14 @@ func (n *Node) wait(ctx context.Context) *admin.Wait {
 	if wait := n.recovery(ctx); wait != nil {
 		return wait
 	}
-	w := loop.Get(ctx, n.Loop, (*protocol.Core).Waiting)
-	if w != nil {
-		return describeWait(n.Network, n.Self.Operator, w)
-	}
-	return nil
+	// The loops mostly wait for the same thing, and what one needs next shows once the one before has had it.
+	waits, _ := loop.GetAll(ctx, n.Loops, func(core *protocol.Core) *admin.Wait {
+		if w := core.Waiting(); w != nil {
+			return describeWait(n.Network, n.Self.Operator, w)
+		}
+		return nil
+	})
+	return cmp.Or(waits...)
 }
 
 func describeWait(net *format.Network, self uint8, w *catchup.Wait) *admin.Wait {
@@ -54,7 +58,7 @@ func describeWait(net *format.Network, self uint8, w *catchup.Wait) *admin.Wait 
 	case w.Replaces:
 		silent := "another node"
 		if len(w.Absent) > 0 {
-			silent = "node " + strings.Trim(strings.ReplaceAll(fmt.Sprint(w.Absent), " ", ", "), "[]")
+			silent = "node " + strings.Trim(strings.ReplaceAll(fmt.Sprint(nodesOf(w.Absent)), " ", ", "), "[]")
 		}
 		advice = "Start that node. If its disk is gone for good, start a node with its index on an empty disk."
 		if net.Seat(int(self)).Key != net.Operators[self].Key {

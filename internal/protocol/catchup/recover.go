@@ -188,6 +188,16 @@ func (u *CatchUp) Done() bool { return !u.ticking }
 // Recovering is the opposite of Done, but for the shards that a sibling serves while they are copied from it.
 func (u *CatchUp) Recovering() bool { return u.recovering }
 
+// Wanted returns the shards that this node should hold.
+func (u *CatchUp) Wanted() (shards wire.ShardSet) {
+	for id, order := range u.orders {
+		if order.Hold {
+			shards.Add(format.Shard(id))
+		}
+	}
+	return shards
+}
+
 // Progress counts the shards that this node should hold, and those of them that are current.
 func (u *CatchUp) Progress() (current, wanted int) {
 	for id, order := range u.orders {
