@@ -25,7 +25,7 @@ var ErrOccupied = errors.New("is in the way: use an empty folder")
 // It starts nothing, overwrites nothing, and removes what it made if it fails.
 func Create(ctx context.Context, dir string, shape Shape, options Options) (*Net, error) {
 	n, err := newNet(dir, options)
-	err = errors.Join(err, shape.Check())
+	err = errors.Join(err, shape.Check(), CheckLoops(options.Loops))
 	if err != nil {
 		return nil, err
 	}
@@ -64,6 +64,9 @@ func (n *Net) populate(ctx context.Context) error {
 		return err
 	}
 	if err := n.assignPorts(ctx, network); err != nil {
+		return err
+	}
+	if err := n.SetLoops(ctx); err != nil {
 		return err
 	}
 	if err := errors.Join(n.createDisks(ctx), n.writeListing()); err != nil {

@@ -88,6 +88,8 @@ type Options struct {
 	Command func(Node) *exec.Cmd
 	// CPUs lists, by operator, the CPUs that its nodes are pinned to. GOMAXPROCS follows.
 	CPUs [][]int
+	// Loops are the counts of loops that the nodes get, in turn. See SetLoops.
+	Loops []int
 	// Detached nodes outlive this process. Others die with it.
 	Detached bool
 	// OwnTellers says that the caller runs the tellers, so that Up starts no host.

@@ -150,15 +150,12 @@ func (n *Net) spawn(node Node) (<-chan error, error) {
 }
 
 func (n *Net) startPinned(cmd *exec.Cmd, node Node) error {
-	operator := node.Operator
-	cores, sharers := runtime.NumCPU(), n.Shape.Operators*n.Shape.NodesPerOperator
-	if operator != noOperator && operator < len(n.options.CPUs) && len(n.options.CPUs[operator]) > 0 {
-		cpus := n.options.CPUs[operator]
+	if cpus := n.cpusOf(node.Operator); len(cpus) > 0 {
 		if err := pinThread(cpus); err != nil {
 			return fmt.Errorf("pin to CPUs %v: %w", cpus, err)
 		}
-		cores, sharers = len(cpus), n.Shape.NodesPerOperator
 	}
+	cores, sharers := n.coresOf(node.Operator)
 	// Among many nodes to a core, a second thread finds no core free, and waking it costs more than the work.
 	threads := max(1, min(cores, 8*cores/sharers))
 	if node.Gateway { // all of an operator's together have half of its cores

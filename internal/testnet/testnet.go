@@ -3,6 +3,7 @@
 package testnet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -38,6 +40,13 @@ var (
 	clusters    atomic.Int64
 	firstPort   = 10_000 + 3*(os.Getpid()%7000)
 )
+
+// loops is how many each node has, unless its Config is changed. The nodes share the cores, so that is one, or TESTNET_LOOPS.
+var loops = func() int {
+	count, err := strconv.Atoi(cmp.Or(os.Getenv("TESTNET_LOOPS"), "1"))
+	must(err)
+	return count
+}()
 
 func must(err error) {
 	if err != nil {
@@ -82,7 +91,7 @@ func (c *Cluster) Add(operator int) *Node {
 	dir := filepath.Join(c.dir, fmt.Sprint(operator, "-", index))
 	n := &Node{Config: node.Config{
 		Network: c.Network, Key: c.Keys[operator], Index: uint32(index), Data: filepath.Join(dir, "data"), Runtime: filepath.Join(dir, "runtime"),
-		Listen: c.address(operator, index, 0), Admin: c.address(operator, index, 2),
+		Loops: loops, Listen: c.address(operator, index, 0), Admin: c.address(operator, index, 2),
 		Gossip: c.address(operator, index, 1), Join: []string{c.address(operator, 0, 1)},
 	}}
 	n.Log = slog.New(slog.NewTextHandler(n, nil))

@@ -34,6 +34,7 @@ type Options struct {
 	Dir      string
 	CPUs     [][]int // by operator
 	Gateways int     // for each operator, on its CPUs
+	Loops    []int   // as in devnet.Options
 	Profiles string  // a folder for the nodes' profiles, or empty
 	Log      func(format string, args ...any)
 	Fail     func(error) // is told what went wrong that no event asked for
@@ -93,7 +94,7 @@ func Start(ctx context.Context, w *workload.Workload, record *history.Record, op
 	}
 	shape.AsDeployed = w.Operators*w.NodesPerOperator <= mostDeployed
 	shape.GatewaysPerOperator = options.Gateways
-	starting := devnet.Options{Program: options.Program, CPUs: options.CPUs, Command: c.command, OwnTellers: true}
+	starting := devnet.Options{Program: options.Program, CPUs: options.CPUs, Loops: options.Loops, Command: c.command, OwnTellers: true}
 	var err error
 	c.Net, err = devnet.Create(ctx, options.Dir, shape, starting)
 	if err != nil {

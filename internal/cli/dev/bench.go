@@ -21,6 +21,7 @@ import (
 	"noterelay.example/noterelay/internal/bench/workload"
 	"noterelay.example/noterelay/internal/cli/command"
 	"noterelay.example/noterelay/internal/cli/operator"
+	"noterelay.example/noterelay/internal/devnet"
 	"noterelay.example/noterelay/internal/devnet/faults"
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/node"
@@ -33,6 +34,7 @@ func BenchCommands() []*cobra.Command {
 type benchFlags struct {
 	serverCPUs, clientCPUs        string
 	gateways                      int
+	loops                         []int
 	history, plot, profiles, dir  string
 	duration                      time.Duration
 	seed                          uint64
@@ -63,6 +65,7 @@ acknowledged, no violation, and an ack p99 within --p99 in every 5 s.`,
 	f, set := &benchFlags{}, cmd.Flags()
 	set.StringVar(&f.serverCPUs, "server-cpus", "", "the nodes' and gateways' `CPUs`, such as 0-9, split evenly between operators")
 	set.IntVar(&f.gateways, "gateways", 0, "run this many gateways for each operator; their CPU counts as the nodes'")
+	set.IntSliceVar(&f.loops, "loops", nil, "`loops` of each node, or a list that the nodes take in turn (default by its share of the CPUs)")
 	set.StringVar(&f.clientCPUs, "client-cpus", "", "this process's `CPUs`, such as 10-31")
 	set.StringVar(&f.history, "history", "", "save the clients' record in this `file`, for 'noterelay check'")
 	set.StringVar(&f.plot, "plot", "", "draw the ack times in this SVG `file`")
@@ -87,6 +90,7 @@ acknowledged, no violation, and an ack p99 within --p99 in every 5 s.`,
 	cmd.MarkFlagsRequiredTogether("parts", "part", "run")
 	cmd.MarkFlagsMutuallyExclusive("network", "server-cpus")
 	cmd.MarkFlagsMutuallyExclusive("network", "gateways")
+	cmd.MarkFlagsMutuallyExclusive("network", "loops")
 	for _, ofOneWholeRun := range []string{"network", "history", "plot", "profile"} {
 		cmd.MarkFlagsMutuallyExclusive("search", ofOneWholeRun)
 	}
@@ -146,7 +150,7 @@ func (f *benchFlags) options(cmd *cobra.Command) (bench.Options, error) {
 		command.Progress(cmd, "%s", command.PrintableLines(fmt.Sprintf(text, args...)))
 	}}
 	var serverErr, clientErr, targetErr error
-	options.Gateways = f.gateways
+	options.Gateways, options.Loops = f.gateways, f.loops
 	options.ServerCPUs, serverErr = bench.ParseCPUs(f.serverCPUs)
 	options.ClientCPUs, clientErr = bench.ParseCPUs(f.clientCPUs)
 	if f.network != "" {
@@ -154,7 +158,8 @@ func (f *benchFlags) options(cmd *cobra.Command) (bench.Options, error) {
 	} else if f.parts != 1 {
 		targetErr = command.FlagError("parts", errors.New("several load processes need a running network: give --network"))
 	}
-	return options, command.BadInput(errors.Join(command.FlagError("server-cpus", serverErr), command.FlagError("client-cpus", clientErr), targetErr))
+	return options, command.BadInput(errors.Join(command.FlagError("server-cpus", serverErr), command.FlagError("client-cpus", clientErr),
+		command.FlagError("loops", devnet.CheckLoops(f.loops)), targetErr))
 }
 
 func (f *benchFlags) target() (*bench.Target, error) {

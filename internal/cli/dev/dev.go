@@ -16,8 +16,6 @@ import (
 	"noterelay.example/noterelay/internal/devnet"
 )
 
-var detached = devnet.Options{Detached: true}
-
 func Command() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "dev",
@@ -35,6 +33,7 @@ func devUpCommand(dir *string) *cobra.Command {
 	shape := devnet.DefaultShape()
 	var timeout time.Duration
 	var setUpOnly bool
+	var loops []int
 	cmd := &cobra.Command{
 		Use:   "up --dir FOLDER",
 		Short: "Create a local network, or start the one in the folder",
@@ -51,7 +50,7 @@ so give its clients a --state of their own. A folder of an earlier release gets 
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 			defer cancel()
-			local, err := openOrCreate(ctx, cmd, *dir, shape)
+			local, err := openOrCreate(ctx, cmd, *dir, shape, loops)
 			if err != nil {
 				return err
 			}
@@ -69,6 +68,7 @@ so give its clients a --state of their own. A folder of an earlier release gets 
 	}
 	cmd.Flags().IntVar(&shape.Operators, "operators", shape.Operators, "operators in a new network")
 	cmd.Flags().IntVar(&shape.NodesPerOperator, "nodes-per-operator", shape.NodesPerOperator, "nodes that each of them runs")
+	cmd.Flags().IntSliceVar(&loops, "loops", nil, "`loops` of each node from its next start, or a list such as 1,4 that the nodes take in turn (default by its share of the cores)")
 	cmd.Flags().IntVar(&shape.GatewaysPerOperator, "gateways-per-operator", 0, "gateways that each of them runs, listed in gateways.json")
 	cmd.Flags().IntVar(&shape.Desks, "desks", shape.Desks, "desks in its treasury")
 	cmd.Flags().IntVar(&shape.Tellers, "tellers", shape.Tellers, "tellers in its treasury; with 0 it cannot pay wallets")
@@ -89,14 +89,14 @@ func setUp(ctx context.Context, cmd *cobra.Command, local *devnet.Net) error {
 	return command.Emit(cmd, map[string]any{"dir": local.Dir}, "The network is set up in "+local.Dir)
 }
 
-func openOrCreate(ctx context.Context, cmd *cobra.Command, dir string, shape devnet.Shape) (*devnet.Net, error) {
-	if err := shape.Check(); err != nil {
+func openOrCreate(ctx context.Context, cmd *cobra.Command, dir string, shape devnet.Shape, loops []int) (*devnet.Net, error) {
+	if err := errors.Join(shape.Check(), devnet.CheckLoops(loops)); err != nil {
 		return nil, command.BadInput(err)
 	}
-	local, err := openLocal(dir)
+	local, err := openLocal(dir, loops...)
 	if errors.Is(err, devnet.ErrNoNetwork) {
 		command.Progress(cmd, "Creating a network in %s", dir)
-		local, err = devnet.Create(ctx, dir, shape, detached)
+		local, err = devnet.Create(ctx, dir, shape, detached(loops))
 		if errors.Is(err, devnet.ErrOccupied) {
 			err = command.BadInput(err)
 		}
@@ -110,14 +110,16 @@ func openOrCreate(ctx context.Context, cmd *cobra.Command, dir string, shape dev
 			return nil, command.BadInput(fmt.Errorf("the network in %s was created with --%s %d: drop the flag, or use another folder", dir, name, has))
 		}
 	}
-	return local, nil
+	return local, local.SetLoops(ctx)
 }
 
-func openLocal(dir string) (*devnet.Net, error) {
+func detached(loops []int) devnet.Options { return devnet.Options{Detached: true, Loops: loops} }
+
+func openLocal(dir string, loops ...int) (*devnet.Net, error) {
 	if dir == "" {
 		return nil, command.BadInput(errors.New("--dir is empty: name the network's folder"))
 	}
-	local, err := devnet.Open(dir, detached)
+	local, err := devnet.Open(dir, detached(loops))
 	if errors.Is(err, devnet.ErrNoNetwork) {
 		err = fmt.Errorf("%w: create one with 'noterelay dev up --dir %s'", err, dir)
 	}
