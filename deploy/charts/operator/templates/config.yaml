@@ -8,6 +8,13 @@ data:
   directory.json: {{ toJson . }}
   {{- end }}
   {{- $name := .Release.Name }}
+  {{- /* A pod with no CPU limit sees all of its machine's cores. One that requests none is left to count those. */}}
+  {{- $loops := int .Values.nodes.loops }}
+  {{- $cpu := dig "requests" "cpu" "" (default dict .Values.nodes.resources) | toString }}
+  {{- if and (not $loops) $cpu }}
+  {{- $cores := divf (trimSuffix "m" $cpu) (ternary 1000 1 (hasSuffix "m" $cpu)) }}
+  {{- $loops = divf $cores 2 | int | max 1 | min 8 }}
+  {{- end }}
   {{- range $index, $address := .Values.nodes.addresses }}
   {{- $siblings := list }}
   {{- range without (until (len $.Values.nodes.addresses)) $index }}
@@ -22,6 +29,7 @@ data:
     gossip = "{{ $name }}-{{ $index }}.{{ $name }}:7401"
     join = {{ toJson $siblings }}
     admin = "0.0.0.0:7402"
+    loops = {{ $loops }}
     data = "/data/node"
     archive = {{ $.Values.archive.bucket | default "/archive/packs" | quote }}
     {{- if $.Values.durableCounter.neverRestored }}
