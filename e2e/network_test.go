@@ -84,6 +84,9 @@ func (n *network) up(flags ...string) {
 		n.logNodesIfFailed()
 		n.down()
 	})
+	if *everyLoops != "" && !slices.Contains(flags, "--loops") {
+		flags = append(flags, "--loops", *everyLoops)
+	}
 	n.run(append([]string{"dev", "up", "--dir", n.dir}, flags...)...).exits(0)
 }
 

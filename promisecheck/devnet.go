@@ -54,9 +54,13 @@ func (d devnet) listed(file string) (nodes []node, err error) {
 // An action is done to one node.
 type action func(node) error
 
-func (d devnet) up(nodesPerOperator, gateways int) error {
-	if err := d.dev("up", "--desks", "1", "--tellers", "0", "--hot-window-s", hotWindow,
-		"--nodes-per-operator", strconv.Itoa(nodesPerOperator), "--gateways-per-operator", strconv.Itoa(gateways)); err != nil {
+func (d devnet) up(nodesPerOperator, gateways int, loops string) error {
+	args := []string{"up", "--desks", "1", "--tellers", "0", "--hot-window-s", hotWindow,
+		"--nodes-per-operator", strconv.Itoa(nodesPerOperator), "--gateways-per-operator", strconv.Itoa(gateways)}
+	if loops != "" {
+		args = append(args, "--loops", loops)
+	}
+	if err := d.dev(args...); err != nil {
 		return err
 	}
 	return d.yield(func(node) bool { return true })

@@ -16,6 +16,7 @@ import (
 type localOptions struct {
 	nodes    int      // of each operator
 	gateways int      // of each operator
+	loops    string   // of each node, as for "dev up"; empty leaves it to that
 	rounds   int      // each has every fault once
 	only     []string // the names of the faults to inject, unless all
 	untimed  bool     // see progress.go
@@ -37,7 +38,7 @@ type saboteur struct {
 func local(ctx context.Context, dir string, o localOptions) (_ *record, err error) {
 	net := devnet{o.noterelay, filepath.Join(dir, "net"), o.untimed}
 	defer func() { err = errors.Join(err, net.dev("down")) }()
-	if err := net.up(o.nodes, o.gateways); err != nil {
+	if err := net.up(o.nodes, o.gateways, o.loops); err != nil {
 		return nil, err
 	}
 	r, err := newRun(o.noterelay, filepath.Join(net.dir, "network.toml"), filepath.Join(net.dir, "token"), filepath.Join(dir, "state"))
@@ -73,6 +74,9 @@ func (s *saboteur) play(ctx context.Context) error {
 		faults = append(faults,
 			sabotage{"lose gateways", all, func(o []int) { s.loseGateways(ctx, o) }},
 			sabotage{"pause gateways", minority, func(o []int) { s.pauseGateways(ctx, o) }})
+	}
+	if s.loops != "" {
+		faults = append(faults, s.loopFaults(ctx, minority)...)
 	}
 	s.recover(ctx)
 	for range s.rounds {

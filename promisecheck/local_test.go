@@ -36,6 +36,11 @@ func TestThePromisesHoldThroughGateways(t *testing.T) {
 	checkLocally(t, localOptions{nodes: 1, gateways: 1, only: []string{"kill", "pause", "replace an operator", "lose gateways", "pause gateways"}})
 }
 
+func TestThePromisesHoldWithSeveralLoopsBesideOtherCounts(t *testing.T) {
+	checkLocally(t, localOptions{nodes: 1, loops: "3,2,1", only: []string{"kill", "pause", "wipe", "reboot cleanly", "replay an image",
+		"lose one loop's folder", "one old loop", "other counts of loops", "durable counters, and a recovery", "lose the archives in turn"}})
+}
+
 // logWarnings shows each node's latest, and its last line, since its folder goes with the test.
 func logWarnings(t *testing.T, dir string) {
 	for _, path := range must(filepath.Glob(filepath.Join(dir, "net/operators/*/node-*/node.log"))) {

@@ -81,6 +81,7 @@ func localCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.IntVar(&o.nodes, "nodes-per-operator", 1, "processes of each of the five operators")
 	flags.IntVar(&o.gateways, "gateways-per-operator", 0, "gateways in front of each operator's nodes")
+	flags.StringVar(&o.loops, "loops", "", "`counts` of loops that the nodes take in turn, such as 3,1,2; it adds the faults of single loops")
 	flags.IntVar(&o.rounds, "rounds", 1, "how many times each of the shuffled faults is injected")
 	flags.Uint64Var(&o.seed, "seed", 1, "chooses the faults' order and victims")
 	flags.DurationVar(&o.hold, "hold", 3*time.Second, "how long a fault of a minority lasts, and the calm after any fault")
