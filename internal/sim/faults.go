@@ -15,20 +15,24 @@ func (n *Node) Crash() {
 }
 
 func (n *Node) end() {
-	if n.machine != nil {
-		n.machine.hangUp()
+	for _, n := range n.Mates() {
+		if n.machine != nil {
+			n.machine.hangUp()
+		}
+		n.Core, n.process = nil, process{life: n.life + 1}
+		n.disk.Reset(&n.disk.Durable)
 	}
-	n.Core, n.process = nil, process{life: n.life + 1}
-	n.disk.Reset(&n.disk.Durable)
 }
 
 // PowerCut is a Crash that also loses the write counter, unless that is durable. After a Stop, it is a reboot.
 func (n *Node) PowerCut() {
 	n.Crash()
 	n.note("power cut")
-	n.rebooted = n.DurableCounter
-	if !n.DurableCounter {
-		n.counter = nil
+	for _, n := range n.Mates() {
+		n.rebooted = n.DurableCounter
+		if !n.DurableCounter {
+			n.counter = nil
+		}
 	}
 }
 

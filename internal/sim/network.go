@@ -116,7 +116,7 @@ func (n *Node) checkSeal(mail host.Mail, sealed []byte) {
 
 func (n *Node) post(mail host.Mail) {
 	for _, letter := range mail.Peers {
-		to := n.w.Node(int(letter.To.Operator), int(letter.To.Index))
+		to := n.w.Node(int(letter.To.Operator), n.w.Place(letter.To))
 		for i := range letter.Envelope.Messages {
 			n.observe(to, &letter.Envelope.Messages[i])
 		}

@@ -17,7 +17,7 @@ import (
 	"noterelay.example/noterelay/internal/sim/oracle"
 )
 
-// A Node is one machine. Its orders, its view of placement and its disk's space outlast a restart.
+// A Node is one machine, or one of its loops. Its orders, its view of placement and its disk's space outlast a restart.
 type Node struct {
 	WrongBy time.Duration // how far its wall clock is ahead
 
@@ -69,7 +69,7 @@ type process struct {
 
 func (w *World) newNode(place int, key format.Key) *Node {
 	n := &Node{
-		ID: wire.NodeID{Operator: uint8(place / w.Nodes), Index: uint32(place % w.Nodes)}, w: w, place: place, key: key,
+		ID: wire.NodeID{Operator: uint8(place / w.Nodes), Index: w.number(uint8(place/w.Nodes), place%w.Nodes)}, w: w, place: place, key: key,
 		orders: make([]catchup.Order, w.Shards), links: make([]link, w.Operators*w.Nodes),
 	}
 	n.imaged = map[*disk.Image]format.Handovers{}
@@ -77,16 +77,18 @@ func (w *World) newNode(place int, key format.Key) *Node {
 	n.Durable = w.Oracle.Watch(n.ID, &n.disk.Durable)
 	n.Archive, n.everArchived = &Archive{Files: Files{}}, Files{}
 	n.Durable.Archive, n.Durable.EverArchived = func() pack.Bucket { return n.Archive.Files }, n.everArchived
-	homes := make([]uint32, w.Shards)
-	for shard := range homes {
-		homes[shard] = uint32(shard % w.Nodes)
-		n.orders[shard].Hold = homes[shard] == n.ID.Index
+	for operator := range uint8(w.Operators) {
+		homes := make([]uint32, w.Shards)
+		for shard := range homes {
+			homes[shard] = w.number(operator, shard%w.Nodes)
+			n.orders[shard].Hold = shard%w.Nodes == place%w.Nodes
+		}
+		n.homes = append(n.homes, homes)
 	}
-	n.homes = slices.Repeat([][]uint32{homes}, w.Operators)
 	return n
 }
 
-func (n *Node) String() string { return fmt.Sprintf("n%d.%d", n.ID.Operator, n.ID.Index) }
+func (n *Node) String() string { return fmt.Sprintf("n%d.%d", n.ID.Operator, n.place%n.w.Nodes) }
 
 // Key returns the key of the node's operator.
 func (n *Node) Key() format.Key { return n.key }
@@ -130,6 +132,12 @@ func (n *Node) Start() { n.start(false) }
 func (n *Node) StartTrusted() { n.start(true) }
 
 func (n *Node) start(trusted bool) {
+	for _, mate := range n.Mates() {
+		mate.startLoop(trusted)
+	}
+}
+
+func (n *Node) startLoop(trusted bool) {
 	if n.Up() {
 		return
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
@@ -15,17 +16,19 @@ func (n *Node) Stop(then func()) {
 		return
 	}
 	n.note("stop")
-	n.stopping = true
-	n.Steer(func(core *protocol.Core) {
-		core.CallRoll(n.DurableCounter)
-		core.Stop()
-	})
+	for _, n := range n.Mates() {
+		n.stopping = true
+		n.Steer(func(core *protocol.Core) {
+			core.CallRoll(n.DurableCounter)
+			core.Stop()
+		})
+	}
 	n.exitOnceStopped(then)
 }
 
 func (n *Node) exitOnceStopped(then func()) {
 	n.after(5*time.Millisecond, func() {
-		if !n.Core.Stopped() || n.paused {
+		if slices.ContainsFunc(n.Mates(), func(n *Node) bool { return !n.Core.Stopped() || n.paused }) {
 			n.exitOnceStopped(then)
 			return
 		}

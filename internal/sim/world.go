@@ -26,6 +26,7 @@ type Config struct {
 	Seed      uint64
 	Operators int           // default 5
 	Nodes     int           // of each operator; default 1. At first, shard s is on node s mod Nodes.
+	Loops     []int         // by operator: so many of its Nodes in a row are the loops of one process; default 1
 	Shards    int           // default 2
 	Quota     uint64        // of a mailbox, in bytes; default mailbox.DefaultQuota
 	KeptLimit uint64        // of a chain's consumed notes, in bytes; default format.MaxKeptBytes
@@ -83,7 +84,9 @@ func New(cfg Config) *World {
 	}
 	for _, n := range w.nodes {
 		n.found()
-		n.Start()
+		if mates := n.Mates(); n == mates[len(mates)-1] {
+			n.Start()
+		}
 	}
 	return w
 }

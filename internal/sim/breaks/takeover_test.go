@@ -18,7 +18,7 @@ var takeovers = []breakage{
 	broken("an empty node waits for all that its settings name", "TestAColdStartWaitsOnlyForASiblingThatHasNotRetired", "never happened",
 		edit{"protocol/placement/claim.go", " || replicas.Company(id).None", ""}),
 	broken("an empty node overlooks the peers' lists", "TestAColdStartWaitsOnlyForASiblingThatHasNotRetired", "names its sibling",
-		edit{"protocol/catchup/nodelist.go", " && len(c.Siblings) == 0", ""}),
+		edit{"protocol/catchup/nodelist.go", " && !u.reachesOut(c.Siblings)", ""}),
 	broken("an empty node learns its operator's epoch by claiming", "TestAnEmptyNodeBesideADeadHolderWaitsOneGrace", "no second grace",
 		edit{"protocol/placement/claim.go", "newest = max(newest, replicas.LastSpoken(id))", ""}),
 	broken("a lone node always waits for a rival", "TestALoneNodeThatThePeersNeedWaitsForNoRival", "within two simulated seconds",

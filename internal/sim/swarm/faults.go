@@ -129,9 +129,8 @@ func (o *operator) wipe(n *sim.Node) {
 	if o.mayDamage() {
 		n.Wipe()
 		if o.members != nil {
-			m := o.members[n.ID.Index]
-			o.forget(m)
-			m.known = nil
+			m := o.memberOf(n)
+			o.wipeFolders(m)
 		}
 		o.maybeReboot(n)
 	}
@@ -199,7 +198,7 @@ func (o *operator) plannedMove(to *sim.Node) {
 func (o *operator) shift(p *spot, to *sim.Node) {
 	if o.members != nil {
 		if o.Chance(0.3) { // planners wait for calm
-			o.toggle(to.ID.Index)
+			o.toggle(to)
 		}
 	} else if p.home != to && p.source == nil && p.zombie == nil {
 		o.Counts["planned move"]++

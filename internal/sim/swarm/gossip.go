@@ -28,11 +28,12 @@ type member struct {
 	saved    placement.Table // a file beside the data, which outlasts the process, and is a step behind
 	pins     placement.Pins  // a file too
 	known    []uint32        // likewise
-	retiring bool
+	retiring bool            // its node is
+	resting  bool
 
 	life    *protocol.Core
 	began   time.Duration
-	planner placement.Planner
+	planner *placement.Planner
 	heard   map[*member]time.Duration
 }
 
@@ -48,41 +49,40 @@ func (o *operator) startMembers() {
 		o.repeat(planEvery, func() { n.Steer(func(core *protocol.Core) { o.step(m, core) }) })
 		o.repeat(heatEvery, func() {
 			if o.storm {
-				o.heat(n.ID.Index)
+				o.heat(m)
 			}
 		})
 	}
 }
 
-func (o *operator) step(m *member, core *protocol.Core) {
-	if m.life != core {
-		m.life, m.began, m.heard = core, o.Now, map[*member]time.Duration{}
-		if m.saved != nil {
-			m.table = m.saved
-		}
-		m.planner = placement.Planner{Self: m.ID.Index, Operator: o.id, Table: m.table}
+func (o *operator) step(own *member, core *protocol.Core) {
+	loops := o.house(own)
+	m := loops[0]
+	if m.life != m.Core {
+		o.restartPlanners(loops)
 	}
 	m.saved = slices.Clone(m.table)
 	live := map[uint32]placement.Member{}
 	for _, sibling := range o.members {
-		if sibling == m || m.Hears(sibling.Node) && (o.Now >= o.gossipAt || !o.storm) {
+		theirs := o.house(sibling)[0]
+		if theirs == m || m.Hears(theirs.Node) && (o.Now >= o.gossipAt || !o.storm) {
 			if !slices.Contains(m.known, sibling.ID.Index) {
 				m.known = append(m.known, sibling.ID.Index)
 			}
 			m.heard[sibling] = o.Now
-			m.table.Merge(placement.Holdings(sibling.table))
-			m.pins.Merge(sibling.pins)
+			m.table.Merge(placement.Holdings(theirs.table))
+			m.pins.Merge(theirs.pins)
 		}
 		if at, heard := m.heard[sibling]; heard && o.Now-at < suspectFor {
-			live[sibling.ID.Index] = placement.Member{Retiring: sibling.retiring}
+			live[sibling.ID.Index] = placement.Member{Retiring: theirs.retiring, Resting: sibling.resting}
 		}
 	}
-	m.planner.Pins, m.planner.Known, m.planner.Grace = m.pins, m.known, o.grace
+	m.planner.Pins, m.planner.Known, own.planner.Grace = m.pins, m.known, o.grace
 	core.SetSiblings(m.known)
-	m.planner.Step(o.Now-m.began, live, core)
+	own.planner.Step(o.Now-m.began, live, core)
 	core.SetHomes(o.id, m.table.Homes())
-	if other := pick(o.Rand, pick(o.Rand, o.operators...).members...); other.ID.Operator != o.id && m.Hears(other.Node) {
-		core.SetHomes(other.ID.Operator, other.table.Homes())
+	if other := pick(o.Rand, pick(o.Rand, o.operators...).members...); other.ID.Operator != o.id && own.Hears(other.Node) {
+		core.SetHomes(other.ID.Operator, o.operators[other.ID.Operator].house(other)[0].table.Homes())
 	}
 }
 
@@ -115,10 +115,13 @@ func (m *member) lacksEpoch(p *spot) bool {
 	return s != nil && s.Mine() == 0
 }
 
-// toggle retires a node, or brings it back, if that leaves the operator one.
-func (o *operator) toggle(index uint32) {
-	m := o.members[index]
-	if m.retiring || slices.ContainsFunc(o.members, func(other *member) bool { return other != m && !other.retiring }) {
+// toggle retires a node, or brings it back, if that leaves the operator one. For a later loop, it changes the node's cores.
+func (o *operator) toggle(n *sim.Node) {
+	m := o.memberOf(n)
+	stays := func(other *member) bool { return other != m && !other.retiring && wire.LoopOf(other.ID.Index) == 0 }
+	if wire.LoopOf(n.ID.Index) > 0 {
+		o.recount(m)
+	} else if m.retiring || slices.ContainsFunc(o.members, stays) {
 		o.Counts["node retired or added"]++
 		o.Logf("%v RETIRING: %t", m, !m.retiring)
 		m.retiring = !m.retiring
@@ -126,23 +129,27 @@ func (o *operator) toggle(index uint32) {
 }
 
 // heat has the real balancer weigh a drawn load on one node, and gives its pins to a node of each operator.
-func (o *operator) heat(index uint32) {
-	m := o.members[index]
+func (o *operator) heat(m *member) {
+	m = o.house(m)[0]
+	var planner placement.Planner
+	if m.planner != nil {
+		planner = *m.planner
+	}
 	var balancer placement.Balancer
-	loads, planner := make([]placement.Load, o.Shards), m.planner
+	loads := make([]placement.Load, o.Shards)
 	for shard := range loads {
 		loads[shard] = placement.Load{Shard: format.Shard(shard), Work: 1 << o.Rand.IntN(20)}
 	}
 	for now := time.Duration(0); planner.Table != nil && now < 10*time.Second; now += placement.WeighEvery {
 		for _, sibling := range o.members {
-			balancer.Hear(now, sibling.ID.Index, loads)
+			balancer.Hear(now, wire.NodeOf(sibling.ID.Index), loads)
 		}
 		if balancer.Step(now, &planner) {
 			o.Counts["shards pinned by load"]++
 			o.Logf("%v PINS: %v", m, planner.Pins)
 			m.pins.Merge(planner.Pins)
 			for _, other := range o.operators {
-				pick(o.Rand, other.members...).pins.Merge(planner.Pins)
+				other.house(pick(o.Rand, other.members...))[0].pins.Merge(planner.Pins)
 			}
 			return
 		}
@@ -155,12 +162,12 @@ func (o *operator) aim() {
 	var pins placement.Pins
 	for _, m := range o.members {
 		pins.Merge(m.pins)
-		if !m.retiring {
+		if !o.house(m)[0].retiring && !m.resting {
 			staying = append(staying, m.ID.Index)
 		}
 	}
 	for shard, index := range pins.Homes(o.Shards, staying) {
-		o.shards[shard].home = o.nodes[index]
+		o.shards[shard].home = o.nodes[o.Place(wire.NodeID{Operator: o.id, Index: index})]
 	}
 }
 

@@ -56,6 +56,7 @@ func (r *run) startOperators() {
 		for _, n := range o.nodes {
 			o.archives[n] = n.Archive
 			n.DurableCounter = r.Chance(0.1) || r.Seed%7 == 3
+			n.DurableCounter = n.Mates()[0].DurableCounter
 		}
 		for shard := range r.Shards {
 			home := o.nodes[shard%r.Nodes]

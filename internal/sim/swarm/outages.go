@@ -98,7 +98,7 @@ func (o *operator) bootLate(*sim.Node) {
 func (o *operator) losePlacement(n *sim.Node) {
 	for _, n := range pick(o.Rand, []*sim.Node{n}, o.nodes) {
 		pick(o.Rand, o.crash, o.powerCut)(n)
-		o.forget(o.members[n.ID.Index])
+		o.forget(o.house(o.memberOf(n))[0])
 	}
 }
 

@@ -63,6 +63,9 @@ func newPlan(seed uint64) plan {
 		p.Lone = 1
 	}
 	p.Planners = p.Nodes > 1 && r.IntN(6) == 0
+	if seed >= FirstWithLoops {
+		p.drawLoops(r)
+	}
 	if p.Planners { // they think in seconds
 		p.Pace, p.Storm, p.FaultGap, p.Outage = 2*time.Second, pick[time.Duration](r, 4, 8, 16)*time.Second, pick(r, 300*ms, 1500*ms), pick(r, 300*ms, 5000*ms, 15000*ms)
 	}

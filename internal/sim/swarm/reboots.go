@@ -74,7 +74,7 @@ func (o *operator) replayImages(*sim.Node) {
 // startMoves has some operators retire or add a node, and returns once a shard is about to change hands, if one does.
 func (r *run) startMoves() {
 	for _, o := range r.someOperators() {
-		o.toggle(pick(r.Rand, o.nodes...).ID.Index)
+		o.toggle(pick(r.Rand, o.nodes...))
 	}
 	drewTicket := func(n *sim.Node) bool {
 		return slices.ContainsFunc(r.operators[0].shards, func(p *spot) bool { return n.Durable.Shard(p.shard).Ticket() != 0 })

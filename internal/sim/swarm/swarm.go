@@ -51,7 +51,7 @@ type run struct {
 
 // Run runs one seed. If trace is not nil, it gets the plan and every step.
 func Run(seed uint64, trace io.Writer) Result {
-	if seed%LoadEvery == 0 {
+	if seed%LoadEvery == 0 && seed < FirstWithLoops {
 		return drawLoad(seed).Run(trace)
 	}
 	p := newPlan(seed)

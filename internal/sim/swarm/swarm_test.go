@@ -31,10 +31,19 @@ var paths = []string{
 	"transition beaten", "fetch of several pages", "Runs", "Delivered", "Root", "Fate", "History", "KeptPage", "leaver paid",
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { sweep(t, 1, *seeds, paths) }
+
+func TestNodesWithSeveralLoops(t *testing.T) {
+	sweep(t, swarm.FirstWithLoops, *seeds/10, []string{
+		"loops recounted", "one loop's folder lost", "wipe", "roll back", "blackout", "late boots", "placement lost",
+		"node retired or added", "replica marked", "reboot during a move", "bare majority",
+	})
+}
+
+func sweep(t *testing.T, first, count uint64, paths []string) {
 	try.Long(t)
 	reached := map[string]bool{}
-	swarm.Sweep(1, *seeds, runtime.GOMAXPROCS(0), func(r swarm.Result) bool {
+	swarm.Sweep(first, count, runtime.GOMAXPROCS(0), func(r swarm.Result) bool {
 		for name := range r.Counts {
 			reached[name] = true
 		}
