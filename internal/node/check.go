@@ -18,11 +18,11 @@ func (cfg Config) Check() (setting string, err error) {
 	if setting, err := (disk.Config{Data: cfg.Data, Runtime: cfg.Runtime, DurableCounter: cfg.DurableCounter}).Check(); err != nil {
 		return setting, err
 	}
-	if err := cfg.checkLoops(); err != nil {
-		return "loops", err
-	}
 	if wire.LoopOf(cfg.Index) > 0 {
 		return "index", fmt.Errorf("index %d stands for %s: give the node's own number, and its whole data folder", cfg.Index, wire.LoopName(cfg.Index))
+	}
+	if err := cfg.checkLoops(); err != nil {
+		return "loops", err
 	}
 	if err := cfg.checkArchive(); err != nil {
 		return "archive", err

@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -24,11 +25,17 @@ const (
 // expectNoMajority checks that for some seconds nobody saves a note or serves a mailbox.
 func (p *post) expectNoMajority() {
 	p.Helper()
+	p.expectNoMajorityAt(p.keys[rand.IntN(len(p.keys))])
+}
+
+// expectNoMajorityAt is expectNoMajority for the shard of one mailbox.
+func (p *post) expectNoMajorityAt(key format.Key) {
+	p.Helper()
 	hasty := p.connect(client.Options{Timeout: time.Second})
-	if result := hasty.SendNotes(p.Context(), p.note(format.GenerateKey(), 8))[0]; result.Outcome == client.Saved {
+	if result := hasty.SendNotes(p.Context(), p.note(p.keyIn(p.net.ShardOf(key.Address())), 8))[0]; result.Outcome == client.Saved {
 		p.Fatal("a note was saved")
 	}
-	for _, err := range hasty.Inbox(p.Context(), p.keys[0]) {
+	for _, err := range hasty.Inbox(p.Context(), key) {
 		if err != nil {
 			return
 		}
@@ -97,12 +104,10 @@ func TestAWriteThatFoundNoRoomIsNoPowerCut(t *testing.T) {
 	p.expectAll(2)
 }
 
-// holding returns where text is, in the store's files that match.
+// holding returns where text is, in the stores' files that match.
 func (m *machine) holding(pattern string, text []byte) map[string]int {
-	paths, err := filepath.Glob(filepath.Join(m.Data, "store", pattern))
-	m.rig.ok(err)
 	found := map[string]int{}
-	for _, path := range paths {
+	for _, path := range m.inEveryLoop(filepath.Join("store", pattern)) {
 		data, _ := os.ReadFile(path) // a running node may have just removed it
 		if at := bytes.Index(data, text); at >= 0 {
 			found[path] = at
@@ -143,11 +148,11 @@ func TestFlippedBitIsRepaired(t *testing.T) {
 			l, note := m.open(), r.note(p.keys[0], 16<<10)
 			as[*wire.Receipts](r, l.send(note))
 			p.waiting[note.To] = append(p.waiting[note.To], note.ID)
-			as[*wire.Receipts](r, l.send(r.note(format.GenerateKey(), 8))) // or the damage would look like a torn write
+			as[*wire.Receipts](r, l.send(r.note(r.keyIn(0), 8))) // or the damage would look like a torn write
 			text := note.Sealed[8000:8032]
 			if c.files != log { // blocks are filed in order, so the second later one shows that the first is pointed to
 				for range 2 {
-					later := r.note(format.GenerateKey(), 64)
+					later := r.note(r.keyIn(0), 64)
 					as[*wire.Receipts](r, l.send(later))
 					r.await("a later note is in a segment", func() bool { return len(m.holding(segments, later.Sealed[:32])) > 0 })
 				}
@@ -174,10 +179,7 @@ func TestFlippedBitIsRepaired(t *testing.T) {
 			}
 			m.awaitLog(saysDamaged)
 			p.expectRepaired(0)
-			r.await("the damaged copy is deleted", func() bool {
-				aside, err := filepath.Glob(filepath.Join(m.Data, "damaged-*"))
-				return err == nil && len(aside) == 0
-			})
+			r.await("the damaged copy is deleted", func() bool { return len(m.inEveryLoop("damaged-*")) == 0 })
 		})
 	}
 }

@@ -47,9 +47,7 @@ func (m *machine) awaitFiled(mib uint64) {
 }
 
 func (m *machine) damagedStores() int {
-	aside, err := filepath.Glob(filepath.Join(m.Data, "damaged-*"))
-	m.rig.ok(err)
-	return len(aside)
+	return len(m.inEveryLoop("damaged-*"))
 }
 
 func TestNotesStopAtTheFloorAndConsumingFreesTheDisk(t *testing.T) {

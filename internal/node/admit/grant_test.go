@@ -141,3 +141,24 @@ func TestARefusedTransitionWaitsOnlyForOtherConnections(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullLoopNarrowsOnlyTheWindowsOfItsOwnClients(t *testing.T) {
+	idle, full := new(Queue[int]), new(Queue[int])
+	for range 1000 {
+		full.Push(0, Job[int]{Price: Price{Class: Send, Cost: time.Millisecond, Units: 1}})
+	}
+	now := 150 * time.Millisecond
+	idle.Observe(now, Load{})
+	full.Observe(now, Load{})
+	for k, own := range []*Queue[int]{idle, full} {
+		tabs := make([]Tab, 2)
+		tabs[k].Use(Send)
+		got, want := JointGrant(now, []*Queue[int]{idle, full}, tabs), own.Grant(now, new(Tab))
+		if got.Windows[wire.NotesClass] != want.Windows[wire.NotesClass] {
+			t.Errorf("a client of loop %d is granted %+v, and not %+v", k, got, want)
+		}
+	}
+	if wide, narrow := idle.Grant(now, new(Tab)), full.Grant(now, new(Tab)); narrow.Windows[wire.NotesClass] >= wide.Windows[wire.NotesClass] {
+		t.Errorf("the full queue grants %+v, and the idle one %+v", narrow, wide)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
 )
 
@@ -39,10 +40,11 @@ func (o *operator) carry(work []float64, d time.Duration) (changes int) {
 	for end := o.now + d; o.now < end; o.now += WeighEvery {
 		spent := map[uint32][]time.Duration{}
 		for shard, held := range o.planner.Table {
-			if spent[held.Node] == nil {
-				spent[held.Node] = make([]time.Duration, len(work))
+			node := wire.NodeOf(held.Node)
+			if spent[node] == nil {
+				spent[node] = make([]time.Duration, len(work))
 			}
-			spent[held.Node][shard] = time.Duration(work[shard]) * time.Microsecond
+			spent[node][shard] = time.Duration(work[shard]) * time.Microsecond
 		}
 		for node := range o.members {
 			if loads := Loads(spent[node], time.Second); loads != nil {

@@ -14,7 +14,7 @@ var gathering = []breakage{
 	broken("peers keep no list of nodes", "TestARecoveryWaitsForANodeThatNoPeerSawVote", "lost",
 		edit{"protocol/catchup/follow.go", "u.tellOwnNodes(home)", ""}),
 	broken("an empty node spares all but the last voters", "TestTheMergeAfterAPowerCutWaitsForANodeThatNoPeerSawVote", "lost",
-		edit{"protocol/catchup/gather.go", " || len(u.siblings.known) == 0", ""}),
+		edit{"protocol/catchup/gather.go", " || !u.reachesOut(u.siblings.known)", ""}),
 	broken("a recovery takes a rotated key for a new holder", "TestARecoveryWaitsForTheSilentNodeOfARotatedKey", "lost",
 		edit{"protocol/catchup/gather.go", "case s.absent() && u.cannotSpare(",
 			"case s.absent() && u.agreesToMerge() && u.h.Net.Tenure(int(u.h.Self.Operator)).Since != 0:\n\t\tcase s.absent() && u.cannotSpare("}),

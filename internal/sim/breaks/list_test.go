@@ -3,7 +3,7 @@ package breaks
 import "slices"
 
 var breaks = slices.Concat(clients, notes, ahead, kept, stored, chains, resumed, spares, archived, announced, outputs, roots,
-	disks, reboots, gathering, named, moves, takeovers, overload, credit, room, custody, members, seats, revocations, recoveries, tiers, skips, moneyRules, closing, standbys)
+	disks, reboots, gathering, named, moves, takeovers, loops, overload, credit, room, custody, members, seats, revocations, recoveries, tiers, skips, moneyRules, closing, standbys)
 
 var notes = []breakage{
 	broken("a quorum of two", "TestTwoCopiesEarnNoReceipt", "note lost",

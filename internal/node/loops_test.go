@@ -1,0 +1,246 @@
+package node_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node"
+	"noterelay.example/noterelay/internal/node/disk"
+	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/placement"
+)
+
+// loopsBy gives each operator's nodes so many loops.
+func loopsBy(counts ...int) func(*node.Config) {
+	return func(c *node.Config) { c.Loops = counts[c.Network.OperatorOf(c.Key.Address())] }
+}
+
+var mixedLoops = loopsBy(4, 3, 2, 1, 2)
+
+// inEveryLoop returns the files that match a pattern, in the folder of any loop.
+func (m *machine) inEveryLoop(pattern string) (paths []string) {
+	for k := range wire.MaxLoops {
+		more, err := filepath.Glob(filepath.Join(disk.LoopFolder(m.Data, k), pattern))
+		m.rig.ok(err)
+		paths = append(paths, more...)
+	}
+	return paths
+}
+
+// table returns where a machine has last saved its operator's shards to be.
+func (m *machine) table() (table placement.Holdings) {
+	if data, err := files.ReadSummed(filepath.Join(m.Data, "placement")); err == nil {
+		m.rig.ok(codec.Decode(data, &table))
+	}
+	return table
+}
+
+// awaitLoops returns once an operator's only node has dealt its shards evenly to so many loops, and has no other copy.
+func (m *machine) awaitLoops(count int) {
+	m.rig.Helper()
+	want := placement.First(rigShards, 1)
+	want.Split(0, count)
+	m.rig.await("each loop holds its share", func() bool {
+		table := m.table()
+		for shard, held := range table {
+			if held.Node != want[shard].Node || !held.Current {
+				return false
+			}
+		}
+		holding, err := m.admin().Holding(m.rig.Context())
+		return table != nil && err == nil && holding.Shards == rigShards && m.admin().Ready(m.rig.Context()) == nil
+	})
+}
+
+func TestNodesWithUnequalLoopsOutliveKills(t *testing.T) {
+	r := newRig(t, oneEach, alone, mixedLoops)
+	p := r.newPost()
+	p.during(func() {
+		for operator := range 5 {
+			r.Stop(operator, (operator+1)%5)
+			r.Restart(operator, (operator+1)%5)
+			r.awaitVoting(operator, (operator+1)%5)
+		}
+	})
+	p.expectAll(0, 1, 2, 3, 4)
+	r.Stop(3, 4)
+	for _, key := range p.keys {
+		if consumed, want := r.consume(key), len(p.waiting[key.Address()]); consumed != want {
+			t.Fatalf("consumed %d notes of %d", consumed, want)
+		}
+	}
+}
+
+// With two operators down there is nobody to catch up from, so the notes can only have come from the node's own disk.
+func TestANodeKeepsItsDataWithMoreOrFewerLoops(t *testing.T) {
+	r := newRig(t, oneEach, alone, loopsBy(1, 2, 2, 2, 2))
+	p, m := r.newPost(), r.first(0)
+	r.Stop(3, 4)
+	for _, count := range []int{4, 2, 1, 3} {
+		m.Stop()
+		m.Loops = count
+		m.Start()
+		p.during(func() { m.awaitLoops(count) })
+		p.expectAll(0)
+	}
+}
+
+func TestAKillAmidTheMovesBetweenLoopsLosesNothing(t *testing.T) {
+	r := newRig(t, oneEach, alone, loopsBy(1, 1, 1, 1, 1))
+	p, m := r.newPost(), r.first(0)
+	r.Stop(3, 4, 0)
+	m.Loops = 4
+	m.Start()
+	r.await("a shard has moved", func() bool {
+		return len(placement.Table(m.table()).Holders()) > 1
+	})
+	m.Stop()
+	m.Loops = 3
+	m.Start()
+	m.awaitLoops(3)
+	p.send()
+	p.expectAll(0)
+}
+
+// Operators 0, 1 and 2 alone hold some notes. Then one loop of 2 forgets them, and would make a majority with 3 and 4.
+func TestALoopThatForgotNeverVotes(t *testing.T) {
+	for name, c := range map[string]struct {
+		restored bool
+		loops    int
+	}{
+		"lost":                   {loops: 3},
+		"restored":               {loops: 3, restored: true},
+		"lost, with fewer cores": {loops: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, oneEach, alone, loopsBy(2, 1, 3, 2, 4))
+			p, m, backup := r.newPost(), r.first(2), t.TempDir()
+			folder := disk.LoopFolder(m.Data, 2)
+			r.Stop(2, 3, 4)
+			r.ok(os.CopyFS(backup, os.DirFS(folder)))
+			r.Restart(2)
+			p.send()
+			r.Stop(0, 1, 2)
+			r.ok(os.RemoveAll(folder))
+			if c.restored {
+				r.ok(os.CopyFS(folder, os.DirFS(backup)))
+			}
+			m.Loops = c.loops
+			r.Restart(2, 3, 4)
+			m.awaitLog(saysOld)
+			p.expectNoMajorityAt(p.keyOnLoop(2, 3))
+			r.Restart(0, 1)
+			m.awaitLoops(c.loops)
+			r.Stop(0, 1)
+			p.send()
+			p.expectAll(2, 3)
+		})
+	}
+}
+
+// keyOnLoop returns the key of a mailbox that starts out on one of the loops of an operator's only node.
+func (p *post) keyOnLoop(k, loops int) format.Key {
+	table := placement.First(rigShards, 1)
+	table.Split(0, loops)
+	return p.keys[slices.Index(table.Homes(), wire.LoopNumber(0, k))]
+}
+
+// The peers remember who voted, and an empty node waits for those loops' word.
+func TestAWipedNodeComesBackWithFewerLoops(t *testing.T) {
+	for name, sizes := range map[string][]int{"alone": oneEach, "beside a sibling": {2, 1, 1, 1, 1}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, sizes, loopsBy(4, 2, 2, 2, 2), func(c *node.Config) {
+				if sizes[0] == 1 {
+					alone(c)
+				}
+			})
+			p, m := r.newPost(), r.machines[0][sizes[0]-1]
+			m.Stop()
+			r.ok(os.RemoveAll(m.Data))
+			m.Loops = 1
+			m.Start()
+			r.await("the node is ready", func() bool { return m.admin().Ready(r.Context()) == nil })
+			p.expectRepaired(0)
+		})
+	}
+}
+
+func TestThreeDurableCountersResumeEveryLoop(t *testing.T) {
+	r := newRig(t, oneEach, alone, mixedLoops, func(c *node.Config) { c.DurableCounter = t.TempDir() })
+	p := r.newPost()
+	r.Stop(0, 1, 2, 3, 4)
+	for operator, count := range []int{2, 3, 4} { // one has fewer cores after the power cut, and one more
+		r.ok(os.RemoveAll(r.first(operator).Runtime))
+		r.first(operator).Loops = count
+	}
+	r.Restart(0, 1, 2)
+	r.first(0).awaitLog("the durable counter matches after a reboot")
+	p.send()
+	for operator, count := range []int{2, 3, 4} {
+		r.first(operator).awaitLoops(count)
+	}
+	p.expectAll(0, 1, 2)
+}
+
+func TestNodesWithSeveralLoopsJoinAndRetire(t *testing.T) {
+	r := newRig(t, []int{2, 1, 1, 1, 1}, mixedLoops, func(c *node.Config) { c.Loops -= int(c.Index) })
+	p := r.newPost()
+	p.during(func() {
+		r.add(0).Start()
+		r.awaitPlacement(0, 0, 1, 2)
+		r.first(0).retire()
+		r.first(0).Stop()
+		r.awaitPlacement(0, 1, 2)
+	})
+	p.expectRepaired(0)
+}
+
+func TestOneSendReachesEveryLoop(t *testing.T) {
+	r := newRig(t, oneEach, alone, mixedLoops)
+	p, l := r.newPost(), r.first(0).open()
+	var notes []format.Note
+	for _, key := range p.keys {
+		notes = append(notes, r.note(key, 8))
+		p.waiting[key.Address()] = append(p.waiting[key.Address()], notes[len(notes)-1].ID)
+	}
+	for len(notes) > 0 { // any that are turned away go again
+		l.write(&wire.Requests{l.request(nil, &wire.Send{Notes: notes})})
+		for left := len(notes); left > 0; {
+			switch reply := l.next().(type) {
+			case *wire.Receipts:
+				left -= len(reply.Notes)
+				notes = slices.DeleteFunc(notes, func(n format.Note) bool {
+					return slices.ContainsFunc(reply.Notes, func(saved wire.Saved) bool { return saved.ID == n.ID })
+				})
+			case *wire.Problem:
+				left -= len(reply.Notes)
+			}
+		}
+	}
+	p.expectAll(0, 3)
+}
+
+func TestALoopsFolderIsNoNode(t *testing.T) {
+	r := newRig(t, oneEach, alone, mixedLoops)
+	r.Stop(0)
+	config := r.first(0).Config
+	config.Data = disk.LoopFolder(config.Data, 1)
+	if setting, err := config.Check(); setting != "data" || err == nil {
+		t.Errorf("the check blames %q: %v", setting, err)
+	}
+	if err := node.Run(t.Context(), config); !errors.Is(err, host.ErrOthersDisk) || !strings.Contains(err.Error(), "loop 1 of node 0") {
+		t.Errorf("the start ended with %v", err)
+	}
+	config.Data, config.Index = t.TempDir(), wire.LoopNumber(0, 1)
+	if setting, err := config.Check(); setting != "index" || err == nil {
+		t.Errorf("with the loop's own number, the check blames %q: %v", setting, err)
+	}
+}
