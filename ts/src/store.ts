@@ -67,7 +67,8 @@ export async function browserStore(database = "noterelay"): Promise<Store> {
       await (reopening ??= reopen());
       transaction = begin(mode);
     }
-    const results = Promise.all([ask(transaction.store as Values), transaction.done]);
+    const values = transaction.store as Values;
+    const results = Promise.all([ask(values), transaction.done]);
     transaction.commit();
     return (await results)[0];
   }
