@@ -811,7 +811,7 @@ e,r)?K0:t.get(e,r,n)},has(e,r){return Ip(e,r)||t.has(e,r)}}));function F0(t){let
 upgrade(o,s,i,a){a.done.catch(()=>{}),s===0&&o.createObjectStore("values")},blocked:()=>r(new Error("Another tab has this wallet open with an earlier release of noterelay. Close that tab, and reload t\
 his one.")),blocking:()=>{n.then(o=>o.close())}});n.then(e,o=>r(o.name==="VersionError"?new Error("A newer release of noterelay has used this browser's wallet. Reload the page to get it."):o))})}async function z0(t="\
 noterelay"){let e=await Cp(t),r;"persist"in navigator.storage&&navigator.storage.persist();let n=i=>e.transaction("values",i,{durability:"strict"}),o=async()=>{e=await Cp(t).finally(()=>r=void 0)};async function s(i,a){
-let c;try{c=n(i)}catch{await(r??=o()),c=n(i)}let d=Promise.all([a(c.store),c.done]);return c.commit(),(await d)[0]}return{get:i=>s("readonly",a=>a.get(i)),put:F0(async i=>{await s("readwrite",a=>Promise.
+let c;try{c=n(i)}catch{await(r??=o()),c=n(i)}let d=c.store,f=Promise.all([a(d),c.done]);return c.commit(),(await f)[0]}return{get:i=>s("readonly",a=>a.get(i)),put:F0(async i=>{await s("readwrite",a=>Promise.
 all(i.map(([c,d])=>a.put(d,c))))}),delete:i=>s("readwrite",a=>a.delete(i)),list:i=>s("readonly",a=>a.getAll(IDBKeyRange.bound(i,i+"\uFFFF"))),exclusive:async(i,a)=>await navigator.locks.request(`${t}/${i}`,
 a)}}function cr(){let t=new Map,e=new Map;return{get:r=>Promise.resolve(structuredClone(t.get(r))),put:(r,n)=>Promise.resolve(void t.set(r,structuredClone(n))),delete:r=>Promise.resolve(void t.delete(
 r)),list:r=>Promise.resolve([...t].filter(([n])=>n.startsWith(r)).map(([,n])=>structuredClone(n))),exclusive(r,n){let o=(e.get(r)??Promise.resolve()).then(n,n);return e.set(r,o),o.finally(()=>e.get(r)===
