@@ -32,6 +32,7 @@ type rig struct {
 	handshake time.Duration
 	slower    map[int]time.Duration // added to an operator's handshake, once its machine is reached
 	declining time.Duration         // that a Problem takes
+	pastProxy time.Duration         // that each reply takes, on a line whose first hop accepts connections at once
 	frozen    set
 	off       set                                              // whose machines answer nothing
 	reply     func(operator int, body codec.Value) codec.Value // nil for no answer
@@ -82,7 +83,7 @@ func (r *rig) serve(c *Conn) {
 	if r.off.has(c.Operator) {
 		return
 	}
-	if c.owner.dialing == c && r.since(c.began) >= r.handshake/4 {
+	if c.owner.dialing == c && (r.since(c.began) >= r.handshake/4 || r.pastProxy > 0) {
 		c.Reached()
 	}
 	if r.frozen.has(c.Operator) {
@@ -109,6 +110,8 @@ func (r *rig) serve(c *Conn) {
 		answer := func() { c.Heard(wire.Reply{ID: request.ID, Body: body}, nil) }
 		if _, declined := body.(*wire.Problem); declined && r.declining > 0 {
 			r.after(r.declining, &timer{fire: answer})
+		} else if body != nil && r.pastProxy > 0 {
+			r.after(r.pastProxy, &timer{fire: answer})
 		} else if body != nil {
 			answer()
 		}

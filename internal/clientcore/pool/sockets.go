@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"noterelay.example/noterelay/internal/clientcore/retry"
 )
 
 // usualSockets is one in use, and a spare.
@@ -104,7 +106,9 @@ func (c *Conn) idle() bool {
 	return len(c.open) == 0 || c.owner.isUnable() && !c.owesWrites()
 }
 
-func (c *Conn) dead() bool { return c.deadFor(0) }
+// dead allows for the line that a connection has shown. Behind a proxy, which accepts a dial at once, a client
+// would otherwise close each connection of a long line just before its answers came.
+func (c *Conn) dead() bool { return c.deadFor(min(2*c.fastest, retry.MaxPatience)) }
 
 // unanswering reports whether a socket only waits for its operator to come back.
 func (c *Conn) unanswering() bool { return c.hangs() || c.silent() }

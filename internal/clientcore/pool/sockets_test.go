@@ -85,3 +85,28 @@ func TestAClientFindsTheOneOperatorThatDoesNotDeclineAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAClientBehindAProxyKeepsTheSocketsOfALongLine(t *testing.T) {
+	for _, line := range []time.Duration{300 * time.Millisecond, 1200 * time.Millisecond, 1800 * time.Millisecond} {
+		r := newRig(t, 5, time.Minute)
+		r.handshake, r.pastProxy = 2*line, line
+		r.reply = func(int, codec.Value) codec.Value { return new(wire.Standing) }
+		for seed := range uint64(10) {
+			r.Pool = New(r.Config, rand.New(rand.NewPCG(seed, 1)), r.dial)
+			r.Now = time.Unix(1, 0)
+			r.Tidy()
+			for i := range 8 {
+				began, answered := r.Now, false
+				r.Call(Call{Body: new(wire.AskStanding)}, func(_ codec.Value, _ int, err error) {
+					answered = true
+					if took := r.since(began); err != nil || i > 0 && took > 3*line {
+						t.Errorf("line of %v, seed %d: read %d took %v: %v", line, seed, i, took, err)
+					}
+				})
+				for !answered {
+					r.run(time.Millisecond)
+				}
+			}
+		}
+	}
+}
