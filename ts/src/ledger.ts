@@ -48,8 +48,8 @@ export const Balances = mapped(
 /** Records that an idempotency key was paid, by the starts of its digest and the payment's. */
 const Payout = struct({ key: fixed(16), terms: fixed(16), note: NoteID });
 export type Payout = Of<typeof Payout>;
-/** A payout with no note records that its id was refused. */
-export const isPaid = ({ note }: Payout): boolean => !equalBytes(note, zeroHash);
+/** A payout with no note records that its id was refused. It has zeros there, but for the reason's number in the last byte. */
+export const isPaid = ({ note }: Payout): boolean => note.subarray(0, -1).some((byte) => byte !== 0);
 const Payouts = list(Payout, 1024);
 
 /** Sets a record of the register, or with an empty value deletes it. */

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/slip"
 )
 
@@ -33,6 +35,18 @@ func (r StoredRefusal) Unwrap() error {
 	}
 	return r.Kind
 }
+
+// RefusalIn returns what a chain's payout tells of a refusal whose own words are gone.
+func RefusalIn(paid *ledger.Payout, words string) StoredRefusal {
+	kind := slip.Reason(paid.Reason())
+	if kind != slip.None {
+		words += ": " + kind.String()
+	}
+	return StoredRefusal{words, kind}
+}
+
+// NoNote returns what the chain's payout has in place of a note's id.
+func (r StoredRefusal) NoNote() format.NoteID { return ledger.NoNote(uint8(r.Kind)) }
 
 // Again returns the cause that a repeat gets.
 func (r StoredRefusal) Again() error { return fmt.Errorf("%w%.0w", ClosedKey(r.Words), r) }

@@ -52,7 +52,9 @@ func (w *Writer) checkListed(ctx context.Context, payout *ledger.PastPayout) err
 	if err != nil && !history.Spoiled(w.Key, err) {
 		return err
 	}
-	listed := slices.ContainsFunc(change.Payouts, func(p ledger.Payout) bool { return p.Key == payout.Key && p.Note == payout.Note })
+	listed := slices.ContainsFunc(change.Payouts, func(p ledger.Payout) bool {
+		return p.Key == payout.Key && (p.Note == payout.Note || p.Refuses() && payout.Refuses())
+	})
 	// The first release listed none, and only a wallet's snapshot tells of those.
 	unlisted := !change.Registered && len(change.Payouts) == 0 && header.PaidHash != format.PaidHash(w.Client.Net, nil)
 	if listed || unlisted && header.Account == (format.Hash{}) {

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -108,7 +109,7 @@ func (w *Writer) allPayouts(most int) (all ledger.PastPayouts, err error) {
 		if err != nil || e.Number == 0 || e.Number > head { // the chain does not have it, and may never
 			return err
 		}
-		for i, note := range slices.Insert(e.Further, 0, e.Note) {
+		for i, note := range slices.Insert(e.Further, 0, cmp.Or(e.Note, e.Refusal.NoNote())) {
 			payout := ledger.Payout{Key: api.BatchKey(net, id, i), Terms: [16]byte(e.Fingerprint[:]), Note: note}
 			err = add(ledger.PastPayout{Payout: payout, Number: e.Number})
 		}

@@ -27,8 +27,8 @@ func payouts(p *folder.Pending, net *format.Network) (payouts []ledger.Payout) {
 		}
 	}
 	for _, declined := range p.Declined() {
-		terms := keyed.Refusal(declined.Terms)
-		payouts = append(payouts, ledger.Payout{Key: api.PayoutKey(net, declined.ID), Terms: [16]byte(terms[:])})
+		terms, note := keyed.Refusal(declined.Terms), api.RefusalOf(declined.Declined).NoNote()
+		payouts = append(payouts, ledger.Payout{Key: api.PayoutKey(net, declined.ID), Terms: [16]byte(terms[:]), Note: note})
 	}
 	return payouts
 }
@@ -147,7 +147,7 @@ func (w *Writer) inheritedResult(id string, terms *format.Hash) (writer.Result, 
 func payoutResult(id string, paid *ledger.PastPayout, terms *format.Hash, reason string) writer.Result {
 	result := writer.Result{Outcome: writer.Saved, NoteID: paid.Note, Number: paid.Number, Earlier: true}
 	if paid.Refuses() {
-		result = writer.Result{Outcome: writer.Refused, Cause: api.ClosedKey(reason)}
+		result = writer.Result{Outcome: writer.Refused, Cause: api.RefusalIn(&paid.Payout, reason).Again()}
 	}
 	if terms == nil || paid.Terms == [16]byte{} { // a rebooked payment has none, and rebookedResult judges its repeat
 		return result

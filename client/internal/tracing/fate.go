@@ -89,7 +89,7 @@ func FindAfter(ctx context.Context, c *remote.Conn, key format.Key, id string, a
 	sent.NoteID = format.NoteID{} // only the payout names a payment's note
 	switch {
 	case header != nil && paid.Refuses():
-		sent.Result = api.RefusedBefore(paid.Note, "the key's writer refused it")
+		sent.Result = api.RefusalError(format.NoteID{}, api.RefusalIn(paid, "the key's writer refused it").Again())
 	case header != nil:
 		sent.Result = api.WithSource(api.Result{Outcome: api.Saved, NoteID: paid.Note, Number: header.Number}, api.Source{Payer: api.Payer{Chain: key.Address(), Number: header.Number}})
 		// A wallet of an earlier release may have paid through a desk, and a desk's record may be that of a repeat with other terms.

@@ -2,6 +2,7 @@ package deskd
 
 import (
 	"errors"
+	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -52,11 +53,12 @@ func TestABatchAndItsLookupOutliveATakeover(t *testing.T) {
 	standby.expectBalance(499)
 }
 
-func TestARepeatedRefusalKeepsItsCodeAlsoAfterARestart(t *testing.T) {
+func TestARepeatedRefusalKeepsItsCodeAfterARestartAndOnAStandby(t *testing.T) {
 	w := newWorld(t)
-	cfg := w.config(t.TempDir())
-	cfg.Limits = []client.Limit{{Asset: "USD", Payment: 10, Day: 1000}}
-	for range 2 {
+	first := t.TempDir()
+	for _, folder := range []string{first, first, t.TempDir()} {
+		cfg := w.config(folder)
+		cfg.Limits = []client.Limit{{Asset: "USD", Payment: 10, Day: 1000}}
 		d := w.run(cfg)
 		for range 2 {
 			for code, amount := range map[string]string{"overdraft": "1001", "over_limit": "11"} {
@@ -64,6 +66,9 @@ func TestARepeatedRefusalKeepsItsCodeAlsoAfterARestart(t *testing.T) {
 					t.Errorf("got %v, want the code %s", got, code)
 				}
 			}
+		}
+		for i := range 20 { // enough for a snapshot, from which a standby then learns of the refusals
+			d.ask(200, "POST /v1/payments", w.order(fmt.Sprint("later-", i), "1"))
 		}
 		try.OK(t, errors.Join(d.Stop(t.Context()), d.ended()))
 	}

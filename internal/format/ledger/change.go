@@ -16,7 +16,16 @@ type Payout struct {
 }
 
 // Refuses reports whether the key was refused, and not paid. Terms is then the start of keyed.Refusal of the digest.
-func (p *Payout) Refuses() bool { return p.Note == format.NoteID{} }
+func (p *Payout) Refuses() bool { return p.Note == NoNote(p.Reason()) }
+
+// NoNote returns what a refusal has in place of a note's id: zeros, and last the number of its slip.Reason, or 0.
+func NoNote(reason uint8) (id format.NoteID) {
+	id[len(id)-1] = reason
+	return id
+}
+
+// Reason returns that number, of a payout that Refuses.
+func (p *Payout) Reason() uint8 { return p.Note[len(p.Note)-1] }
 
 // Code implements codec.Value.
 func (p *Payout) Code(c *codec.Coder) {
