@@ -210,6 +210,16 @@ func (w *Writer) PayRows(ctx context.Context, rows []Row, begin func() error, pr
 	return w.writer.PayRows(ctx, rows, begin, progress)
 }
 
+// TryRunName is CheckRunName for a dry run, so it records nothing.
+func (w *Writer) TryRunName(ctx context.Context, name string, rows []Row) error {
+	return w.writer.TryRunName(ctx, name, rows)
+}
+
+// TryBindRun is BindRun for a dry run, so it records nothing.
+func (w *Writer) TryBindRun(ctx context.Context, name string, way bool) (bool, error) {
+	return w.writer.TryBindRun(ctx, name, way)
+}
+
 // BindRun records, for good and on every machine, which of two ways a payout of that name has of naming its rows. It reports whether that is this one.
 func (w *Writer) BindRun(ctx context.Context, name string, way bool) (bool, error) {
 	return w.writer.BindRun(ctx, name, way)

@@ -99,16 +99,6 @@ func (w *Writer) PayRows(ctx context.Context, rows []Row, begin func() error, pr
 	return run.Payout, err
 }
 
-// BindRun records, for good and on every machine, which of two ways a payout of that name has of naming its rows. It reports whether that is this one.
-func (w *Writer) BindRun(ctx context.Context, name string, way bool) (bool, error) {
-	side := keyed.SideKey(w.Client.Net, remote.FirstKey(w.Key), "payout "+name)
-	first, err := w.Client.PutRecord(ctx, side, &keyed.Record{Paid: way})
-	if err != nil {
-		return false, fmt.Errorf("%w: %w", api.ErrInDoubt, remote.IDUnchecked(err))
-	}
-	return first.Paid == way, nil
-}
-
 // checkRows finds the flaws that need no chain.
 func checkRows(rows []Row) error {
 	var checkers sync.WaitGroup

@@ -31,9 +31,37 @@ func (n *runNames) Code(c *codec.Coder) {
 
 // CheckRunName is for PayRows' begin, where rows have ids of their own, after the run's name and a slash if it has one.
 // It returns ErrInvalid if a named run would pay again what one without a name has paid, or the other way round.
-// Two names are two runs.
+// Two names are two runs. It records the name, for the runs that follow.
 func (w *Writer) CheckRunName(ctx context.Context, name string, rows []Row) error {
-	err := w.compareRuns(ctx, name, rows)
+	if err := w.TryRunName(ctx, name, rows); err != nil || name == "" {
+		return err
+	}
+	return unchecked(w.recordRunName(ctx, name))
+}
+
+// TryRunName is CheckRunName for a dry run, so it records nothing.
+func (w *Writer) TryRunName(ctx context.Context, name string, rows []Row) error {
+	return unchecked(w.compareRuns(ctx, name, rows))
+}
+
+// BindRun records, for good and on every machine, which of two ways a payout of that name has of naming its rows. It reports whether that is this one.
+func (w *Writer) BindRun(ctx context.Context, name string, way bool) (bool, error) {
+	first, err := w.Client.PutRecord(ctx, w.runKey(name), &keyed.Record{Paid: way})
+	return err == nil && first.Paid == way, unchecked(err)
+}
+
+// TryBindRun is BindRun for a dry run, so it records nothing.
+func (w *Writer) TryBindRun(ctx context.Context, name string, way bool) (bool, error) {
+	first, err := w.Client.ReadRecord(ctx, w.runKey(name))
+	return err == nil && (first == nil || first.Paid == way), unchecked(err)
+}
+
+func (w *Writer) runKey(name string) format.Key {
+	return keyed.SideKey(w.Client.Net, remote.FirstKey(w.Key), "payout "+name)
+}
+
+// unchecked leaves a payout in doubt if the operators could not be asked.
+func unchecked(err error) error {
 	if err != nil && !errors.Is(err, api.ErrInvalid) {
 		return fmt.Errorf("%w: %w", api.ErrInDoubt, remote.IDUnchecked(err))
 	}
@@ -42,10 +70,7 @@ func (w *Writer) CheckRunName(ctx context.Context, name string, rows []Row) erro
 
 func (w *Writer) compareRuns(ctx context.Context, name string, rows []Row) error {
 	if name != "" {
-		if err := w.checkTwins(ctx, rows, name, ""); err != nil {
-			return err
-		}
-		return w.recordRunName(ctx, name)
+		return w.checkTwins(ctx, rows, name, "")
 	}
 	var named runNames
 	if _, err := w.Client.ReadSide(ctx, w.runNamesKey(), &named); err != nil {

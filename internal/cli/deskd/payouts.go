@@ -63,10 +63,11 @@ func PayFile(ctx context.Context, writer *client.Writer, file io.Reader, run Pay
 	begin := func() error { // which comes after the rows' own flaws, since those say more than a wrong total
 		if err := totals.Check(expected); err != nil {
 			return invalid(err)
-		} else if run.Dry {
-			return errDryRun
 		}
-		return keepNames(ctx, writer, rows, run.ID)
+		if err := keepNames(ctx, writer, rows, run); err != nil || !run.Dry {
+			return err
+		}
+		return errDryRun
 	}
 	counts, err := writer.PayRows(ctx, rows, begin, progress)
 	told := Payout{
@@ -87,17 +88,22 @@ func PayFile(ctx context.Context, writer *client.Writer, file io.Reader, run Pay
 }
 
 // keepNames records how a run names its rows, and fails if an earlier run has paid them under other names.
-func keepNames(ctx context.Context, writer *client.Writer, rows []client.Row, run string) error {
-	byPayee := payfile.NamedByPayee(&rows[0], run)
+// A dry run fails likewise, and records nothing.
+func keepNames(ctx context.Context, writer *client.Writer, rows []client.Row, run PayoutRun) error {
+	checkName, bind := writer.CheckRunName, writer.BindRun
+	if run.Dry {
+		checkName, bind = writer.TryRunName, writer.TryBindRun
+	}
+	byPayee := payfile.NamedByPayee(&rows[0], run.ID)
 	if !byPayee {
-		if err := writer.CheckRunName(ctx, run, rows); err != nil || run == "" {
+		if err := checkName(ctx, run.ID, rows); err != nil || run.ID == "" {
 			return err
 		}
 	}
-	same, err := writer.BindRun(ctx, run, byPayee)
+	same, err := bind(ctx, run.ID, byPayee)
 	if err == nil && !same {
 		return invalid(fmt.Errorf(`the file has gained or lost its column "id" since the run %q began, so every row would pay again. `+
-			"Undo that, and put any further payments in a file and a run of their own", run))
+			"Undo that, and put any further payments in a file and a run of their own", run.ID))
 	}
 	return err
 }

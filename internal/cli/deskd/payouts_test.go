@@ -43,3 +43,19 @@ func TestAPayoutPaysNothingInADryRunOrWithAnotherTotal(t *testing.T) {
 	}
 	d.expectBalance(775)
 }
+
+func TestADryRunFindsThatARunHasChangedItsNamesAndBindsNone(t *testing.T) {
+	w := newWorld(t)
+	d, to := w.start(), w.other.Address().String()
+	withIDs, without := "id,to,asset,amount\na,"+to+",USD,1\n", "to,asset,amount\n"+to+",USD,1\n"
+	post := func(status int, query, file string) {
+		t.Helper()
+		d.ask(status, "POST /v1/payouts?"+query, file, "Content-Type", "text/csv")
+	}
+	post(http.StatusOK, "dry_run=true&id=may", without)
+	post(http.StatusOK, "id=may", withIDs)
+	post(http.StatusOK, "dry_run=true&id=may", withIDs)
+	post(http.StatusBadRequest, "dry_run=true&id=may", without)
+	post(http.StatusBadRequest, "dry_run=true", withIDs)
+	d.expectBalance(999)
+}
