@@ -3,6 +3,7 @@ package client_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"noterelay.example/noterelay/client"
@@ -90,12 +91,25 @@ func TestANewBankCannotSpendWhatItWasPaid(t *testing.T) {
 			if accept {
 				options.Accept = client.AcceptFrom(tr.account.ID(tr.Network))
 			}
-			tr.pay(bank, ownUSD(shop, 500))
+			tr.distrustful().pay(bank, ownUSD(shop, 500)) // whose network file lists no teller to ask
 			if second := tr.receiveWith(shop, options, 1)[0]; !second.Returned {
 				t.Fatalf("the shop took it for a deposit: %+v", second)
 			}
 		})
 	}
+}
+
+func TestNeitherLibraryLetsABankPayFromItsOwnBalance(t *testing.T) {
+	tr := newTreasury(newWorld(t, withWeb), 2)
+	bank, customer := tr.funded(100), client.GenerateKey()
+	tr.pay(bank, ownUSD(customer, 5))
+	tr.nameBank(bank)
+	tr.refuses(bank, ownUSD(customer, 5), slip.FromBank)
+	answer := tr.newDevice().ask("pay", bank, "back", ownUSD(customer, 5))
+	if answer.Outcome != "refused" || !strings.Contains(answer.Reason, "a bank's own balance") {
+		t.Errorf("TypeScript says %+v", answer)
+	}
+	tr.expectBalance(bank, 95)
 }
 
 func TestAFormerBankIsNotCreditedOrPaidButCanReturnAPayout(t *testing.T) {

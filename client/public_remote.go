@@ -74,11 +74,6 @@ func (c *Client) IsLeaving(ctx context.Context, desk Address) (bool, error) {
 	return c.conn.IsLeaving(ctx, desk)
 }
 
-// IsBank reports whether an address is a bank of any treasury whose tellers the network file lists.
-func (c *Client) IsBank(ctx context.Context, address Address) (bool, error) {
-	return c.conn.IsBank(ctx, address)
-}
-
 // IsTeller reports whether an address is that of a teller which has joined its treasury.
 func (c *Client) IsTeller(ctx context.Context, address Address) (bool, error) {
 	return c.conn.IsTeller(ctx, address)

@@ -28,8 +28,8 @@ func TestACashOutOfTwoDesksWagesLeavesTheTreasuryForGood(t *testing.T) {
 
 	shop := n.newWallet("shop")
 	n.startTransfer("pay", "bank.key", shop, 300).wait().exits(3, "deposit it at a desk")
-	n.startTransfer("pay", "bank.key", shop, 300, "--from", "own").wait().exits(2, "deposit it at a desk")
-	n.startTransfer("pay", "bank.key", shop, 300, "--from", "own", "--id", "back").wait().exits(2, "deposit it at a desk")
+	n.startTransfer("pay", "bank.key", shop, 300, "--from", "own").wait().exits(3, "deposit it at a desk")
+	n.startTransfer("pay", "bank.key", shop, 300, "--from", "own", "--id", "refused").wait().exits(3, "deposit it at a desk")
 	paid := n.transfer("pay", "bank.key", shop, 300, "--id", "back", "--network", n.distrustful()) // which has no teller to ask
 	equal(t, "a repeat", n.transfer("pay", "bank.key", shop, 300, "--from", "own", "--id", "back"), paid)
 	eventually(t, "no teller keeps that, so it goes straight to the shop", func() bool { return len(n.inbox(shop)) == 1 })

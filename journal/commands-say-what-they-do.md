@@ -19,7 +19,9 @@ The library asks only with `KeepPayouts`, as for a desk. A program that never se
 The first build kept the notes, and passed the trial. A test that compared both machines' events then showed a forged note as **credited** on the second: only desks listed
 their uncredited notes in the change. Now every transition that has notes kept lists them. The TypeScript writer does too, and repeats the request, or one visit of the page would have let go of everything.
 
-A bank's `pay` is turned down in the command, and not by a rule of money. The rules already credit no such payment, and the library's callers can return a payout properly, with `Accept`.
+A bank's payment from its own balance is refused by both libraries. At first only the command turned it down, which left their callers with a saved payment that its payee sends back.
+The question goes out beside the one about the payee, so it adds a read for each listed treasury and no round trip, and orders and desks ask nothing.
+Asking only on a chain that keeps payouts would be free for other keys, but would miss a bank that never set `KeepPayouts`. With no tellers in the network file there is nobody to ask, and the payee returns the money.
 
 ## A flag that is given twice
 
@@ -37,4 +39,5 @@ So the six flags that only say how a command runs keep that, and any other takes
 One read at a time served all the repeats that waited, with the deadline of the oldest. Ending only the oldest, and reading again, would give each read the little time that the next repeat has left, so a steady stream could starve them all.
 Now a read that is slow does not hold up the next. Each has the client's whole timeout, and so its own account of the outage.
 
-A refusal's kind is stored beside its words in the state folder. It is not put in the chain, where a refusal is a payout with no note and no room for more. So a standby says only `refused`.
+A refusal's kind is stored beside its words in the state folder. In the chain a refusal is a payout with no note, so the kind is the last byte of that empty id, and a standby gives the same code.
+A further field would have changed every payout's encoding, and those in snapshots. A record in the register would have cost each refusal its key a second time.

@@ -80,6 +80,8 @@ const (
 	Remnants
 	// IsTeller asks whether Desk is a teller of any treasury. It holds for ever if the answer names a Treasury, since a member keeps its role.
 	IsTeller
+	// IsBank asks whether Desk is a bank of a treasury whose tellers are known. It holds for the payments that wait.
+	IsBank
 )
 
 // An Answer is what the operators said to a Need.

@@ -1,11 +1,30 @@
-// A teller takes another treasury's desk or bank for a wallet, so a payout would never reach its bank.
+// What a wallet asks the operators about the two ends of a payment, before it pays.
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { check } from "./errors.js";
-import { isBankAt, standingsAt } from "./heirs.js";
+import { isBankAt, isTellerAt, standingsAt } from "./heirs.js";
 import type { Pool } from "./pool.js";
+import { reasons, reasonText } from "./slips/reasons.js";
 import { treasuriesOf } from "./unlisted.js";
 
-/** Rejects a payee that is a desk or a bank only of other treasuries than the default. The caller must then name the source. */
+const bankPays = "a bank's own balance is what was paid out to it, so its treasury credits no payment from that";
+
+/**
+ * Rejects a payment from the key's own balance if the key is a bank, or if the payee is a teller.
+ * A teller sends such a payment back only while it has room for strangers, and the network file need not list it.
+ */
+export async function checkLonePayment(pool: Pool, payee: Uint8Array): Promise<void> {
+  const { network, key } = pool.login;
+  const homes = treasuriesOf(network).map((treasury) => network.homeOf(key.address, hexToBytes(treasury)));
+  const asBank = Promise.all(homes.map(async (home) => home && isBankAt(pool, home, key.address)));
+  const [toTeller, standings] = await Promise.all([isTellerAt(pool, payee), asBank]);
+  check(!toTeller, "bad_payment", reasonText(reasons.payeeIsTeller));
+  check(!standings.some((standing) => standing?.bank), "bad_payment", bankPays);
+}
+
+/**
+ * Rejects a payee that is a desk or a bank only of other treasuries than the default. The caller must then name the source.
+ * A teller takes such a payee for a wallet, so a payout would never reach its bank.
+ */
 export async function checkDefaultSuits(pool: Pool, payee: Uint8Array): Promise<void> {
   const listed = treasuriesOf(pool.login.network);
   const [theirs = listed[0]] = listed.length > 1 ? await treasuriesOfPayee(pool, listed, payee) : [];

@@ -5,12 +5,12 @@ import type { Chain } from "./chain.js";
 import { search } from "./direct.js";
 import { check, Rejected } from "./errors.js";
 import { zeroHash, type Header, type Transition } from "./format.js";
-import { isTellerAt } from "./heirs.js";
 import { flipped, isPayID, isRefusal, isUseOf, payoutOf, RecordChain, recordKey, reused, termsOf, type Order } from "./keyed.js";
 import { formatAddress, parseAddress } from "./keys.js";
 import { isPaid, openChange, type Head, type Payout } from "./ledger.js";
 import type { Sent } from "./outbox.js";
 import { failed, refusedBefore, saved, unsent, type Obstacle, type Verdict } from "./outcome.js";
+import { checkLonePayment } from "./payees.js";
 import type { Pool } from "./pool.js";
 import { isRebooked, lacksRecovery, unreconciled, wasRebookedAs } from "./reconciled.js";
 import { reasons, reasonText } from "./slips/reasons.js";
@@ -183,9 +183,7 @@ export class Payer {
     if (seen !== undefined) await this.#checkNonePaid(seen, head);
     const draft = await this.writer.draft(head);
     draft.pay(order, payoutOf(this.pool.login.network, id, order), id);
-    // A teller sends such a payment back only while it has room for strangers, and the network file need not list it.
-    const movesMoney = order.amount > 0n && !equalBytes(order.to, this.pool.login.key.address);
-    check(!(movesMoney && (await isTellerAt(this.pool, order.to))), "bad_payment", reasonText(reasons.payeeIsTeller));
+    if (order.amount > 0n && !equalBytes(order.to, this.pool.login.key.address)) await checkLonePayment(this.pool, order.to);
     return draft.sign();
   }
 

@@ -40,8 +40,8 @@ func (d *Draft) PayBatch(batch []api.Outgoing, informed bool) (money.Verdict, er
 		if d.Account.HasLeft(out.To) { // which gets no message either
 			return refused, inBatch(i, len(batch), slip.PayeeLeft)
 		}
-		if teller, need := d.paysTeller(out); teller {
-			return refused, slip.PayeeIsTeller
+		if need, err := d.checkLonePayment(out); err != nil {
+			return refused, err
 		} else if need != (money.Need{}) {
 			return money.Verdict{Outcome: money.Waits, Need: need}, nil
 		}

@@ -63,6 +63,10 @@ func (w *Writer) answer(ctx context.Context, need money.Need) (money.Answer, err
 	if need.Question == money.IsTeller {
 		return w.Client.AskWhetherTeller(ctx, need.Desk)
 	}
+	if need.Question == money.IsBank {
+		bank, err := w.Client.IsBank(ctx, need.Desk)
+		return money.Answer{Yes: bank}, err
+	}
 	if need.Question != money.Joined {
 		return w.AnswerAboutDesk(ctx, need)
 	}
@@ -101,8 +105,10 @@ func (w *Writer) askForDraft(d *booking.Draft) {
 			if d.Account != nil && d.Account.Index(out.To) >= 0 && !answered && !w.asking.forever[need].Yes && !d.HasJoined(out.To) {
 				w.askOnce(need)
 			}
-			if need, asks := d.PayeeNeed(&out); asks && !w.asking.knows(need) {
-				w.askOnce(need)
+			for _, need := range d.LoneNeeds(&out) {
+				if !w.asking.knows(need) {
+					w.askOnce(need)
+				}
 			}
 		}
 	}

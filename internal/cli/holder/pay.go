@@ -12,6 +12,8 @@ import (
 	"noterelay.example/noterelay/internal/format/slip"
 )
 
+const giveBackAdvice = "To give a payout back, deposit it at a desk with 'noterelay send', and have that desk pay the customer"
+
 func PayCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "pay --key FILE --to ADDRESS --amount N --asset NAME",
@@ -79,11 +81,8 @@ func refusedUntried(cause error) (client.Result, error) {
 
 func payAsWriter(s *session.Session, o *order, accountFile string) (client.Result, error) {
 	unspared := s.SpareRunningDesk()
-	if unspared == nil {
-		unspared = checkNotFromBank(s, o)
-	}
 	switch {
-	case errors.Is(unspared, session.ErrDeskRunsElsewhere), errors.Is(unspared, errBankPays):
+	case errors.Is(unspared, session.ErrDeskRunsElsewhere):
 		return client.Result{}, notAttempted{unspared}
 	case unspared != nil && o.drawn:
 		return refusedUntried(unspared)
@@ -112,15 +111,16 @@ func payAsWriter(s *session.Session, o *order, accountFile string) (client.Resul
 	switch {
 	case result.Advice != nil:
 		news, _ := writer.Collect(s.Cmd.Context()) // so that the next command finds the verdict, and few advices wait
-		if errors.Is(err, slip.FromBank) {
-			err = fmt.Errorf("%w\n%s", err, giveBackAdvice)
-		} else if errors.Is(err, client.ErrOverdraft) && len(sourcesOf(news.State)) > 1 {
+		if errors.Is(err, client.ErrOverdraft) && !errors.Is(err, slip.FromBank) && len(sourcesOf(news.State)) > 1 {
 			err = fmt.Errorf("%w\n'balance' lists the wallet's other sources, and --from names one", err)
 		}
 	case errors.Is(err, client.ErrOverdraft) && seesNoAccounts(s):
 		err = fmt.Errorf("%w\n%s", err, noAccountsSeen)
 	case err == nil && !o.drawn && writer.HasClaimed():
 		s.PublishRefusals(writer)
+	}
+	if errors.Is(err, slip.FromBank) {
+		err = fmt.Errorf("%w\n%s", err, giveBackAdvice)
 	}
 	return result, err
 }
