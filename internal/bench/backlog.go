@@ -67,7 +67,7 @@ func (r *run) sendBacklog(ctx context.Context, total int, content func(m maker, 
 			}
 			from, notes, rows := r.walletKey(source.Wallet()), make([]client.Note, count), make([]history.Note, count)
 			for i := range count {
-				notes[i], rows[i] = r.direct(from, content(m, first+i, source.Bytes()), time.Now())
+				notes[i], rows[i] = r.programs.direct(from, content(m, first+i, source.Bytes()), time.Now())
 			}
 			if err := r.sendAll(ctx, worker, notes, rows); err != nil {
 				return fmt.Errorf("send a backlog: %w", err)

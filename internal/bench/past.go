@@ -106,7 +106,7 @@ func (r *run) settlePast(ctx context.Context) error {
 	for _, d := range r.desks {
 		if d != nil {
 			if host := d.paying.Load(); host != nil {
-				heads[history.PartyOf(d.key.Address())] = host.writer.State().Number
+				heads[history.PartyOf(d.key.Address())] = host.realWriter().State().Number
 			}
 		}
 	}
@@ -169,7 +169,7 @@ func (d *desk) repeatOf(id string, p client.Payment) repeat {
 		if host == nil {
 			return client.Result{Err: fmt.Errorf("desk %d is away", d.number)}
 		}
-		result, _ := host.writer.Pay(ctx, id, p) // the result has the error
+		result, _ := host.realWriter().Pay(ctx, id, p) // the result has the error
 		d.run.recordTry(d.key, id, 0, &p, result)
 		return result
 	}

@@ -75,7 +75,7 @@ func (r *run) ownCredits() (credits []credit) {
 	for t := range r.record.Signed.All() {
 		consumed[t.Step] = t.Consumed
 	}
-	for b := range r.record.Bookings.All() {
+	for b := range r.programs.bookings().All() {
 		if at, ok := committed[b.Step]; ok && b.Entry == history.Credited {
 			credits = append(credits, credit{b.Ref, b.Amount, at, consumed[b.Step][b.Index]})
 		}

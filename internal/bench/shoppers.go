@@ -68,7 +68,7 @@ func (r *run) openShoppers(ctx context.Context) error {
 		}
 	}
 	r.options.Log("Paying %d shoppers their wages", len(s.backed))
-	if err := errors.Join(r.payWages(ctx, false), r.forge(ctx)); err != nil {
+	if err := errors.Join(r.payWages(ctx, false), r.forgeAll(ctx)); err != nil {
 		return err
 	}
 	if err := r.eachWallet(ctx, "shoppers have their wages", len(s.backed), func(ctx context.Context, i int) error {
@@ -141,16 +141,9 @@ func (r *run) payWages(ctx context.Context, change bool) error {
 	return err
 }
 
-// forge has each unbacked shopper send itself its money, and credit that to its own balance.
-func (r *run) forge(ctx context.Context) error {
+func (r *run) forgeAll(ctx context.Context) error {
 	return each(ctx, len(r.shoppers.unbacked), func(ctx context.Context, i int) error {
-		w := r.shoppers.unbacked[i]
-		note, row := r.direct(w.key, client.Payment{To: w.key.Address(), Asset: asset, Amount: plenty}, time.Now())
-		if err := r.sendAll(ctx, i, []client.Note{note}, []history.Note{row}); err != nil {
-			return err
-		}
-		defer w.leave()
-		return insist(ctx, w.join().clear)
+		return r.programs.forge(ctx, r.shoppers.unbacked[i])
 	})
 }
 

@@ -3,6 +3,7 @@ package bench
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"noterelay.example/noterelay/internal/bench/figures"
@@ -21,6 +22,9 @@ func (result *Result) brief() string {
 		fmt.Sprintf("nodes %s cores (busiest %s), %s MiB, %s µs a note",
 			figure(result.ServerCores), figure(result.NodeCores), figure(result.NodeRSSMiB), figure(result.ServerCPU)),
 		fmt.Sprintf("load %s cores, lag %.1f ms", figure(result.ClientCores), result.SendLag.P99),
+	}
+	if result.Thin {
+		parts = slices.Insert(parts, 0, "thin load")
 	}
 	if at := result.ClientGCAt; len(at) > 0 {
 		parts = append(parts, fmt.Sprintf("the load's own garbage collector slowed %d of its seconds, first at %d s", len(at), at[0]))

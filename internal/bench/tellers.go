@@ -10,7 +10,6 @@ import (
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/pause"
-	"noterelay.example/noterelay/internal/teller"
 )
 
 // A tellerPair is one teller on its two hosts, which know of each other only through its chain.
@@ -18,14 +17,16 @@ type tellerPair struct {
 	run    *run
 	number int
 	key    files.TellerKey
+	places int // how many of the hosts it uses
 
 	mu    sync.Mutex
 	hosts [2]*tellerHost // nil while one is down
 }
 
 type tellerHost struct {
-	teller.Host
-	stop func()
+	tellerProgram
+	client *client.Client
+	stop   func()
 }
 
 func (r *run) eachTeller(ctx context.Context, do func(context.Context, *tellerPair) error) error {
@@ -50,8 +51,9 @@ func (r *run) openTellers(ctx context.Context) error {
 			return fmt.Errorf("the key of teller %d is not in the folder %q, beside that of the desks' keys", i, tellersFolder)
 		}
 	}
-	if err := r.eachTeller(ctx, func(ctx context.Context, t *tellerPair) error {
-		return r.startRecord(ctx, t.key.Key, client.WriterOptions{State: t.stateDir(0), Recovery: t.key.Recovery})
+	if err := r.eachTeller(ctx, func(ctx context.Context, t *tellerPair) (err error) {
+		t.places, err = r.programs.enrol(ctx, t)
+		return err
 	}); err != nil {
 		return err
 	}
@@ -68,10 +70,12 @@ func (r *run) startTellers(ctx context.Context) error {
 		first := t.start(ctx, 0)
 		limited, cancel := context.WithTimeout(inner, patience)
 		defer cancel()
-		if err := pause.Until(limited, lookEvery, func() (bool, error) { return first.Status().Active, nil }); err != nil {
+		if err := pause.Until(limited, lookEvery, func() (bool, error) { return first.active(), nil }); err != nil {
 			return fmt.Errorf("could not claim its chain: %w", err)
 		}
-		t.start(ctx, 1)
+		if t.places > 1 {
+			t.start(ctx, 1)
+		}
 		return nil
 	})
 }
@@ -91,10 +95,10 @@ func (t *tellerPair) stateDir(place int) string {
 }
 
 func (t *tellerPair) start(ctx context.Context, place int) *tellerHost {
-	h := &tellerHost{Host: teller.Host{Key: t.key.Key, Options: t.run.recording(t.key.Key, t.stateDir(place))}}
-	h.Options.Account, h.Options.Recovery, h.Options.Accept = t.run.Account, t.key.Recovery, nil
+	h := new(tellerHost)
 	asTeller(ctx, func(ctx context.Context) {
-		h.Client = t.run.newClient()
+		h.client = t.run.newClient()
+		h.tellerProgram = t.run.programs.newTeller(h.client, t, place)
 		h.stop = inBackground(ctx, func(ctx context.Context) {
 			if err := h.Run(ctx); ctx.Err() == nil && t.host(place) == h {
 				t.run.trouble.fail(fmt.Errorf("a host of teller %d stopped: %w", t.number, err))
@@ -127,7 +131,7 @@ func (t *tellerPair) end(place int, crash bool) {
 		h.Crash()
 	}
 	h.stop()
-	h.Client.Close()
+	h.client.Close()
 }
 
 // play crashes the active host at each of the teller's events, and starts it again at that event's end.
@@ -161,7 +165,7 @@ func (t *tellerPair) play(ctx context.Context) {
 func (t *tellerPair) awaitActive(ctx context.Context) (place int, err error) {
 	err = pause.Until(ctx, lookEvery, func() (bool, error) {
 		for place = range t.hosts {
-			if h := t.host(place); h != nil && h.Status().Active {
+			if h := t.host(place); h != nil && h.active() {
 				return true, nil
 			}
 		}

@@ -15,8 +15,8 @@ import (
 	"noterelay.example/noterelay/internal/money"
 )
 
-// consumeEvery spaces out the transitions that only consume, since nobody waits for those.
-const consumeEvery = 80 * time.Millisecond
+// ConsumeEvery spaces out the transitions that only consume, since nobody waits for those.
+const ConsumeEvery = 80 * time.Millisecond
 
 // Due implements writer.Host.
 func (w host) Due() time.Duration {
@@ -26,7 +26,7 @@ func (w host) Due() time.Duration {
 	case w.mustWrite(now), waiting && w.roomForNotes() && (urgent || w.isTeller()):
 		return 0
 	case waiting && w.roomForNotes():
-		return min(wait, consumeEvery-now.Sub(w.lastMade))
+		return min(wait, ConsumeEvery-now.Sub(w.lastMade))
 	}
 	return wait
 }

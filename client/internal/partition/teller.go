@@ -37,9 +37,12 @@ type tellerDuties struct {
 	flushDue  atomic.Bool
 }
 
-func (w *Writer) pollEvery() time.Duration {
-	if w.isTeller() {
-		return min(tellerPollEvery+time.Duration(held(&w.intake))*tellerPollPerNote, busyTellerPoll)
+func (w *Writer) pollEvery() time.Duration { return PollEvery(w.isTeller(), held(&w.intake)) }
+
+// PollEvery returns the time between the polls of a follower that has so many notes fetched and not committed.
+func PollEvery(teller bool, held int) time.Duration {
+	if teller {
+		return min(tellerPollEvery+time.Duration(held)*tellerPollPerNote, busyTellerPoll)
 	}
 	return pollEvery
 }

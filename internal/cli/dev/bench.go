@@ -37,7 +37,7 @@ type benchFlags struct {
 	duration                      time.Duration
 	seed                          uint64
 	rate                          float64
-	opaque, search                bool
+	opaque, thin, search          bool
 	limit                         time.Duration
 	resolution                    float64
 	program                       string
@@ -72,6 +72,7 @@ acknowledged, no violation, and an ack p99 within --p99 in every 5 s.`,
 	set.Uint64Var(&f.seed, "seed", 0, "use this seed instead of the workload's")
 	set.Float64Var(&f.rate, "rate", 0, "offer this many notes a second throughout, with polls and reconnects in proportion")
 	set.BoolVar(&f.opaque, "opaque", false, "send random bytes, which clients neither seal nor open")
+	set.BoolVar(&f.thin, "thin", false, "make the same calls, but seal nothing, to load the nodes from few cores")
 	set.BoolVar(&f.search, "search", false, "find the highest rate held, starting from --rate or the workload's highest")
 	set.DurationVar(&f.limit, "p99", 0, "stop a run at the first 5 s whose ack p99 is over this (default 50ms with --search)")
 	set.Float64Var(&f.resolution, "resolution", 10, "search until the rates held and missed are this `percent` apart")
@@ -87,6 +88,7 @@ acknowledged, no violation, and an ack p99 within --p99 in every 5 s.`,
 	cmd.MarkFlagsRequiredTogether("parts", "part", "run")
 	cmd.MarkFlagsMutuallyExclusive("network", "server-cpus")
 	cmd.MarkFlagsMutuallyExclusive("network", "gateways")
+	cmd.MarkFlagsMutuallyExclusive("network", "thin")
 	for _, ofOneWholeRun := range []string{"network", "history", "plot", "profile"} {
 		cmd.MarkFlagsMutuallyExclusive("search", ofOneWholeRun)
 	}
@@ -107,6 +109,9 @@ func (f *benchFlags) bench(cmd *cobra.Command, path string) error {
 		return command.BadInput(fmt.Errorf("%s: %w", path, err))
 	}
 	w, err := workload.Parse(text, f.overrule(cmd, options.Target))
+	if err == nil && f.thin {
+		err = bench.CheckThin(w)
+	}
 	if err != nil {
 		return command.BadInput(fmt.Errorf("%s: %w", path, err))
 	}
@@ -146,7 +151,7 @@ func (f *benchFlags) options(cmd *cobra.Command) (bench.Options, error) {
 		command.Progress(cmd, "%s", command.PrintableLines(fmt.Sprintf(text, args...)))
 	}}
 	var serverErr, clientErr, targetErr error
-	options.Gateways = f.gateways
+	options.Gateways, options.Thin = f.gateways, f.thin
 	options.ServerCPUs, serverErr = bench.ParseCPUs(f.serverCPUs)
 	options.ClientCPUs, clientErr = bench.ParseCPUs(f.clientCPUs)
 	if f.network != "" {
