@@ -19,6 +19,7 @@ func TestInitTakesADurableCounterOnlyWithTheOperatorsStatement(t *testing.T) {
 			u.run("network", "found", "--name", "trial", "--out", "a/network.toml", "a/card.toml").exits(0)
 			config, folder := filepath.Join(u.home, "a/node.toml"), filepath.Join(u.home, "counters")
 			before := regexp.MustCompile(`(?m)^durable_counter = .*`).ReplaceAllString(readText(t, config), line) + "# my remark"
+			before = strings.Replace(before, "loops = 0", "loops = 3", 1)
 			try.OK(t, os.WriteFile(config, []byte(before), 0o600))
 			initWith := func(flags ...string) result {
 				return u.run(append([]string{"node", "init", "--config", "a/node.toml"}, flags...)...)
@@ -39,7 +40,7 @@ func TestInitTakesADurableCounterOnlyWithTheOperatorsStatement(t *testing.T) {
 			equal(t, "the remark is kept", strings.Contains(readText(t, config), "# my remark"), true)
 			counters, err := filepath.Glob(filepath.Join(folder, "durable-counter-*"))
 			try.OK(t, err)
-			equal(t, "the counters in the folder", len(counters), 1)
+			equal(t, "the counters in the folder, one for each loop", len(counters), 3)
 		})
 	}
 }
