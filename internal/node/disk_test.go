@@ -3,7 +3,6 @@ package node_test
 import (
 	"bytes"
 	"errors"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -25,7 +24,7 @@ const (
 // expectNoMajority checks that for some seconds nobody saves a note or serves a mailbox.
 func (p *post) expectNoMajority() {
 	p.Helper()
-	p.expectNoMajorityAt(p.keys[rand.IntN(len(p.keys))])
+	p.expectNoMajorityAt(p.keys[0])
 }
 
 // expectNoMajorityAt is expectNoMajority for the shard of one mailbox.

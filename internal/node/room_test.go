@@ -42,8 +42,13 @@ func (p *post) sendMiB(count int) {
 }
 
 func (m *machine) awaitFiled(mib uint64) {
-	segments := smallDisk{filepath.Join(m.Data, "store", "segments"), mib << 20}
-	m.rig.await("the notes are in segments", func() bool { return segments.free() == 0 })
+	m.rig.await("the notes are in segments", func() bool {
+		left := mib << 20
+		for _, segments := range m.inEveryLoop(filepath.Join("store", "segments")) {
+			left = (&smallDisk{segments, left}).free()
+		}
+		return left == 0
+	})
 }
 
 func (m *machine) damagedStores() int {
@@ -84,13 +89,15 @@ func TestADamagedStoreMakesWayOnlyForACopyThatCanBeWhole(t *testing.T) {
 	p.sendMiB(smallDiskMiB * 3 / 5)
 	m.awaitFiled(smallDiskMiB * 3 / 5)
 	p.Stop(0, 3, 4)
-	p.ok(os.WriteFile(filepath.Join(m.Data, "store", "FORMAT"), []byte("garbled"), 0o600))
+	for _, path := range m.inEveryLoop(filepath.Join("store", "FORMAT")) {
+		p.ok(os.WriteFile(path, []byte("garbled"), 0o600))
+	}
 	other, free := filepath.Join(m.Data, "other"), m.disk.small.Load().free()
 	p.ok(os.WriteFile(other, make([]byte, free-min(free, smallDiskMiB<<20/6)), 0o600)) // the disk is low from the start
 	m.Start()
 	m.awaitLog(saysDamaged)
 	p.expectNoMajority()
-	if m.damagedStores() != 1 {
+	if m.damagedStores() != m.Loops {
 		t.Fatal("the damaged store was deleted while only two others voted")
 	}
 	p.ok(os.Remove(other))

@@ -50,9 +50,10 @@ func (h House) Tick() time.Duration {
 // Gather is how long the node would have a writer wait between transitions.
 func (h House) Gather() time.Duration { return h[0].Gather() }
 
-// Voting reports whether every loop was caught up in all its shards at its last turn.
+// Voting reports whether the node was caught up at its loops' last turns. Shards may be moving to some of them
+// meanwhile, or clients and gateways would leave the node for as long as it deals its shards to new loops.
 func (h House) Voting() bool {
-	return !slices.ContainsFunc(h, func(l *Loop) bool { return !l.Voting() })
+	return slices.ContainsFunc(h, (*Loop).Voting) && !slices.ContainsFunc(h, func(l *Loop) bool { return !l.Welcoming() })
 }
 
 // WaitsForDisk reports whether any loop's syncs take so long that it declines requests.
@@ -85,9 +86,10 @@ func (h House) Pong() (pong *wire.Pong, stuck int) {
 		case pong == nil:
 			pong = own
 		default:
-			pong.Voting, pong.Time = pong.Voting && own.Voting, cmp.Or(pong.Time, own.Time)
+			pong.Time = cmp.Or(pong.Time, own.Time)
 		}
 	}
+	pong.Voting = h.Voting()
 	return pong, 0
 }
 

@@ -50,45 +50,49 @@ func (l *link) carry(to *loop.Loop, inside *turn.Link) {
 }
 
 // handOver returns an envelope that another loop may keep. Only the frequent messages that neither side changes
-// go as they are. All others are encoded and checked, as if they had crossed the network.
+// go as they are. All else is encoded and checked, as if it had crossed the network.
 func (p *Peers) handOver(e *wire.Envelope) (*wire.Envelope, error) {
-	own := *e
-	own.Messages = slices.Clone(e.Messages)
-	var rest, copied wire.Envelope
-	for i := range own.Messages {
-		if !passesAsItIs(&own.Messages[i]) {
-			rest.Messages = append(rest.Messages, own.Messages[i])
+	rest, own := *e, new(wire.Envelope)
+	rest.Messages = nil
+	for _, m := range e.Messages {
+		if !passesAsItIs(m.Body) {
+			rest.Messages = append(rest.Messages, m)
 		}
 	}
-	for len(rest.Messages) > 0 {
+	var copies []wire.Message
+	for more := true; more; more = len(rest.Messages) > 0 {
 		var frame []byte
-		var part wire.Envelope
 		frame, rest.Messages = rest.Frame(nil, peerFrame)
-		if err := codec.Decode(frame, &part); err != nil {
+		*own = wire.Envelope{}
+		if err := codec.Decode(frame, own); err != nil {
 			return nil, err
 		}
-		if err := part.Check(p.cfg.Network, p.cfg.Self.Operator); err != nil {
+		if err := own.Check(p.cfg.Network, p.cfg.Self.Operator); err != nil {
 			return nil, err
 		}
-		copied.Messages = append(copied.Messages, part.Messages...)
+		copies = append(copies, own.Messages...)
 	}
-	for i := range own.Messages {
-		if !passesAsItIs(&own.Messages[i]) {
-			own.Messages[i], copied.Messages = copied.Messages[0], copied.Messages[1:]
+	own.Messages = slices.Clone(e.Messages)
+	for i, m := range own.Messages {
+		if !passesAsItIs(m.Body) {
+			own.Messages[i], copies = copies[0], copies[1:]
 		}
 	}
-	return &own, nil
+	return own, nil
 }
 
-// passesAsItIs leaves out a transition and an account, which cache what is worked out from them.
-func passesAsItIs(m *wire.Message) bool {
-	switch body := m.Body.(type) {
+// passesAsItIs must leave out whatever holds a transition or an account, since those cache what is worked out from them.
+func passesAsItIs(body codec.Value) bool {
+	switch m := body.(type) {
 	case *wire.Forward:
-		_, submit := body.Body.(*wire.Submit)
-		return !submit
+		_, notes := m.Body.(*wire.Send)
+		return notes
+	case *wire.Answer:
+		_, receipts := m.Body.(*wire.Receipts)
+		return receipts
 	case *wire.Moved:
-		return body.Account == nil
-	case *wire.Answer, *wire.AskHeaders:
+		return m.Account == nil
+	case *wire.AskHeaders:
 		return true
 	}
 	return false

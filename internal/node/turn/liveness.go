@@ -17,6 +17,7 @@ const (
 // do not take a busy node for a frozen one, and make it worse by sending again.
 type liveness struct {
 	voting     atomic.Bool
+	welcoming  atomic.Bool
 	began      atomic.Int64 // the network's time when the machine's clock read 0, in Unix milliseconds; 0 while unknown
 	sync, turn stopwatch
 	slowUntil  atomic.Int64 // the last sync that stalled the node is remembered until then
@@ -90,6 +91,9 @@ func (t *Turns) NetworkTime() uint64 { return t.liveness.networkTime(t.machine.N
 
 // Voting reports whether the node was caught up in all its shards at the last turn.
 func (t *Turns) Voting() bool { return t.liveness.voting.Load() }
+
+// Welcoming is Voting, but for the shards that a sibling serves while they are copied from it.
+func (t *Turns) Welcoming() bool { return t.liveness.welcoming.Load() }
 
 // Stalled returns how long the turn or the sync that is under way has taken, whichever is longer.
 func (t *Turns) Stalled() time.Duration {
