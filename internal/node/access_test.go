@@ -184,7 +184,7 @@ func TestWrongHello(t *testing.T) {
 func TestOnlySiblingsForward(t *testing.T) {
 	r := newRig(t, oneEach, alone)
 	claimAfterForwardBy := func(operator uint8) codec.Value {
-		key := format.GenerateKey()
+		key := r.keyOnLoop(0, r.first(0).Loops) // which a hello wants unless it names another
 		address, peer, l := key.Address(), r.first(0).pose(wire.NodeID{Operator: operator, Index: 9}), r.first(0).open()
 		call := wire.Call{Conn: 1, ID: 1, Key: &address, Body: &wire.Claim{Claim: format.Claim{Counter: 9}}}
 		peer.write(&wire.Envelope{Messages: []wire.Message{{Body: &wire.Forward{Call: call}}}})

@@ -82,7 +82,7 @@ func TestFailedSyncAtTheStartCountsAsAPowerCut(t *testing.T) {
 	}
 	m.disk.syncFails.Store(false)
 	r.Restart(2)
-	p.expectNoMajority()
+	p.expectNoMajorityAt(p.keyOnLoop(0, m.Loops)) // the start opened no other
 	r.Restart(3, 4)
 	p.expectRepaired(2)
 }

@@ -103,7 +103,7 @@ func (d *flakyDisk) stall() (resume func()) {
 	return sync.OnceFunc(d.stalled.Unlock)
 }
 
-// hangInSync returns once the node's round has waited a second for the disk. It goes on waiting until resume is called.
+// hangInSync returns once the round of each of the node's loops has waited a second for the disk. It goes on waiting until resume is called.
 func (m *machine) hangInSync() (resume func()) {
 	r := m.rig
 	r.Helper()
@@ -112,7 +112,7 @@ func (m *machine) hangInSync() (resume func()) {
 	elsewhere := r.first(int(r.net.OperatorOf(m.Key.Address())+1) % len(r.machines)).open()
 	r.await("the node syncs a round", func() bool {
 		elsewhere.send(r.note(format.GenerateKey(), 8))
-		return m.disk.logSyncs.Load() > 0
+		return int(m.disk.logSyncs.Load()) >= m.Loops
 	})
 	time.Sleep(time.Second)
 	return resume

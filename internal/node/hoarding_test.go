@@ -108,7 +108,7 @@ func TestClientsThatDoNotReadAreDroppedAndOthersAreNot(t *testing.T) {
 }
 
 func TestSilentStrangersDoNotTakeThePeersPlaces(t *testing.T) {
-	r := newRig(t, oneEach, alone, func(c *node.Config) { c.Files = 512 })
+	r := newRig(t, oneEach, alone, func(c *node.Config) { c.Files, c.Loops = 512, 1 })
 	for range 128 { // far more than there are places
 		_, err := r.first(0).dial(tlsKey(format.GenerateKey()))
 		r.ok(err)

@@ -42,6 +42,8 @@ func (cfg Config) checkLoops() error {
 	switch {
 	case cfg.Loops < 0 || cfg.Loops > wire.MaxLoops:
 		return fmt.Errorf("loops (%d) must be from 1 to %d, or 0 to go by the cores", cfg.Loops, wire.MaxLoops)
+	case cfg.Files != 0 && cfg.Files < cfg.Loops*leastFiles:
+		return fmt.Errorf("%d loops need %d open files, and the node may have %d: lower loops, or raise ulimit -n or LimitNOFILE", cfg.Loops, cfg.Loops*leastFiles, cfg.Files)
 	case cfg.Loops > 1 && cfg.Index > wire.MaxSplitNode:
 		return fmt.Errorf("a node whose index is above %d has one loop: for more, add a new node and retire this one", wire.MaxSplitNode)
 	}

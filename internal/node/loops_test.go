@@ -146,11 +146,11 @@ func TestALoopThatForgotNeverVotes(t *testing.T) {
 	}
 }
 
-// keyOnLoop returns the key of a mailbox that starts out on one of the loops of an operator's only node.
-func (p *post) keyOnLoop(k, loops int) format.Key {
+// keyOnLoop returns a new key whose mailbox starts out on one of the loops of an operator's only node.
+func (r *rig) keyOnLoop(k, loops int) format.Key {
 	table := placement.First(rigShards, 1)
 	table.Split(0, loops)
-	return p.keys[slices.Index(table.Homes(), wire.LoopNumber(0, k))]
+	return r.keyIn(format.Shard(slices.Index(table.Homes(), wire.LoopNumber(0, k))))
 }
 
 // The peers remember who voted, and an empty node waits for those loops' word.
@@ -242,5 +242,19 @@ func TestALoopsFolderIsNoNode(t *testing.T) {
 	config.Data, config.Index = t.TempDir(), wire.LoopNumber(0, 1)
 	if setting, err := config.Check(); setting != "index" || err == nil {
 		t.Errorf("with the loop's own number, the check blames %q: %v", setting, err)
+	}
+}
+
+func TestOneLoopsDamagedStoreIsReplacedAndThenDeleted(t *testing.T) {
+	r := newRig(t, oneEach, alone, mixedLoops)
+	p, m := r.newPost(), r.first(0)
+	m.Stop()
+	r.ok(os.WriteFile(filepath.Join(disk.LoopFolder(m.Data, 2), "store", "FORMAT"), []byte("garbled"), 0o600))
+	m.Start()
+	m.awaitLog(saysDamaged)
+	p.expectRepaired(0) // which leaves too few others for the shards of the sound loops
+	r.await("the damaged copy is deleted", func() bool { return m.damagedStores() == 0 })
+	if times := strings.Count(m.Logged(), saysDamaged); times != 1 {
+		t.Errorf("%d stores were set aside", times)
 	}
 }

@@ -34,11 +34,17 @@ func (u *CatchUp) Prospect(id format.Shard) Prospect {
 func (u *CatchUp) HeldElsewhere() bool {
 	held := true
 	for id := range format.Shard(u.h.Net.Shards) {
-		if !u.h.Shard(id).Current() && !u.meetsEveryMajority(u.survey(id).voting) {
+		if !u.h.Shard(id).Current() && !u.mateVotes(id) && !u.meetsEveryMajority(u.survey(id).voting) {
 			held = false // it goes on, so that all the nodes are asked at once
 		}
 	}
 	return held
+}
+
+// mateVotes reports whether another loop of this node says that it votes in a shard.
+func (u *CatchUp) mateVotes(id format.Shard) bool {
+	home := u.h.Home(u.h.Self.Operator, id)
+	return home != u.h.Self && home.Node() == u.h.Self.Node() && u.h.Word(home, id).Votes
 }
 
 func (u *CatchUp) meetsEveryMajority(operators wire.OperatorSet) bool {
