@@ -236,7 +236,7 @@ func (r *rig) held(operator uint8, batch *wire.Append) *wire.Held {
 }
 
 func TestAnOperatorCountsOnce(t *testing.T) {
-	r, key := newRig(t, oneEach, alone), format.GenerateKey()
+	r, key := newRig(t, oneEach, alone, loopsBy(1, 1, 1, 1, 1)), format.GenerateKey()
 	r.Stop(1, 2, 3, 4)
 	l := r.first(0).open()
 	send := func() codec.Value { return l.call(nil, &wire.Send{Notes: []format.Note{r.note(key, 8)}}) }

@@ -165,6 +165,7 @@ func (h *house) open(least int, meter *meter.Meter) (loops loop.House, err error
 
 // run has a group run each loop, and the tasks that look after its folder.
 func (h *house) run(ctx context.Context, group *errgroup.Group, view *cluster.Cluster, peers *peer.Peers, server *serve.Server) {
+	progress := &loop.ProgressLog{Loops: server.Loops, Placement: view, Log: h.Log}
 	for k, m := range h.members {
 		post := func(mail host.Mail) {
 			for _, letter := range mail.Peers {
@@ -173,7 +174,7 @@ func (h *house) run(ctx context.Context, group *errgroup.Group, view *cluster.Cl
 			server.Answer(mail.Answers)
 		}
 		group.Go(func() error { return m.failed(m.loop.Run(ctx, post)) })
-		group.Go(func() error { return m.failed(m.loop.WatchDisk(ctx, view.Progress)) })
+		group.Go(func() error { return m.failed(m.loop.WatchDisk(ctx, progress)) })
 		group.Go(func() error { return m.failed(m.disk.Store.Watch(ctx)) })
 		group.Go(func() error { return m.failed(m.disk.Scrub(ctx)) })
 	}

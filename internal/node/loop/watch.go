@@ -9,28 +9,24 @@ import (
 	"noterelay.example/noterelay/internal/protocol/lane"
 )
 
-// WatchDisk tells the protocol how full the disk is, and logs the progress of a catch-up, until ctx ends.
-func (l *Loop) WatchDisk(ctx context.Context, progress func(*protocol.Core) (current, wanted int)) error {
+// WatchDisk tells the protocol how full the disk is, and has the progress of a catch-up logged, until ctx ends.
+func (l *Loop) WatchDisk(ctx context.Context, progress *ProgressLog) error {
 	was, behind, log := lane.Roomy, true, l.Disk.Log
 	damaged, err := l.Disk.Damaged()
 	if err != nil {
 		return err
 	}
-	for tick := 0; ; tick++ {
+	for {
 		room, err := l.Disk.Room()
 		if err != nil {
 			return err
 		}
 		space := room.Space
-		var current, wanted int
-		var lag uint64
+		var own standing
 		var spent bool // the damaged data is not needed, or is in the way of the copy that replaces it
 		running := l.Do(ctx, func(core *protocol.Core) {
 			tellRoom(core, room)
-			current, wanted = progress(core)
-			if current < wanted {
-				lag = core.Health().Lag
-			}
+			own = progress.measure(core)
 			spent = len(damaged) > 0 && (!behind && core.Archive().Whole() || space != lane.Roomy) && core.HeldElsewhere()
 		})
 		if !running {
@@ -39,15 +35,11 @@ func (l *Loop) WatchDisk(ctx context.Context, progress func(*protocol.Core) (cur
 		if (space == lane.Roomy) != (was == lane.Roomy) {
 			log.Warn("free space changed", "takes_new_notes", space == lane.Roomy)
 		}
-		if current < wanted && tick%4 == 0 {
-			log.Info("catching up", "shards_current", current, "shards", wanted, "runs_to_fetch", lag)
-		} else if current == wanted && wanted > 0 && behind {
-			log.Info("voting", "shards", wanted)
-		}
+		progress.note(l, own)
 		if spent {
 			damaged, err = nil, l.Disk.RemoveDamaged()
 		}
-		was, behind = space, current < wanted || wanted == 0
+		was, behind = space, !own.voting()
 		if err != nil || !l.Disk.AwaitLessRoom(ctx, room, 500*time.Millisecond) {
 			return err
 		}
