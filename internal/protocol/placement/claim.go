@@ -117,7 +117,9 @@ func (p *Planner) askSiblings(id format.Shard, within time.Duration, replicas Re
 		w := replicas.Word(node, id)
 		taken = taken || w.Votes || w.Claimed || w.Promised && frozen
 		free = free && w.Told && w.Age < within
-		ticketed, handsOver = ticketed || w.Promised, handsOver || w.Frozen
+		// A loop of this node that froze would have said so in their table, unless this one has held the shard since.
+		spent := p.isMate(node) && p.holds(id) && within >= unmet
+		ticketed, handsOver = ticketed || w.Promised, handsOver || w.Frozen && !spent
 	}
 	return taken, free && (!ticketed || !handsOver) // a ticket is worth nothing without a frozen source
 }

@@ -108,3 +108,10 @@ func TestARestoredTicketKeepsNoShardVacant(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// In this seed that happens between two loops of a node, and their table never heard of the heir's last epoch.
+func TestARestoredTicketKeepsNoShardVacantBetweenLoops(t *testing.T) {
+	if err := swarm.Run(swarm.FirstWithLoops+226, nil).Err; err != nil {
+		t.Error(err)
+	}
+}
