@@ -128,7 +128,8 @@ func (h *house) openDisks(count int, start func(k int, m *member) error) error {
 		h.members = append(h.members, &member{folder: h.forDisk(k)})
 	}
 	open := func(k int, m *member) (err error) {
-		if m.disk, err = disk.Open(m.folder); err != nil || start == nil {
+		m.disk, err = disk.Open(m.folder)
+		if err != nil || start == nil {
 			return err
 		}
 		return start(k, m)
@@ -152,7 +153,8 @@ func (h *house) each(from, to int, do func(k int, m *member) error) error {
 func (h *house) open(least int, meter *meter.Meter) (loops loop.House, err error) {
 	err = h.openDisks(max(least, h.forDisk(0).Loops()), func(k int, m *member) (err error) {
 		rules := h.forProtocol(k, m.disk)
-		if rules.Tiers, err = h.tiers(k, m.folder); err == nil {
+		rules.Tiers, err = h.tiers(k, m.folder)
+		if err == nil {
 			m.loop, err = loop.New(rules, m.disk, meter)
 		}
 		return err

@@ -72,7 +72,8 @@ func (c *Cluster) measureRoom(ctx context.Context) {
 	var spare int64
 	for k, l := range c.loops {
 		var err error
-		if used[k], spare, err = l.Disk.Usage(); err != nil { // the disk's own watcher reports that
+		used[k], spare, err = l.Disk.Usage()
+		if err != nil { // the disk's own watcher reports that
 			return
 		}
 	}

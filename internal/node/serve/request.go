@@ -22,7 +22,8 @@ func (c *client) take(r *wire.Request) *wire.Problem {
 	var stuck int
 	if ping {
 		var pong *wire.Pong
-		if pong, stuck = c.server.Loops.Pong(); pong != nil {
+		pong, stuck = c.server.Loops.Pong()
+		if pong != nil {
 			c.reply(wire.Reply{ID: r.ID, Body: pong})
 			return nil
 		}
