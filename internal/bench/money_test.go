@@ -1,10 +1,12 @@
 package bench
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"testing"
 
+	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/bench/history"
 	"noterelay.example/noterelay/internal/bench/workload"
 	"noterelay.example/noterelay/internal/testnet/try"
@@ -70,6 +72,34 @@ func TestVisitsWithFiniteMoney(t *testing.T) {
 	}
 	if seen := result.Check.Checked; seen.Credits <= backed || seen.Repeats < int(dropped) || result.Polls.Done != 20 {
 		t.Errorf("the checker saw %+v, and the polls were %+v", seen, result.Polls)
+	}
+}
+
+func TestOnlyVisitsOnTheClockAreCounted(t *testing.T) {
+	w := shopping(t, `"visits": {}`)
+	w.Mix, w.WalletCollectShare = &workload.Mix{DeskToDesk: 1}, 0
+	result, _ := runSoundly(t, w) // its 190 shoppers visit for their wages, and then only the 20 polls do
+	if result.Visits < 1 || result.Visits > 20 || result.VisitDials < 1 {
+		t.Errorf("%d visits made %d dials", result.Visits, result.VisitDials)
+	}
+}
+
+func TestEachVisitingWalletShowsItsOwnToken(t *testing.T) {
+	r := &run{Plan: shopping(t, `"visits": {}`).Plan(), Target: *targetOf(t, running(t), "tokens", 0)}
+	r.connections.visits, r.connections.open = make(chan struct{}, 1), t.Context()
+	if err := errors.Join(r.deriveWalletKeys(t.Context()), r.issueTokens(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	r.Token = client.Token{}             // no client can be made with this one
+	for _, number := range []int{0, 1} { // the first is issued ahead
+		w := r.wallet(number)
+		if token := w.token(); !token.Delegated() || token.Holder != w.key.Address() {
+			t.Errorf("wallet %d has the token %+v", number, token)
+		}
+		if err := w.join().client.Connect(t.Context()); err != nil {
+			t.Errorf("wallet %d: %v", number, err)
+		}
+		w.leave()
 	}
 }
 

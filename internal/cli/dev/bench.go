@@ -42,6 +42,7 @@ type benchFlags struct {
 	resolution                    float64
 	program                       string
 	network, token, account, keys string
+	issuer, delegation            string
 	run                           string
 	part, parts                   int
 }
@@ -81,10 +82,13 @@ acknowledged, no violation, and an ack p99 within --p99 in every 5 s.`,
 	set.StringVar(&f.token, "token", "", "its access token's `file`")
 	set.StringVar(&f.account, "account", "", "the `file` of an account kept for benchmarks, whose desks will be given play money")
 	set.StringVar(&f.keys, "keys", "", "the `folder` with those desks' keys: 0.key and so on. The tellers' are in 'tellers' beside it")
+	set.StringVar(&f.issuer, "issuer", "", "the key `file` of an issuer, to give each visiting wallet a token of its own")
+	set.StringVar(&f.delegation, "delegation", "", "that issuer's delegation `file`")
 	set.IntVar(&f.parts, "parts", 1, "how many load processes drive the running network together")
 	set.IntVar(&f.part, "part", 0, "which of them this is, from 0")
 	set.StringVar(&f.run, "run", "", "a `name` that they share, new for each run")
 	cmd.MarkFlagsRequiredTogether("network", "token", "account", "keys")
+	cmd.MarkFlagsRequiredTogether("issuer", "delegation")
 	cmd.MarkFlagsRequiredTogether("parts", "part", "run")
 	cmd.MarkFlagsMutuallyExclusive("network", "server-cpus")
 	cmd.MarkFlagsMutuallyExclusive("network", "gateways")
@@ -158,6 +162,8 @@ func (f *benchFlags) options(cmd *cobra.Command) (bench.Options, error) {
 		options.Target, targetErr = f.target()
 	} else if f.parts != 1 {
 		targetErr = command.FlagError("parts", errors.New("several load processes need a running network: give --network"))
+	} else if f.issuer != "" {
+		targetErr = command.FlagError("issuer", errors.New("bench's own network has one already: give --network"))
 	}
 	return options, command.BadInput(errors.Join(command.FlagError("server-cpus", serverErr), command.FlagError("client-cpus", clientErr), targetErr))
 }
@@ -182,7 +188,20 @@ func (f *benchFlags) target() (*bench.Target, error) {
 	if err := command.CheckIndex("--part", f.part, f.parts); err != nil {
 		return nil, err
 	}
-	return t, command.FlagError("keys", t.LoadKeys(f.keys))
+	return t, errors.Join(command.FlagError("keys", t.LoadKeys(f.keys)), f.loadIssuer(t))
+}
+
+func (f *benchFlags) loadIssuer(t *bench.Target) error {
+	if f.issuer == "" {
+		return nil
+	}
+	key, keyErr := client.LoadKey(f.issuer)
+	delegation, err := files.ReadDelegation(f.delegation)
+	if keyErr != nil || err != nil {
+		return errors.Join(command.FlagError("issuer", keyErr), command.FlagError("delegation", err))
+	}
+	t.Issuer = &bench.Issuer{Key: key, Delegation: delegation}
+	return command.FlagError("delegation", t.Issuer.Check(t.Network))
 }
 
 // overrule returns the changes that the flags make to a workload.
