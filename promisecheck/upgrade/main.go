@@ -27,7 +27,8 @@ type trial struct {
 	courier        *party // sends with the new program from the start of the upgrade
 	desks, wallets []*party
 	statements     map[*party][]line // as the old program printed them
-	tellers        party             // their host
+	treasuryID     string
+	tellers        party // their host
 
 	mu        sync.Mutex
 	transfers []*transfer

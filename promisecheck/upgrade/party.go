@@ -112,7 +112,7 @@ type answer struct {
 }
 
 // pay goes through the API of a running desk, and otherwise runs verb. With no id, the command draws one.
-func (p *party) pay(verb, id, to string, amount int, memo string) (answer, error) {
+func (p *party) pay(verb, id, to string, amount int, memo string, flags ...string) (answer, error) {
 	if p.process != nil {
 		return p.post(map[string]string{"id": id, "to": to, "amount": strconv.Itoa(amount), "asset": asset, "memo": memo})
 	}
@@ -120,7 +120,7 @@ func (p *party) pay(verb, id, to string, amount int, memo string) (answer, error
 	if id != "" {
 		args = append(args, "--id", id)
 	}
-	return ask[answer](p.program, args...)
+	return ask[answer](p.program, append(args, flags...)...)
 }
 
 var api = &http.Client{Timeout: time.Minute, Transport: &http.Transport{MaxIdleConnsPerHost: 64}}

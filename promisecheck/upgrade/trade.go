@@ -39,7 +39,13 @@ func (t *trial) try(x *transfer) error {
 	if x.from == t.bank || x.from == t.courier {
 		verb = "send"
 	}
-	a, err := x.from.pay(verb, x.id, x.to.address, x.amount, x.memo)
+	// The network file lists the trial treasury first, so an upgraded wallet names its source, as the changelog says.
+	// An id that was saved must keep its source unasked.
+	var source []string
+	if t.hadTellers() && x.outcome != saved && x.from.program == t.new && slices.Contains(t.wallets, x.from) {
+		source = []string{"--from", t.treasuryID}
+	}
+	a, err := x.from.pay(verb, x.id, x.to.address, x.amount, x.memo, source...)
 	if x.id == "" {
 		x.id = a.ID
 	}
@@ -108,7 +114,12 @@ func (t *trial) found() error {
 			return err
 		}
 	}
-	return nil
+	if !t.hadTellers() {
+		return nil
+	}
+	shown, err := ask[struct{ ID string }](t.old, slices.Concat([]string{"account", "show", "--key", "auditor.key"}, treasury)...)
+	t.treasuryID = shown.ID
+	return err
 }
 
 func (t *trial) makeParties() error {
