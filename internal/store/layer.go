@@ -28,7 +28,7 @@ type entry struct {
 	lent       bool // its value is in the layer's map of those
 }
 
-// A lentValue takes no room in the arena. Its lender has it in memory anyway, and keeps that within bounds.
+// A lentValue takes no room in the arena. Its lender mostly has it in memory anyway.
 type lentValue struct {
 	encode kv.Encoder
 	size   int

@@ -238,6 +238,27 @@ func TestALayerCoolsUntilItsLentValuesAreGone(t *testing.T) {
 	try.OK(t, s.Close())
 }
 
+func TestLentValuesPastTheLimitCountAsTheLayersMemory(t *testing.T) {
+	s := openStepped(t, vfs.NewMem())
+	value := bytes.Repeat([]byte{7}, int(still.queuedBytes)/2)
+	for key := range byte(5) {
+		s.InsertLent([]byte{key}, len(value), func(b []byte) []byte { return append(b, value...) })
+		try.OK(t, s.Seal().Sync())
+		if key == 0 {
+			s.advance(time.Now().Add(still.age))
+		}
+	}
+	if lent, own := s.lentBytes(), s.active.size(); lent != int(still.queuedBytes) || own < 3*len(value) {
+		t.Errorf("the layers borrow %d bytes and own %d, of five values of %d", lent, own, len(value))
+	}
+	for key := range byte(5) {
+		if !bytes.Equal(s.Get([]byte{key}), value) {
+			t.Errorf("value %d is not what was lent", key)
+		}
+	}
+	try.OK(t, s.Close())
+}
+
 func TestAStartDoesNotWaitForItsCheckpoint(t *testing.T) {
 	disk, h, slow := vfs.NewMem(), newHistory(1), make(chan struct{})
 	s := mustOpen(t, disk, still)
