@@ -1,8 +1,10 @@
 package traps
 
 import (
+	"io"
 	"testing"
 
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim"
 	"noterelay.example/noterelay/internal/sim/scene"
@@ -35,4 +37,15 @@ func TestAFetchLearnsOfAMissedCommitToAChainAtRest(t *testing.T) {
 	s.Heal()
 	page := scene.Reply[*wire.Page](s.Scene, w.Call(n[4], &wire.Fetch{}))
 	s.want(len(page.Runs) == 0, "the consumed note is left out")
+}
+
+func TestAWalletsStandingCostsNoReadOfItsTransition(t *testing.T) {
+	s, n := fiveWith(t, sim.Config{Operators: 1, Trace: io.Discard})
+	w := s.Writer()
+	s.Commit(n[0], w, s.nextLarge(w))
+	s.Run(ages) // which unloads the chain
+	before := n[0].BytesRead()
+	standing := scene.Reply[*wire.Standing](s.Scene, w.Call(n[0], &wire.AskStanding{Mailbox: w.Address}))
+	s.want(standing.Begun && standing.Account == format.Hash{}, "it is a wallet that has written")
+	s.want(n[0].BytesRead()-before < format.MaxChange/2, "its record says enough")
 }
