@@ -29,7 +29,7 @@ var tiers = []breakage{
 		edit{"protocol/chain/sweep.go", "c.sweepAfterSearch(unknown)", ""}),
 	broken("a late copy of a note that was just consumed stays", "TestALateCopyForABusyWalletIsDeleted", "is deleted",
 		edit{"protocol/chain/sweep.go", "c.Merged < c.committed() && c.spentSet()", "false && c.spentSet()"}),
-	broken("a late copy of a note that was consumed earlier stays", "TestLateCopiesForWalletsThatHaveLeftAreDeleted", "is deleted",
+	broken("a late copy of an old note stays", "TestLateCopiesForWalletsThatHaveLeftAreDeleted", "is deleted",
 		edit{"protocol/chain/sweep.go", "return c.covers(id) || ", "return "}),
 	broken("an owner does not search the archive", notConsumed, "consumed twice",
 		edit{"protocol/chain/horizon.go", "case len(unknown) == 0:", "case true:"}),

@@ -19,6 +19,7 @@ func TestLateCopiesForWalletsThatHaveLeftAreDeleted(t *testing.T) {
 	}
 	resend := func() {
 		s.saved(s.Offer(n[0], notes...))
+		s.want(n[0].Durable.Holds(notes[0].ID), "a copy is stored")
 		s.Run(ages)
 		for _, node := range n {
 			for _, note := range notes {
@@ -26,9 +27,11 @@ func TestLateCopiesForWalletsThatHaveLeftAreDeleted(t *testing.T) {
 			}
 		}
 	}
+	restart(n[0]) // so that it forgets the first copies
 	s.Run(ages)
 	resend()
 
+	restart(n[0])
 	restart(n[1])
 	s.Run(ages)
 	restart(n[2]) // which is still reading its chains when the copies come
@@ -54,8 +57,10 @@ func TestALateCopyForABusyWalletIsDeleted(t *testing.T) {
 	recent := s.Save(n[0], w.Address)
 	s.consumeAll(n[0], w)
 	for _, note := range []format.Note{recent, merged} {
+		restart(n[4]) // so that it forgets the first copy
 		work(10 * time.Second)
-		s.saved(s.Offer(n[0], note))
+		s.saved(s.Offer(n[4], note))
+		s.want(n[4].Durable.Holds(note.ID), "a copy is stored")
 		work(12 * time.Second)
 		for _, node := range n {
 			s.want(!node.Durable.Holds(note.ID), "the late copy is deleted")
