@@ -78,6 +78,22 @@ func TestNoFileOfTheBrowserHoldsTheKey(t *testing.T) {
 	equal(t, "the file with the key", fileWith(t, profile, "nrsecret1."+secretOf(t, n.wallet)[:16]), "")
 }
 
+// A browser reports that a section has opened in a later task, and a busy one takes a click first.
+func TestTheKeyShowsUntilItsSectionIsClosed(t *testing.T) {
+	n := newNetwork(t)
+	b := n.restoredAt(0, n.wallet)
+	b.shows("#majority", "5 of 5")
+	b.click("#backup summary")
+	b.click("#reveal")
+	b.shows("#exported", "nrsecret1.")
+	eval[bool](b, `document.querySelector("#backup").dispatchEvent(new Event("toggle"))`)
+	const key = `document.querySelector("#exported").textContent`
+	equal(t, "it outlasts a late report", strings.Contains(eval[string](b, key), "nrsecret1."), true)
+
+	b.click("#backup summary")
+	b.until("the key has left the page", func() bool { return eval[string](b, key) == "" })
+}
+
 func secretOf(t *testing.T, keyFile string) string {
 	t.Helper()
 	_, secret, _ := strings.Cut(readText(t, keyFile), "nrsecret1.")

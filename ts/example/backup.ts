@@ -48,7 +48,10 @@ export async function wireBackup(session: Session, keyring: Keyring, login: Logi
     find("#reminder").hidden = true;
   };
   find("#reveal").onclick = () => say("#exported", Key.parse(login.keyFile).export());
-  find("#backup").ontoggle = () => say("#exported", "");
+  const section = find<HTMLDetailsElement>("#backup");
+  section.ontoggle = () => {
+    if (!section.open) say("#exported", ""); // the event of its opening can come after the click that shows the key
+  };
   const readBalance = () => session.wallet.balance().catch(() => undefined); // it may need a teller, which the history does not
   find("#save-history").onclick = async () => {
     tell("#history-state", "Reading your history…");
