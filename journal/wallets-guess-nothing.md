@@ -35,7 +35,29 @@ carries that. Otherwise a repeat would give a lost payment a fresh date. A view 
 
 A user with several sources must name one.
 
-If a recovery loses an id's record, and the repeat names another source than the first try did, it pays twice. Two network files with different first treasuries
-count as that. So does an id that an earlier release paid from what is now not the default. Nothing that survives such a loss shows the first source for certain.
+### A lost record, and another source
 
-A verdict of an earlier release has no time. Its repeat counts as from before any recovery. If its first advice is lost too, the history dates it by that repeat.
+If a recovery loses an id's record, and the repeat names another source than the first try did, it pays twice. Two network files with different first treasuries
+count as that. So does an id that an earlier release paid from what is now not the default.
+
+No rule ends this. Take two pasts. In one the id was paid from treasury A, and the recovery lost its record and its advice. In the other the id is new.
+They differ only in A's teller's chain, which only that teller can open. A device whose file lacks A cannot name that teller, so it sees the same in both.
+It must pay in the second past, or no named id could be paid after a recovery. So it pays in the first.
+
+Asking each listed teller first would leave that case, and stop a wallet's named ids whenever any treasury's teller is down, for good.
+Searching the wallet's history would leave it too, and is the stall that these rules removed. An id from `NewID`, or one that `pay` draws, has no such risk: it names its source.
+
+### A wrong file's default closes an id
+
+A device whose file lacks the treasury with the money orders from its default, and that teller refuses the id for good.
+
+No rule ends this either. Once the other treasury's advices are consumed, the device sees just what it would see if the wallet had no other money.
+So a rule must treat every overdraft of the default alike. It can leave them all open, but then `refused` is not final: a user who was refused pays under a new id,
+and a retry of the first, from the right file, pays again. Or it can reject them all before ordering. That costs each payment a read of its balance, and
+still closes the id if the balance falls meanwhile, or the teller cannot confirm it. A closed id loses no money, and its refusal names the treasury.
+
+### A verdict with no time
+
+An earlier release recorded no time for a verdict. If a recovery lost its advice, the history dated it by its repeat, and `fate` said `arrived` of a note that was lost.
+Such a verdict is older than any recovery that its teller has since answered for. So the teller dates it just before that one, and both clients flag it with no rule of their own.
+Leaving it undated in the clients was weighed: a repeat can reach the chain before the first advice, and would then take a true date from its row.
