@@ -43,6 +43,8 @@ func TestTheSavedHistoryCountsAPaymentThatWaitedAtTheUpgrade(t *testing.T) {
 	b.opens("restore", c.token(), c.path(wallet))
 	b.shows("#balances", fmt.Sprintf("%d.%02d USD", held/100, held%100))
 	b.shows("#activity", "Handed over")
+	b.shows("#activity li:last-child", untoldChange)
+	b.shows("#activity li:last-child", "+3.00 USD")
 	text, sum := b.savesHistory()
 	equal(t, "it credits the wages", strings.Contains(text, `"3.00","0.00","USD","`+untoldChange), true)
 	equal(t, "the sum of the columns", sum, int(held))
@@ -55,7 +57,7 @@ func TestAWholeSavedHistoryHasOnlyItsPayments(t *testing.T) {
 	b.shows("#activity .state", "Arrived")
 	text, sum := b.savesHistory()
 	equal(t, "the sum of the columns", sum, 8750)
-	equal(t, "it has a further row", strings.Contains(text, untoldChange), false)
+	equal(t, "it has a further row", strings.Contains(text+b.text("#activity"), untoldChange), false)
 }
 
 func TestANewBrowserListsAnUnpaidPaymentAsItsOwnDid(t *testing.T) {

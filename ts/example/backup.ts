@@ -6,7 +6,7 @@ import { savedKeyFile, type Login } from "./entry.js";
 import type { Keyring } from "./keyring.js";
 import { decimal, unitOf } from "./money.js";
 import type { Session } from "./session.js";
-import { changeOf, untoldChanges } from "./untold.js";
+import { changeOf, untoldChanges, untoldTitle, type Untold } from "./untold.js";
 import { whyFailed } from "./words.js";
 
 /** Quotes a cell. A spreadsheet would run a stranger's memo that starts like a formula, so such a one gets an apostrophe. */
@@ -14,10 +14,10 @@ const cell = (text: string) => `"${text.replace(/^(?=\s*[=+\-@])/, "'").replaceA
 
 function untoldRow([asset, change]: [string, bigint]): string[] {
   const columns = [change, -change].map((amount) => decimal(amount > 0n ? amount : 0n, asset));
-  return ["", "", ...columns, unitOf(asset), "The balance changed with no payment on record", "", "", ""];
+  return ["", "", ...columns, unitOf(asset), untoldTitle, "", "", ""];
 }
 
-function historyCSV(entries: Entry[], untold: [string, bigint][] = []): string {
+function historyCSV(entries: Entry[], untold: Untold = []): string {
   const rows = entries.map((entry) => [
     entry.time ? new Date(entry.time).toISOString() : "",
     describe(entry).party,

@@ -14,6 +14,7 @@ import { describe, effectOf, isSettling, signed, stateOf, type Entry } from "./a
 import { formatMoney } from "./money.js";
 import { nameOf } from "./names.js";
 import type { Reading } from "./reading.js";
+import { untoldTitle, type Untold } from "./untold.js";
 import { counted, obstacles, outlookOf, when, whyFailed } from "./words.js";
 
 /** The first of the waiting notes. */
@@ -144,12 +145,18 @@ export function showLag(lags: boolean, error: unknown): void {
   );
 }
 
-/** Shows the first of the entries, and warns while any is in doubt. */
-export function showActivity(entries: Entry[], limit: number, recall: (sent: Sent) => void): void {
-  show(
-    "#activity",
-    entries.slice(0, limit).map((entry) => row(entry, recall)),
-  );
+function untoldRow([asset, change]: Untold[number]): HTMLElement {
+  const line = make("span", { className: "row" });
+  line.append(make("span", { textContent: untoldTitle }), make("bdi", { className: "sum", textContent: signed(change, asset) }));
+  const item = make("li", {});
+  item.append(line);
+  return item;
+}
+
+/** Shows the first of the entries, and warns while any is in doubt. What none explains has no date, and comes after the oldest. */
+export function showActivity(entries: Entry[], untold: Untold, limit: number, recall: (sent: Sent) => void): void {
+  const rows = entries.slice(0, limit).map((entry) => row(entry, recall));
+  show("#activity", entries.length > limit ? rows : [...rows, ...untold.map(untoldRow)]);
   find("#more-activity").hidden = entries.length <= limit;
   say("#more-activity", `Show more (${entries.length - limit} older)`);
 
