@@ -40,7 +40,7 @@ func (c *cooperative) payFromBothSources() {
 		c.run("keygen", "--out", key).exits(0)
 	}
 	c.mint(twoSources, 100)
-	ownPayers.Delete(c.address(twoSources)) // that release chose the source by itself
+	ownPayers.Delete(c.payerName(twoSources)) // that release chose the source by itself
 	c.deal("pay", "own-1", twoSources, friend, 60)
 	c.collects(friend, 60, "--credit-from", c.address(twoSources))
 	c.deal("pay", "wages-6", payroll, twoSources, 300)

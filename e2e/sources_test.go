@@ -8,15 +8,18 @@ import (
 	"testing"
 )
 
-// ownPayers has the address of each lone key whose own balance a test has filled. The helpers that pay name that source for it.
+// ownPayers has each lone key whose own balance a test has filled. The helpers that pay name that source for it.
 var ownPayers sync.Map
 
+// payerName names a key in ownPayers. It has the test's folder, since tests that unpack one release share its keys.
+func (n *network) payerName(key string) [2]string { return [2]string{n.home, n.address(key)} }
+
 // paysFromOwn has those helpers take a key's payments from its own balance.
-func (n *network) paysFromOwn(key string) { ownPayers.Store(n.address(key), true) }
+func (n *network) paysFromOwn(key string) { ownPayers.Store(n.payerName(key), true) }
 
 // sourceOf returns what they give as the source of a key's payment, or "" for the default.
 func (n *network) sourceOf(key string) string {
-	if _, own := ownPayers.Load(n.address(key)); own {
+	if _, own := ownPayers.Load(n.payerName(key)); own {
 		return "own"
 	}
 	return ""
