@@ -59,6 +59,11 @@ func TestEachCommandFlagsAWalletsPaymentFromBeforeARecovery(t *testing.T) {
 	n.awaitBalance(n.wallet, 10)
 	n.transfer("pay", n.wallet, n.desk(1), 4, "--id", "tea")
 	n.run("node", "mark-recovery", "--config", filepath.Join(n.dir, "operators", "0", "node-0", "node.toml")).exits(0)
+	n.killTellers() // they answer no repeat until they are reconciled
+	for _, key := range n.tellerKeys() {
+		n.client("reconcile", "--key", key).exits(0)
+	}
+	n.startTellers()
 
 	const flag = `"before_recovery":true`
 	n.client("fate", "--key", n.wallet, "--id", "tea").prints(flag, `"fate":"unknown"`, `"outcome":"in_doubt"`)
