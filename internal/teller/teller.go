@@ -83,18 +83,22 @@ func spoilsFolder(err error) bool {
 }
 
 // Run returns when ctx ends, or with an error that no other try could mend. A teller needs only its chain,
-// so once it sets aside a folder that is damaged, or has transitions that the operators have lost.
+// so it sets aside a folder with transitions that the operators have lost. It does so only once for damage, which a bad disk would repeat.
 func (h *Host) Run(ctx context.Context) error {
 	defer h.locked(func() { h.status.Ended = true })
 	cause := h.takeTurns(ctx, nil)
-	if !spoilsFolder(cause) || h.Options.State == "" {
-		return cause
+	for wasDamaged := false; spoilsFolder(cause) && h.Options.State != ""; {
+		damaged := errors.Is(cause, client.ErrDamaged)
+		if damaged && wasDamaged {
+			break
+		}
+		aside, err := h.Client.SetStateAside(h.Key, h.Options.State)
+		if err != nil {
+			return errors.Join(cause, err)
+		}
+		cause, wasDamaged = h.takeTurns(ctx, fmt.Errorf("its folder was moved to %s: %w", aside, cause)), wasDamaged || damaged
 	}
-	aside, err := h.Client.SetStateAside(h.Key, h.Options.State)
-	if err != nil {
-		return errors.Join(cause, err)
-	}
-	return h.takeTurns(ctx, fmt.Errorf("its folder was moved to %s: %w", aside, cause))
+	return cause
 }
 
 func (h *Host) takeTurns(ctx context.Context, cause error) error {
@@ -169,7 +173,19 @@ func (h *Host) takeTurn(ctx context.Context, w *client.Writer, watch *standby.Wa
 	if h.OnActive != nil {
 		h.OnActive(w)
 	}
+	defer repeat(ctx, checkEvery, h.recoveryCheck(w))()
 	return w.Follow(ctx)
+}
+
+// recoveryCheck has the active writer confirm its claim after each recovery, which stops it if it must be reconciled.
+// It may have no write to learn that from: its place in the mailbox may be past the end that is left, so that it sees new notes late.
+func (h *Host) recoveryCheck(w *client.Writer) func(context.Context) {
+	var confirmed uint64
+	return func(ctx context.Context) {
+		if mark, err := h.Client.RecoveryMark(ctx, h.Key); err == nil && mark > confirmed && w.Confirm(ctx) == nil {
+			confirmed = mark
+		}
+	}
 }
 
 // standBy follows the chain, and returns nil when it is time to take over.
