@@ -271,7 +271,26 @@ func (w *Writer) outcomesOf(ctx context.Context, rows []Row) ([]*writer.Result, 
 			past[i] = new(payoutResult(rows[i].ID, paid, &terms[i], folder.RefusedLongAgo))
 		}
 	}
-	return past, errors.Join(err, context.Cause(ctx))
+	return past, errors.Join(err, w.compareRebooked(rows, past), context.Cause(ctx))
+}
+
+// compareRebooked has the survivors' records judge the rows that are called saved, since a rebooked id has no terms.
+func (w *Writer) compareRebooked(rows []Row, past []*writer.Result) error {
+	value, err := w.Book.Register.Get(money.ReconciledKey)
+	if err != nil || !money.ReconciledIn(value).Rebooked {
+		return err
+	}
+	refs := w.refs()
+	for i, row := range rows {
+		if past[i] == nil || past[i].Outcome != writer.Saved {
+			continue
+		}
+		repeat := api.Outgoing{ID: row.ID, Payment: row.Payment, Ref: remote.DeriveRef(w.Client.Net, refs, row.ID, 0)}
+		if result, rebooked := w.rebookedResult([]api.Outgoing{repeat}); rebooked && result.Outcome != writer.Saved {
+			past[i] = &result
+		}
+	}
+	return nil
 }
 
 // checkFunds comes before any payment, since a refusal would close its id for good.
