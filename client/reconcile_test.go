@@ -153,6 +153,9 @@ func TestACrashedDesksFolderIsEnoughToReconcile(t *testing.T) {
 		t.Errorf("it ends with %+v", done)
 	}
 	desk := w.writer(w.client, payer, options)
+	if run, err := desk.PayRows(ctx, []client.Row{{Line: 2, ID: "last", Payment: usd(payee, 6)}}, nil, unwatched); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("a row with another amount comes to %+v, %v", run, err)
+	}
 	run := try.Value(desk.PayRows(ctx, []client.Row{{Line: 2, ID: "last", Payment: usd(payee, 5)}, {Line: 3, ID: "gone", Payment: usd(alsoRestored, 1)}}, nil, unwatched))
 	if run.Paid != 1 || run.Earlier != 1 {
 		t.Errorf("the payout comes to %+v", run)
@@ -237,6 +240,33 @@ func TestATellerWaitsAfterARecoveryAndThenPaysNoOrderAgain(t *testing.T) {
 	a.awaitUSD(wallet, 35)
 	a.closesWith(2*deposit-60, 60)
 	a.expectBalance(shop, deposit-60)
+}
+
+func TestATellersHostOutlastsEachRecovery(t *testing.T) {
+	a := newHalvedAudited(t, 2, restored, restored, restored)
+	desk, home := a.desks[0], a.tellers[0]
+	try.OK(t, a.tellerWriters[0].Close())
+	host := &teller.Host{Client: a.connect(patient), Key: home, Options: client.WriterOptions{State: t.TempDir()}}
+	running, stop := context.WithCancel(t.Context())
+	var hosting sync.WaitGroup
+	hosting.Go(func() { _ = host.Run(running) }) // its Status says if it ends early
+	defer func() { stop(); hosting.Wait() }()
+	payWallet := func() {
+		wallet := a.keyOn(restored)
+		expect(t, a.payOnce(desk, "", usd(wallet, 1)), client.Saved)
+		a.awaitUSD(wallet, 1)
+	}
+	for round := range 2 {
+		a.losing(func() { payWallet(); payWallet() }) // the second has the folder store the first
+		a.reconcile(desk)
+		expect(t, a.payOnce(desk, "", usd(a.keyOn(restored), 1)), client.Saved) // or an idle host would not claim
+		a.eventually("the host's wait", func() bool { return host.Status().Unreconciled || host.Status().Ended })
+		if host.Status().Ended {
+			t.Fatalf("the host has ended at recovery %d", round+1)
+		}
+		a.reconcile(home)
+		payWallet()
+	}
 }
 
 func TestAKeysOwnBalanceWaitsForReconcilingInBothClients(t *testing.T) {
@@ -332,6 +362,26 @@ func TestAMemberWhoseWholeChainIsLostDoesNotBeginAnew(t *testing.T) {
 	w.expectBalance(payer, 40)
 }
 
+func TestReplacingAKeyHidesNoLostPayment(t *testing.T) {
+	w, ctx := newHalvedWorld(t), t.Context()
+	tr := foundWith(w, 2, w.keyOn(restored), w.keyOn(spared))
+	payer, payee, recovery := tr.desks[0], tr.desks[1], recoveryOf(tr.desks[0])
+	w.losing(func() {
+		expect(t, w.payOnce(payer, "rent", usd(payee, 60)), client.Saved)
+		w.awaitWaiting(payee, 1)
+	})
+	for range 2 { // the first takes the lost number
+		payer = try.Value(w.client.Recover(ctx, recovery))
+	}
+	if done, err := w.client.Reconcile(ctx, payer, client.ReconcileOptions{}); !errors.Is(err, client.ErrUnheard) {
+		t.Fatalf("with no rows it ends with %+v, %v", done, err)
+	}
+	w.reconcile(payer, payee)
+	expect(t, w.payOnce(payer, "rent", usd(payee, 60)), client.Saved)
+	w.expectBalance(payer, deposit-60)
+	w.awaitWaiting(payee, 1)
+}
+
 func TestRowsThatComeAfterGivingUpAreBookedAndNewPaymentsAreNot(t *testing.T) {
 	w, ctx := newHalvedWorld(t), t.Context()
 	tr := foundWith(w, 2, w.keyOn(restored), w.keyOn(spared))
@@ -370,6 +420,10 @@ func TestABanksLateRowsAreToldFromNewPayoutsOfTheSameNumbers(t *testing.T) {
 		expect(t, w.payOnce(payer, id, usd(bank, 10)), client.Saved)
 	}
 	tr.receive(bank, 3)
+	for range 2 { // as when another operator's 'node recover' ends later
+		w.markRecovery()
+		w.reconcile(payer)
+	}
 	if done := w.reconcile(payer, bank); len(done.Rebooked) != 6 {
 		t.Errorf("it rebooks %+v", done.Rebooked)
 	}

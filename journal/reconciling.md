@@ -25,11 +25,20 @@ That entry says that a new folder cannot tell. It can: a waiting note's stamp an
 - A killed desk's open transition seemed safe in its folder. But the claim cleared its doubt, and the repeat that the stop ended then dropped it, with the only record of that note. A claim that follows a recovery settles no doubt.
 - A late row seemed to need only its note's time, to tell it from a new payment with the same number. A chain keeps no such time, and late rows are mostly a bank's consumed ones. So the payer's own transition of that number decides.
 - A wallet's first write is signed before it hears of the mark. Sent again after the claim, it would have passed the stop. It is now drafted anew.
+- A member's head seemed to be where its loss began, since it writes nothing after a recovery. But `desk recover` does, and took the lost payment's number. With no folder `reconcile` saw no loss, and the repeat paid again.
+- A rebooked refund seemed to need only its id. But `sale` said that nothing was refunded, and a new id refunded it all again. Counting it when its id is repeated would depend on someone repeating it,
+  and a teller's chain names neither the wallet nor the memo. So it counts at once against each sale that it may have refunded.
+- A lost settlement of suspense had a random `Ref`. Its entry came back, and settling that paid the wallet again. The entry's id would not do as a name, since it changes with the sum.
+- Late rows seemed to concern only the last recovery. But each `node recover` raises the mark, so an early payer reconciles twice, and a bank's rows of the first time were then dropped unseen.
+- A teller's host set its folder aside only once. Its standbys follow the same chain, so a second loss ended all the hosts together.
+- An active teller seemed sure to hear of the mark at its next write. But it waited at a place past its restored mailbox's end, and with no standby it then saw no note for a minute. It now asks each second, as a desk does.
+- A payout file looked its ids up by a way of its own, and so called a row with another amount paid.
 
 ## What is left
 
 - What nobody lists stays lost: a debit whose payee is unheard, and a note whose debit stands.
 - If a wallet's order to another teller's wallet is lost too, and is never repeated, that wallet keeps the money. The close shows it.
-- Sweeps, a leaving desk's books and what a desk passed on are not rebooked. A payment out of suspense is debited from a desk's balance. Rebooked payments count against no daily limit and no sale.
-- A payout file's row is taken for paid if its id was rebooked, whatever its amount now says.
+- Sweeps, a leaving desk's debts and suspense, and what a desk passed on are not rebooked. After `--give-up` they are sent again, and the close calls the books wrong.
+  Their payee would need a record of each debt to tell a repeat. Rebooked payments count against no daily limit.
+- A note that is lost while its debit stands holds up every later close. Under load nearly every loss leaves some.
 - TypeScript stops as Go does, and needs the command to go on. It keeps its search for a stored payment's note, since `reconcile` cannot read a browser's store.

@@ -24,6 +24,8 @@ type Survivor struct {
 	slip.Payment
 	Mailbox format.Address // that it went to
 	Return  bool           // it sent the Payment back
+	// Refunds is as in a Payment, and nil if that is not known: only the payer's own folder says it.
+	Refunds *string
 }
 
 // A rebooked is the record of a Survivor.
@@ -63,15 +65,16 @@ func (d *Draft) Rebook(s Survivor) Verdict {
 		}
 		record := rebooked{payee: s.Payee, asset: s.Asset, amount: s.Amount}
 		switch {
-		case s.Return, f.isTeller() && s.Payer == format.Address{}:
+		case s.Return, f.isTeller() && (s.Payer == format.Address{} || s.Payer == f.Self): // a teller itself pays only out of suspense
 			record.open = true
-		case f.isTeller() && f.keeps(slip.WalletOf(s.Payer)) && s.Payer != f.Self:
+		case f.isTeller() && f.keeps(slip.WalletOf(s.Payer)):
 			d.rebookOrder(s.Payer, &slip.Order{Ref: s.Ref, Payee: s.Payee, Asset: s.Asset, Amount: s.Amount})
 		case f.isTeller(), s.Payer != f.Self && s.Payer != format.Address{}:
 			return because(Refused, slip.Misrouted)
 		case f.Account != nil:
 			d.add(arrearsKey(slip.WalletOf(f.Self), s.Asset), amountOf(&s.Payment))
 			d.collectOwn(s.Asset)
+			d.notePossibleRefund(&s)
 		case !d.debit(s.Asset, amountOf(&s.Payment)): // a lone key can consume its funding first
 			return because(Refused, slip.LowBalance)
 		}
@@ -132,6 +135,22 @@ func (d *Draft) causedSurvivor(p *slip.Payment, isReturn bool) bool {
 	record.open = false
 	d.put(key, &record)
 	return true
+}
+
+// settleSurvivor makes a payment out of suspense with no note, if that has survived. A desk's balance gets back what Rebook took.
+func (d *Draft) settleSurvivor(p *slip.Payment) (_ slip.Reason, survived bool) {
+	if !d.hasRebooked() {
+		return slip.None, false
+	}
+	record, survived := load[rebooked](d, survivorKey(p.Ref, false))
+	switch {
+	case !survived:
+	case !record.is(p):
+		return slip.OtherTerms, true
+	case !d.causedSurvivor(p, false) && !d.credit(p.Asset, amountOf(p), ledger.MaxAssets):
+		return slip.ManyAssets, true
+	}
+	return slip.None, survived
 }
 
 // collect takes an account's arrears out of its balance, as far as that goes. The caller stores the account.

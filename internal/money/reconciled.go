@@ -11,6 +11,9 @@ import (
 // ReconciledKey holds a chain's Reconciled.
 const ReconciledKey = "R"
 
+// FirstReconciledKey holds the Reconciled of a chain's first recovery, once there is a second. Rows of the first may still come.
+const FirstReconciledKey = ReconciledKey + "f"
+
 // A Reconciled says which recoveries a chain has answered for.
 type Reconciled struct {
 	Mark slip.Time // of the last one
@@ -42,6 +45,9 @@ func (d *Draft) reconciled() Reconciled { return ReconciledIn(d.get(ReconciledKe
 // BeginReconciling notes where the chain stood, unless an earlier try has.
 func (d *Draft) BeginReconciling(from uint64) {
 	if r := d.reconciled(); !r.Open {
+		if r.Mark > 0 && d.get(FirstReconciledKey) == nil {
+			d.put(FirstReconciledKey, &r)
+		}
 		r.From, r.Open = from, true
 		d.put(ReconciledKey, &r)
 	}

@@ -26,6 +26,7 @@ type Sale struct {
 	Refunded uint64
 	Refunds  int
 	// AtMost says that Refunded may count a refund which has come back. The fifth release could not tell, and the sixth did not mark its totals.
+	// After a recovery it also counts each rebooked payment that may have been a refund.
 	AtMost bool
 }
 
@@ -102,6 +103,9 @@ func (d *Draft) acceptTransfer(note *Note, t *slip.Transfer) slip.Why {
 // Sale returns the payment of a reference, if it has one.
 func (d *Draft) Sale(reference string) (_ Sale, paid bool) {
 	sale, paid := d.sale(nameOf(reference))
+	if more := d.possibleRefunds(nameOf(reference), &sale.Sale); more > 0 {
+		sale.Refunded, sale.AtMost = sale.Refunded+more, true
+	}
 	return sale.Sale, paid
 }
 
@@ -138,7 +142,7 @@ func (d *Draft) countRefund(p *Payment) slip.Reason {
 	switch {
 	case !paid || p.To != sale.Payer || p.Asset != sale.Asset:
 		return slip.NoSuchSale
-	case p.Amount > sale.Amount-sale.Refunded:
+	case p.Amount > sale.Amount-sale.Refunded-d.possibleRefunds(nameOf(p.Refunds), &sale.Sale):
 		return slip.OverRefund
 	case sale.made >= MaxRefunds:
 		return slip.ManyRefunds

@@ -9,7 +9,7 @@ import (
 // A Settlement is what a person has decided about some of the money under a key of the SuspenseTable.
 type Settlement struct {
 	To     format.Address // a key's own address stands for its balance
-	Ref    slip.Ref       // which must be new, as a Payment's is
+	Ref    slip.Ref       // which must be new, unless a recovery has lost the same settlement
 	Amount uint64
 	// WrittenOff is a further amount, which a bank has settled outside: its owner, or a removed one that returned it. It counts as paid out.
 	WrittenOff uint64
@@ -42,6 +42,9 @@ func (d *Draft) Settle(key string, s Settlement) Verdict {
 			return slip.ManyAssets
 		case d.facts.Account != nil: // all that a lone key has is its own
 			d.put(settledKey(s.Ref), &held.Owner)
+		}
+		if reason, survived := d.settleSurvivor(&p); survived {
+			return reason
 		}
 		if reason := d.Spend(p.Asset, p.Amount, ledger.Sum{Lo: p.Amount}); reason != slip.None {
 			return reason

@@ -26,6 +26,8 @@ type Survivor struct {
 	Payer  format.Address `json:"payer,omitzero"`
 	Payee  format.Address `json:"payee,omitzero"`
 	NoteID format.NoteID  `json:"note_id,omitzero"`
+	// Paid is nil unless the payer's own state folder has the payment.
+	Paid *Outgoing `json:"-"`
 }
 
 // A Listing is what one key has of another's transitions, in its mailbox and its chain.

@@ -12,7 +12,11 @@ import (
 // RebookSurvivor books a note that has outlasted its transition, and has the chain record the debit and the id.
 func (d *Draft) RebookSurvivor(r api.Rebooked) money.Verdict {
 	payment := slip.Payment{Payer: r.Payer, Payee: r.Payee, Ref: r.Ref, Asset: r.Asset, Amount: r.Amount}
-	verdict := d.Rebook(money.Survivor{Payment: payment, Mailbox: r.To, Return: r.Return})
+	survivor := money.Survivor{Payment: payment, Mailbox: r.To, Return: r.Return}
+	if r.Paid != nil {
+		survivor.Refunds = new(refunds(r.Paid))
+	}
+	verdict := d.Rebook(survivor)
 	if verdict.Outcome == money.Paid {
 		if r.Payout != nil { // one with no note would be a refusal
 			r.Payout.Note = cmp.Or(r.Payout.Note, api.NoteIDOf(r.Ref))

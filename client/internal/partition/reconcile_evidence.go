@@ -13,6 +13,8 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/movement"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
 )
 
 // A Holder is a key that has, or may have, notes of a payer's lost transitions.
@@ -20,6 +22,8 @@ type Holder struct {
 	Address format.Address `json:"address"`
 	// Number is the last such transition. It is 0 for a payee outside the treasury, whose chain does not show what it has consumed.
 	Number uint64 `json:"number,omitempty"`
+	// Partial says that it has listed what it can, and has other money of those transitions too.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // An evidence is all that shows what a chain has lost.
@@ -53,6 +57,11 @@ func (w *Writer) gatherEvidence(ctx context.Context, o *ReconcileOptions) (*evid
 		s.from = s.From
 	case payees.account == nil && s.due(): // it may have consumed since
 		s.from = max(payees.lastPaid, s.Through)
+	case s.due():
+		s.from, err = w.beforeReplacements(ctx, s.head.Number)
+		if err != nil {
+			return nil, err
+		}
 	default:
 		s.from = s.head.Number
 	}
@@ -82,6 +91,23 @@ func (w *Writer) gatherEvidence(ctx context.Context, o *ReconcileOptions) (*evid
 	}
 	s.reach = max(s.reach, end.To)
 	return s, err
+}
+
+// beforeReplacements steps back from a chain's head over the transitions that replaced its key. No recovery stops those,
+// since a thief must be shut out at once. So they may have taken the numbers of lost transitions.
+func (w *Writer) beforeReplacements(ctx context.Context, number uint64) (uint64, error) {
+	for generation := w.Key.Custody().Generation; generation > 0 && number > 1; generation-- {
+		page, err := w.Client.ReadChain(ctx, w.Key, wire.ReadChain{Partition: w.Key.Address(), From: number - 1, Changes: true}, number-1)
+		if err != nil {
+			return 0, err
+		}
+		previous, _, err := format.SplitChange(page.Changes[0])
+		if err != nil || previous.Custody.Generation == generation {
+			return number, err
+		}
+		number--
+	}
+	return number, nil
 }
 
 // payees are the keys that a chain's notes may have gone to.
@@ -138,7 +164,7 @@ func (w *Writer) findHolders(ctx context.Context, p payees) ([]Holder, error) {
 	c, holders := w.Client, make([]Holder, len(mailboxes))
 	err := api.ForEach(ctx, mailboxes, func(ctx context.Context, i int, mailbox format.Address) error {
 		waiting, err := c.WaitingStamp(ctx, w.Key, mailbox)
-		holders[i] = Holder{mailbox, waiting}
+		holders[i] = Holder{Address: mailbox, Number: waiting}
 		if err != nil || account.Index(mailbox) < 0 {
 			return err
 		}
@@ -166,6 +192,12 @@ func (w *Writer) withOwnListing(ctx context.Context, given []api.Listing, holder
 
 // takeRows adds the listed notes that the chain lacks.
 func (w *Writer) takeRows(ctx context.Context, s *evidence, listings []api.Listing) error {
+	first := s.Reconciled
+	if value, err := w.Book.Register.Get(money.FirstReconciledKey); err != nil {
+		return err
+	} else if value != nil {
+		first = money.ReconciledIn(value)
+	}
 	var unsure []api.Survivor
 	for i := range listings {
 		if err := listings[i].Check(w.Key.Address(), s.mark); err != nil {
@@ -175,7 +207,7 @@ func (w *Writer) takeRows(ctx context.Context, s *evidence, listings []api.Listi
 			switch n := row.Number; {
 			case n > s.from, s.From < n && n <= s.Through:
 				s.survivors, s.reach = append(s.survivors, row), max(s.reach, n)
-			case n > s.From && s.Mark > 0 && !row.Return: // it may be late, and a new transition may have its number
+			case n > first.From && first.Mark > 0 && !row.Return: // it may be late, and a new transition may have its number
 				unsure = append(unsure, row)
 			}
 		}
@@ -208,9 +240,13 @@ func (w *Writer) unheard(
 			holders = append(holders, Holder{Address: outsider})
 		}
 	}
-	holders = slices.DeleteFunc(holders, func(h Holder) bool {
-		return slices.ContainsFunc(listings, func(l api.Listing) bool { return l.By == h.Address && l.After <= from && !l.Partial })
-	})
+	listed := func(h Holder, partly bool) bool {
+		return slices.ContainsFunc(listings, func(l api.Listing) bool { return l.By == h.Address && l.After <= from && l.Partial == partly })
+	}
+	holders = slices.DeleteFunc(holders, func(h Holder) bool { return listed(h, false) })
+	for i := range holders {
+		holders[i].Partial = listed(holders[i], true)
+	}
 	slices.SortStableFunc(holders, func(a, b Holder) int { return cmp.Compare(b.Number, a.Number) })
 	return holders, nil
 }

@@ -15,6 +15,7 @@ import (
 	"noterelay.example/noterelay/client/internal/upgrade"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/money"
 )
@@ -136,8 +137,11 @@ func (w *Writer) draftSettlement(d *booking.Draft, key, id string, s upgrade.Dec
 	case s.To == upgrade.ToBalance && d.Teller:
 		err = errors.New("a teller has no balance of its own: settle to a wallet, or to a desk's address in its place")
 	case e.IsSum():
+		ref = remote.DeriveRef(d.Net, w.refs(), upgrade.NextSettlement(d.Draft, key), 0)
 		verdict := upgrade.SettleSum(d.Draft, d.Key.Address(), key, e, s, ref)
-		if verdict.Outcome == money.Refused {
+		if verdict.Reason == slip.OtherTerms {
+			return verdict, errors.New("a settlement that a recovery lost has paid another wallet or amount: repeat that one")
+		} else if verdict.Outcome == money.Refused {
 			return verdict, verdict.Reason
 		}
 		return verdict, nil

@@ -145,7 +145,7 @@ func (w *Writer) Sale(ctx context.Context, reference string) (money.Sale, error)
 
 func (w *Writer) storedSale(ctx context.Context, reference string) (money.Sale, error) {
 	books := money.NewDraft(&money.Facts{Recovered: remote.WasRecovered(w.Key)}, booking.ReadFunc(func(key string) ([]byte, error) {
-		if value, err := w.Book.Register.Get(key); value != nil || err != nil {
+		if value, err := w.Book.Register.Get(key); value != nil || err != nil || !money.Lasting(key) {
 			return value, err
 		}
 		if err := w.lookUp(ctx, layout.RecordPrefix+key); err != nil {

@@ -82,9 +82,9 @@ func (w *Writer) answerAlone(c *writer.CatchUp, mark uint64) error {
 		return err
 	}
 	holders, err := w.findHolders(w.Life, payees)
-	known := c.Head
-	if payees.account == nil {
-		known = payees.lastPaid
+	known := payees.lastPaid
+	if err == nil && payees.account != nil {
+		known, err = w.beforeReplacements(w.Life, c.Head)
 	}
 	switch {
 	case err != nil:

@@ -47,8 +47,9 @@ type Options struct {
 	// OnPosted, if set, is told how the write of each note ended that the library sent to a teller. It must not block.
 	OnPosted func(api.Posted)
 	// ReconcileAlone has Writers answer for a recovery by themselves, and go on, if no payee shows a lost transition. It is
-	// off by default, since a payment that an outsider has consumed shows nowhere, and its repeat would then pay again.
-	// Turn it on if your keys pay only members and wallets, or never repeat an id from before a recovery. See journal/reconciling.md.
+	// off by default, since a payment that an outsider has consumed shows nowhere: its debit stays lost, and its repeat pays again.
+	// A teller repeats orders by itself, and to a key with no treasury all payees are outsiders. So turn it on only for desks that pay
+	// no bank and no listed sender. They then need no person after a recovery that lost nothing of theirs. See journal/reconciling.md.
 	ReconcileAlone bool
 	// Now replaces the network's time, which dates a Writer's transitions and payments, for tests.
 	Now func() time.Time

@@ -30,7 +30,7 @@ func FindLostEnd(ctx context.Context, r *folder.Records) (end LostEnd, _ error) 
 	}
 	consignments := map[Consignment][]api.Survivor{}
 	for _, e := range events {
-		if e.Rebuilt || e.PaidElsewhere {
+		if e.Rebuilt || e.PaidElsewhere || slices.ContainsFunc(e.Relayed, movesBooks) {
 			end.From = e.Number
 		} else if end.To == 0 {
 			end.From = e.Number - 1
@@ -84,6 +84,11 @@ func lostEvents(ctx context.Context, r *folder.Records) (lost []*api.Event, err 
 	return append(lost, r.AllUnconfirmed()...), nil
 }
 
+// movesBooks reports a note whose money no row can tell of, so that only its payee knows whether it has survived.
+func movesBooks(out api.Outgoing) bool {
+	return out.Kind == api.KindSweep || out.Kind == api.KindEstate
+}
+
 func survivorsIn(e *api.Event) (rows []api.Survivor) {
 	for _, out := range slices.Concat(e.Paid, e.Relayed) {
 		row := api.Survivor{Number: e.Number, Ref: out.Ref, Asset: out.Asset, Amount: out.Amount, To: out.Via, NoteID: out.NoteID}
@@ -93,7 +98,7 @@ func survivorsIn(e *api.Event) (rows []api.Survivor) {
 			row.Return = true
 			rows = append(rows, row)
 		case out.Kind == api.KindTransfer && out.Route.For == nil:
-			row.Payer, row.Payee = e.Partition, out.To
+			row.Payer, row.Payee, row.Paid = e.Partition, out.To, &out
 			rows = append(rows, row)
 		}
 	}

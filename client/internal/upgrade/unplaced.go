@@ -68,6 +68,12 @@ func isSum(key string) bool {
 // settlementsKey holds how often a sum was settled.
 func settlementsKey(key string) string { return SummaryKey + key }
 
+// NextSettlement names the next payment out of a sum, so that its repeat after a recovery has the same Ref.
+// No caller's id has that name, since it is misspelt.
+func NextSettlement(d *money.Draft, key string) string {
+	return fmt.Sprintf("\x00settle %x", sha256.Sum256(slices.Concat([]byte(key), d.Get(settlementsKey(key)))))
+}
+
 // completeForSum is the part of Complete in which such an entry differs.
 func (s Decision) completeForSum(e Entry) (Decision, error) {
 	switch {

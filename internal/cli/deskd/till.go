@@ -45,7 +45,7 @@ type Sale struct {
 	Asset     string         `json:"asset,omitempty"`
 	Amount    uint64         `json:"amount,string"`
 	Refunded  uint64         `json:"refunded,string"`
-	// AtMost says that Refunded may count an earlier release's refund which has come back.
+	// AtMost says that Refunded may count an earlier release's refund which has come back, or a rebooked payment that was none.
 	AtMost bool `json:"refunded_at_most,omitempty"`
 	// AskAlso has, if it is not paid, the desks whose heir this one is. A sale of theirs may have the same reference.
 	AskAlso []client.Address `json:"ask_also,omitempty"`

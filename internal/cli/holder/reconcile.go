@@ -22,7 +22,7 @@ func ReconcileCommand() *cobra.Command {
 		Short: "Let a key pay again after the network was recovered from old disks",
 		Long: `A recovery can lose a payer's last transitions, and keep the notes that those paid. So after one,
 each desk and teller waits until this has run with its key. So does a key with a balance of its own,
-such as a bank. A wallet's account at a teller needs nothing.
+such as a bank. A wallet needs it only if its commands say that its state folder has a lost transition.
 
 If nothing shows a loss, this needs no more than the key. Otherwise it looks for the notes that
 --state has paid. If that folder does not know them all, it names the payees to ask, writes nothing,
@@ -126,9 +126,13 @@ func reconcile(s *session.Session, options client.ReconcileOptions) (err error) 
 func whomToAsk(payer client.Address, done *client.Reconciled) string {
 	var text strings.Builder
 	for _, h := range done.Unheard {
-		if h.Number > 0 {
+		switch {
+		case h.Partial:
+			fmt.Fprintf(&text, "\n  %v has answered, and may have more than its rows, such as swept debts or a leaving desk's books."+
+				"\n    Only --give-up goes on. This key then sends those again, so agree with that payee on what it has", h.Address)
+		case h.Number > 0:
 			fmt.Fprintf(&text, "\n  %v has a note of transition %d", h.Address, h.Number)
-		} else {
+		default:
 			fmt.Fprintf(&text, "\n  %v may have consumed one", h.Address)
 		}
 	}

@@ -60,6 +60,8 @@ var tellerRules = []breakage{
 	inEconomy("a return that survived is sent again", "paid again after a recovery", "draft.go", "is && d.causedSurvivor(&r.Payment, true)", "is && d.causedSurvivor(&r.Payment, true) && false"),
 	inEconomy("a desk's arrears are never collected", "wrong rebooking", "sums.go", "\t\td.collectOwn(asset)\n", ""),
 	inEconomy("an account's arrears are never collected", "wrong rebooking", "teller.go", "\t\td.collect(a, advice.Asset)\n", ""),
+	atALimit("a survivor is never a refund", "TestASurvivorThatMayBeARefundCountsAgainstTheSale", "want at most 50", "rebook.go", "\t\t\td.notePossibleRefund(&s)\n", ""),
+	atALimit("a settlement that survived is paid again", "TestASettlementWhosePaymentHasSurvivedMakesNoNote", "want refused", "settle.go", "d.settleSurvivor(&p); survived", "d.settleSurvivor(&p); survived && false"),
 
 	// Expire
 	inEconomy("an order has no deadline", "paid what it must refuse", "teller.go", "d.facts.Now > till.Deadline(o.Ref, o.Deadline)", "d.facts.Now > till.Deadline(o.Ref, d.facts.Now)"),
