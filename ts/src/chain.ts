@@ -69,6 +69,11 @@ export class Chain {
     return { head, steps };
   }
 
+  /** The operators have shown it a committed transition. */
+  get hasBegun(): boolean {
+    return this.#known > 0n;
+  }
+
   /** The counter of the claim that the next `submit` carries. */
   get counter(): bigint {
     return this.#claim.counter;

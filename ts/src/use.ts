@@ -2,13 +2,14 @@
 // When a payer wants a credit back, the teller asks the operators whether the wallet's chain has begun, or it has left a sign of use.
 import { ed25519, x25519 } from "@noble/curves/ed25519.js";
 import { hexToBytes } from "@noble/hashes/utils.js";
+import type { Chain } from "./chain.js";
 import { standingsAt } from "./heirs.js";
 import { beginSide, sideKey } from "./keyed.js";
 import { Key } from "./keys.js";
 import type { Network } from "./network.js";
 import type { Verdict } from "./outcome.js";
 import type { Pool } from "./pool.js";
-import { Unanswered } from "./request.js";
+import { ask, Unanswered } from "./request.js";
 
 /** Returns the side chain whose first value is that sign. Only a wallet and its home can find it. */
 function signOfUse(net: Network, key: Key, home: Uint8Array): Key {
@@ -20,10 +21,17 @@ export class Use {
   /** By treasury. */
   readonly #signs = new Map<string, Promise<boolean>>();
 
-  constructor(private readonly pool: Pool) {}
+  constructor(
+    private readonly pool: Pool,
+    private readonly chain: Pick<Chain, "hasBegun">,
+  ) {}
 
-  /** Leaves the sign for each treasury, unless the account there is known to be open. After a failure it returns false, and the next use tries again. */
+  /**
+   * Leaves the sign for each treasury, unless the chain is known to have begun, or the account there to be open.
+   * After a failure it returns false, and the next use tries again.
+   */
   async show(open: (string | undefined)[] = []): Promise<boolean> {
+    if (this.chain.hasBegun) return true;
     for (const treasury of open) if (treasury) this.#signs.set(treasury, Promise.resolve(true));
     for (const treasury of this.pool.login.network.trustedAccounts)
       if (!this.#signs.has(treasury)) this.#signs.set(treasury, this.#leave(treasury));
@@ -42,7 +50,7 @@ export class Use {
     const { network, key } = this.pool.login;
     const home = network.homeOf(key.address, hexToBytes(treasury));
     try {
-      if (home && !key.forDesk) await beginSide(this.pool, signOfUse(network, key, home), hexToBytes(treasury));
+      if (home && !key.forDesk) await this.#write(signOfUse(network, key, home), treasury);
       return true;
     } catch (error) {
       if (error instanceof Unanswered && error.problem && (await this.#hasBegun())) return true;
@@ -50,6 +58,16 @@ export class Use {
       if (!(error instanceof Unanswered)) throw error;
       return false;
     }
+  }
+
+  /** Writes the sign unless an operator has it. No store remembers that it has, since a recovery can lose the sign. */
+  async #write(side: Key, treasury: string): Promise<void> {
+    const question = { type: "askStanding", mailbox: side.address, question: { flags: 0 } } as const;
+    const isThere = await ask(this.pool, question, "standing", ({ begun }) => begun).catch((error: unknown) => {
+      if (error instanceof Unanswered && error.problem) return false;
+      throw error;
+    });
+    if (!isThere) await beginSide(this.pool, side, hexToBytes(treasury));
   }
 
   /** A chain that has begun shows the use, even if the operators turn the sign down. */

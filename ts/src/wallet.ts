@@ -85,7 +85,7 @@ export class Wallet {
     check(holder === this.address, "wrong_holder", `the access token works only with the key of ${holder}`);
     this.#pool = new Pool({ network, token: access, key, dial }, timeoutMs, own);
     this.#chain = new Chain(this.#pool, key);
-    this.#use = new Use(this.#pool);
+    this.#use = new Use(this.#pool, this.#chain);
     const wishes = { policy: creditFrom === undefined ? undefined : policyOf(creditFrom), keyFile: policyIn(keyFile) };
     const writer = new Writer(this.#pool, this.#chain, own, wishes);
     this.#writer = writer;

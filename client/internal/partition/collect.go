@@ -25,7 +25,7 @@ func (w *Writer) Collect(ctx context.Context) (wallets.Collected, error) {
 	if err != nil {
 		return wallets.Collected{}, err
 	}
-	state.Unclaimed = w.Wallet.ShowUse(ctx)
+	state.Unclaimed = w.Wallet.ShowUse(ctx, g.Begun)
 	fresh, remembers := g.Fresh, w.options.State != ""
 	if remembers { // the next call can clear these, so none need be consumed before the application has it
 		w.clear(ctx, g.Whole)

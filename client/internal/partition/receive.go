@@ -35,7 +35,8 @@ func (w *Writer) Receive(ctx context.Context) error {
 	defer w.emptyOwnAccount(ctx)
 	err := w.turns.take(ctx, func() error { return w.receive(ctx, false) })
 	if w.mayOrder() && !api.Passing(err) {
-		w.Wallet.ShowUse(ctx)
+		head, _ := w.Book.Head()
+		w.Wallet.ShowUse(ctx, err == nil && head.Number > 0) // a receive ends well only at the chain's own head
 	}
 	return err
 }

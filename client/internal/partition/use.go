@@ -18,7 +18,7 @@ func (w *Writer) showUseInTime(ctx context.Context) {
 func (w *Writer) showingUse(done func(api.Result)) func(api.Result) {
 	return func(result api.Result) {
 		if w.mayOrder() && (result.Outcome == api.Saved || result.Outcome == api.Refused && !api.Passing(result.Err) || !result.Acked.IsZero()) {
-			w.Wallet.ShowUse(w.ordering.life)
+			w.Wallet.ShowUse(w.ordering.life, result.Outcome == api.Saved && result.Number > 0)
 		}
 		done(result)
 	}

@@ -22,14 +22,15 @@ func (c *Conn) Inbox(ctx context.Context, key format.Key) iter.Seq2[api.Incoming
 		opener := api.LazyOpener(c.Net, key)
 		seen, silent := map[format.NoteID]struct{}{}, new(Silences)
 		account := sync.OnceValues(func() (*format.Account, error) { return c.AccountIfAny(ctx, key) })
-		claim := sync.OnceFunc(func() { _ = c.ClaimPayments(ctx, key) }) // after a failure the next use tries again
-		for more := true; more; {
+		for first, more := true, true; more; first = false {
 			page, err := box.Next(ctx, false, 0)
 			if err != nil {
 				yield(api.Incoming{}, err)
 				return
 			}
-			claim()
+			if first {
+				_ = c.ShowUse(ctx, key, page.Number > 0) // after a failure the next use tries again
+			}
 			var notes []*format.Note
 			mailbox.Unseen(page, seen, func(_ int, note *format.Note) { notes = append(notes, note) })
 			opened := api.OpenAll(opener, notes)

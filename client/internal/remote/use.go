@@ -48,14 +48,7 @@ func (c *Conn) LeaveSigns(ctx context.Context, key format.Key, treasuries []form
 		if tried, err := c.Signs.last(pair); tried && err == nil {
 			return nil
 		}
-		side, err := signOfUse(c.Net, key, pair[1])
-		if err != nil {
-			return err
-		}
-		t, err := keyed.Next(c.Net, side, &format.Header{}, &treasury)
-		if err == nil {
-			_, err = c.submit(ctx, link.Call{Key: &side}, &wire.Submit{Claim: sideClaim, Transition: t, Control: true})
-		}
+		err := c.leaveSign(ctx, key, pair[1], treasury)
 		if c.needsNoSign(ctx, key.Address(), err) {
 			err = nil
 		}
@@ -64,9 +57,42 @@ func (c *Conn) LeaveSigns(ctx context.Context, key format.Key, treasuries []form
 	})
 }
 
+// leaveSign writes the sign unless an operator has it. No device remembers that it has, since a recovery can lose the sign.
+func (c *Conn) leaveSign(ctx context.Context, key format.Key, home format.Address, treasury format.Hash) error {
+	side, err := signOfUse(c.Net, key, home)
+	if err != nil {
+		return err
+	}
+	standing, err := c.Standing(ctx, side.Address(), false)
+	if err == nil && standing.Begun || err != nil && !wasDeclined(err) {
+		return err
+	}
+	t, err := keyed.Next(c.Net, side, &format.Header{}, &treasury)
+	if err == nil {
+		_, err = c.submit(ctx, link.Call{Key: &side}, &wire.Submit{Claim: sideClaim, Transition: t, Control: true})
+	}
+	return err
+}
+
+// ShowUse is ClaimPayments for a caller that has just read whether the key's chain has begun, which shows the use as well.
+func (c *Conn) ShowUse(ctx context.Context, key format.Key, begun bool) error {
+	if !begun {
+		return c.ClaimPayments(ctx, key)
+	}
+	for _, treasury := range c.Treasuries() {
+		c.Signs.Forgive([2]format.Address{key.Address(), c.HomeOf(treasury, key.Address())})
+	}
+	return nil
+}
+
+func wasDeclined(failure error) bool {
+	_, declined := errors.AsType[*wire.Problem](failure)
+	return declined
+}
+
 // needsNoSign reports that the operators have turned a sign down, and that the wallet's chain shows its use all the same.
 func (c *Conn) needsNoSign(ctx context.Context, wallet format.Address, failure error) bool {
-	if _, declined := errors.AsType[*wire.Problem](failure); !declined {
+	if !wasDeclined(failure) {
 		return false
 	}
 	standing, err := c.Standing(ctx, wallet, true)

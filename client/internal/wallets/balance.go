@@ -23,7 +23,7 @@ func Balance(ctx context.Context, c *remote.Conn, key format.Key) (api.State, er
 	w := Wallet{Client: c, Key: key, Seals: api.LazyOpener(c.Net, key), Purse: NewPurse()}
 	state, g, err := w.Survey(ctx, SkimBytes, e.Number)
 	if err == nil {
-		state.Unclaimed = w.ShowUse(ctx)
+		state.Unclaimed = w.ShowUse(ctx, g.Begun)
 	}
 	for i := range g.Fresh {
 		if a := g.Fresh[i].Advice; a != nil && (a.Event == slip.Paid || a.Event == slip.TakenBack) {

@@ -87,6 +87,7 @@ type Glance struct {
 	Fresh    []api.Incoming // from tellers, and not yet seen
 	Earlier  []format.Hash  // treasuries whose payments from before there were tellers wait
 	Partial  bool           // it did not read all
+	Begun    bool           // the key's chain has a transition
 	bytes    int            // that it read
 	Whole    *wire.Page     // the mailbox, if one page held it
 	heldBack bool           // a survey has found that advices wait for room
@@ -126,7 +127,7 @@ func (w *Wallet) Look(ctx context.Context, limit int, atLeast uint64) (g Glance,
 	if err != nil {
 		return g, err
 	}
-	g.Partial, atLeast = last.More, max(atLeast, consumed)
+	g.Partial, g.Begun, atLeast = last.More, consumed > 0, max(atLeast, consumed)
 	chain, moved := w.Written(ctx, max(atLeast, before.Number+1))
 	// An advice that is gone, although the chain has not moved, may have been lost with the operators' disks.
 	gone := !g.Partial && slices.ContainsFunc(slices.Collect(maps.Keys(before.Seen)), func(m api.Mark) bool { return !waiting[m] })
