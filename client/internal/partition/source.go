@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -52,10 +53,12 @@ func (e boundError) Error() string {
 	return fmt.Sprintf("the id pays from the key's account in the treasury %v, so only a wallet whose network file lists those tellers can repeat it", e.Treasury)
 }
 
-// sourcing is what a wallet has read to bind ids. w.Wallet.Reading guards it.
+// sourcing is what a wallet has read to bind ids.
 type sourcing struct {
-	look      sharedRead[bool]
+	mu        sync.Mutex
+	head      sharedRead
 	hasOldIDs bool // the store has every id that the chain paid without a record
+	isLone    bool // the chain has begun outside any account
 
 	recordsBind atomic.Bool
 }
@@ -150,7 +153,7 @@ func (w *Writer) newSource(ctx context.Context, p *api.Payment, asked time.Time)
 		return keyed.Source{}, wallets.ErrUnlisted(treasury)
 	}
 	if w.mayOrder() && p.Amount > 0 {
-		if _, err := w.lookSince(ctx, asked); err != nil {
+		if err := w.readChainSince(ctx, asked); err != nil {
 			return keyed.Source{}, err
 		}
 	}
@@ -168,37 +171,55 @@ func (w *Writer) newSource(ctx context.Context, p *api.Payment, asked time.Time)
 
 func namesAccount(p *api.Payment) bool { return p.Amount > 0 && p.From.Treasury() != format.Hash{} }
 
-// lookSince brings the purse up to a time, and reports whether that left some of the mailbox unread.
-func (w *Writer) lookSince(ctx context.Context, asked time.Time) (partial bool, _ error) {
-	w.Wallet.Reading.Lock()
-	defer w.Wallet.Reading.Unlock()
-	return w.sourcing.look.since(asked, func() (bool, error) {
-		g, err := w.Wallet.Look(ctx, wallets.SkimBytes, 0)
-		if err == nil && !w.sourcing.hasOldIDs && !w.Wallet.IsDesk() {
-			_, err = w.readRegister(ctx) // once is enough: whatever the chain pays later has a record
-			w.sourcing.hasOldIDs = err == nil
+// readChainSince learns whether the key was a desk's at some time, and the ids that its chain has paid without a record.
+// A chain that has begun outside any account stays there, so only an empty one is read again.
+func (w *Writer) readChainSince(ctx context.Context, asked time.Time) error {
+	s := &w.sourcing
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.isLone {
+		return nil
+	}
+	return s.head.since(asked, func() error { return w.readChainForIDs(ctx) })
+}
+
+func (w *Writer) readChainForIDs(ctx context.Context) error {
+	head, public, err := w.Client.LastPublic(ctx, w.Key)
+	if err != nil {
+		return err
+	}
+	if head.Account != (format.Hash{}) {
+		w.Wallet.With(func(p *wallets.Purse) { p.Desk = true })
+		return nil
+	}
+	if !w.sourcing.hasOldIDs { // once is enough: whatever the chain pays later has a record
+		if err := w.recheckFolder(ctx); err != nil {
+			return err
 		}
-		return g.Partial, err
-	})
+		if err := w.readRegisterUpTo(ctx, &head, public.Snapshot); err != nil {
+			return err
+		}
+	}
+	w.sourcing.hasOldIDs, w.sourcing.isLone = true, head.Number > 0
+	return nil
 }
 
 // A sharedRead gives one read, or its failure, to all the payments that wait for it.
-type sharedRead[T any] struct {
+type sharedRead struct {
 	began, ended time.Time
-	found        T
 	err          error
 }
 
-func (s *sharedRead[T]) since(asked time.Time, read func() (T, error)) (T, error) {
+func (s *sharedRead) since(asked time.Time, read func() error) error {
 	if s.began.Before(asked) && (s.err == nil || s.ended.Before(asked)) {
 		s.began = time.Now()
-		s.found, s.err = read()
+		s.err = read()
 		s.ended = time.Now()
 	}
-	return s.found, s.err
+	return s.err
 }
 
-// chainKnows reports whether the key's own chain has paid or refused an id, after lookSince.
+// chainKnows reports whether the key's own chain has paid or refused an id, after readChainSince.
 func (w *Writer) chainKnows(ctx context.Context, id string) (bool, error) {
 	// An earlier release paid such an id with no record. Its transition may lie with a minority, and commit until a claim has beaten it.
 	if keyed.IsPayID(id) && w.Book.Register.Known() > 0 {

@@ -65,17 +65,23 @@ func (w *Writer) readRegister(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	head, public, err := w.Client.LastPublic(ctx, w.Key)
-	if err == nil {
-		err = w.checkNotAstray(ctx, head.Number)
+	if err != nil {
+		return 0, err
 	}
+	return head.Number, w.readRegisterUpTo(ctx, &head, public.Snapshot)
+}
+
+// readRegisterUpTo is readRegister for a caller that has rechecked the folder, and has just read the head.
+func (w *Writer) readRegisterUpTo(ctx context.Context, head *format.Header, snapshot uint64) error {
+	err := w.checkNotAstray(ctx, head.Number)
 	archived := new(archive.Manifest)
 	if err == nil && head.Account != (format.Hash{}) {
 		archived, err = w.archiveToSkipTo(ctx)
 	}
 	if err != nil {
-		return 0, err
+		return err
 	}
-	return head.Number, w.inherit(ctx, &head, public.Snapshot, archived)
+	return w.inherit(ctx, head, snapshot, archived)
 }
 
 // takeOver reads all that the writer must know of a chain that ends in another writer's transition. It runs outside the loop.

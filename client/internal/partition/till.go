@@ -12,6 +12,7 @@ import (
 	"noterelay.example/noterelay/client/internal/booking"
 	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/remote"
+	"noterelay.example/noterelay/client/internal/wallets"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/keyed"
@@ -113,7 +114,7 @@ func (w *Writer) tryRequest(ctx context.Context, r *till.Request) (id string, re
 	return id, result
 }
 
-// checkRequest ends with lookSince, and returns what that does.
+// checkRequest brings the purse up to date, and reports whether that left some of the mailbox unread.
 func (w *Writer) checkRequest(ctx context.Context, r *till.Request) (partial bool, _ error) {
 	if len(w.Client.Net.Tellers[r.Treasury]) == 0 {
 		return false, api.Invalid(errors.New("the request is from a treasury whose tellers the network file does not list"))
@@ -125,8 +126,10 @@ func (w *Writer) checkRequest(ctx context.Context, r *till.Request) (partial boo
 		return false, api.Invalid(errors.New("the request is dated over a day ahead of the network's time"))
 	}
 	if w.mayOrder() {
-		if partial, err := w.lookSince(ctx, time.Now()); err != nil || !w.Wallet.Copy().Desk {
-			return partial, err
+		w.Wallet.Reading.Lock()
+		defer w.Wallet.Reading.Unlock()
+		if g, err := w.Wallet.Look(ctx, wallets.SkimBytes, 0); err != nil || !w.Wallet.IsDesk() {
+			return g.Partial, err
 		}
 	}
 	return false, api.Invalid(errors.New("a request is paid from a wallet's account, and this key is a desk's"))
