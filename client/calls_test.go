@@ -85,6 +85,6 @@ func TestTheCallsOfAWalletsVisits(t *testing.T) {
 	tr.expectCalls("a purchase", "Await Ping Send", visit(func(w *client.Writer) { pay(w, w.NewID(lamp)) }))
 	twoNamed := visit(func(w *client.Writer) { pay(w, client.NewPayID()); pay(w, client.NewPayID()) })
 	tr.expectCalls("two purchases whose ids name no source", "Await Await ReadChain Send Send Submit Submit", twoNamed)
-	tr.expectCalls("a collection", "AskStanding Fetch", visit(func(w *client.Writer) { try.Value(w.Collect(ctx)) }))
+	tr.expectCalls("a collection", "Fetch", visit(func(w *client.Writer) { try.Value(w.Collect(ctx)) }))
 	tr.expectCalls("a poll", "Fetch", pollOf(t, key))
 }

@@ -6,6 +6,7 @@ import { duesIn, followDues } from "./earlier/shares.js";
 import { check } from "./errors.js";
 import { isOfAccount } from "./format.js";
 import { lineOf, standingsAt } from "./heirs.js";
+import type { Glance } from "./inbox.js";
 import { formatAddress } from "./keys.js";
 import type { Balances, Head } from "./ledger.js";
 import type { Waiting } from "./opening.js";
@@ -75,22 +76,22 @@ export class Accounts {
   ) {}
 
   /** An advice moves from the mailbox into the chain, so it reads them in that order. */
-  async look(hasty: boolean): Promise<Look> {
-    const { notes, number, whole } = await this.tellers.waiting(hasty);
+  async look(hasty: boolean): Promise<Look & Pick<Glance, "crowded" | "recovered">> {
+    const { notes, number, ...glance } = await this.tellers.waiting(hasty);
     const last = await this.chain.head();
     const head = last.number < number ? await this.chain.head(number) : last;
     // An advice says the same however often it is heard. Any other note must not count if the chain may have it too.
-    return { head, whole, waiting: head.number === number ? notes : notes.filter(({ slip }) => slip?.type === "advice") };
+    return { ...glance, head, waiting: head.number === number ? notes : notes.filter(({ slip }) => slip?.type === "advice") };
   }
 
   /** Also opens an account that has had money, and asks after one whose view lacks something. */
   async holdings(): Promise<Holdings> {
-    const [look, mishaps] = await Promise.all([this.look(true), this.mishaps()]);
+    const look = await this.look(true);
     const { number, bound } = look.head;
     const { network, key } = this.pool.login;
     if (bound || key.forDesk)
       return { number, balances: look.head.balances, own: look.head.balances, treasuries: [], accounts: [], onItsWay: [] };
-    const { books, edits, gone, mayBeOld } = await this.#statedAt(look, mishaps);
+    const { books, edits, gone, mayBeOld } = await this.#statedAt(look, await this.#mishaps(look));
     const views = network.trustedAccounts.map((treasury) => ({ treasury, ...books.view(hexToBytes(treasury)) }));
     const accounts = views
       .filter((view) => view.number > 0n)
@@ -132,10 +133,11 @@ export class Accounts {
     return network.trustedAccounts.flatMap((treasury) => network.homeOf(key.address, hexToBytes(treasury)) ?? []);
   }
 
-  /** Sums up those of all the wallet's homes. */
-  async mishaps(): Promise<Mishaps> {
-    const all = await Promise.all(this.#homes().map((home) => this.tellers.mishapsOf(home)));
-    const recovered = all.reduce((last, { recovered }) => (recovered > last ? recovered : last), 0n);
+  /** Sums up those of all the wallet's homes. It asks about them only if the mailbox is crowded. */
+  async #mishaps(glance: Omit<Glance, "number">): Promise<Mishaps> {
+    const homes = glance.crowded || !glance.whole ? this.#homes() : [];
+    const all = await Promise.all(homes.map((home) => this.tellers.mishapsOf(home)));
+    const recovered = all.reduce((last, { recovered }) => (recovered > last ? recovered : last), glance.recovered);
     return { heldBack: all.some(({ heldBack }) => heldBack), recovered };
   }
 

@@ -26,6 +26,10 @@ class Scan {
   number: bigint | undefined;
   /** Another node has taken over, or the node has started again. So some notes may be gone. */
   spoilt = false;
+  /** The last page has said that notes may wait for room. */
+  crowded = false;
+  /** When the operators last recovered, as far as the pages have told. */
+  recovered = 0n;
   readonly #seen = new Set<string>();
   readonly #passes = { begun: 0, ended: 0 };
   #pass: AsyncGenerator<Page> | undefined;
@@ -71,7 +75,9 @@ class Scan {
       [this.#pass, this.#passes.ended, this.#bytesBeforePass] = [undefined, this.#passes.begun, this.#bytes];
   }
 
-  #add({ notes, cursor, number }: Page): void {
+  #add({ notes, cursor, number, crowded = false, recovered = 0n }: Page): void {
+    this.crowded = crowded;
+    if (recovered > this.recovered) this.recovered = recovered;
     this.spoilt ||= this.#bytes > 0 && cursor.session !== this.#cursor.session;
     this.#bytes += notes.reduce((sum, { note }) => sum + note.sealed.length, 0);
     if (!this.rest) this.front.push(...notes);
@@ -80,6 +86,15 @@ class Scan {
     this.#cursor = cursor;
     this.number ??= number;
   }
+}
+
+/** What a look at the mailbox found, besides its notes. */
+export interface Glance {
+  number: bigint;
+  whole: boolean;
+  /** Notes may wait for room in it. */
+  crowded: boolean;
+  recovered: bigint;
 }
 
 export class Inbox {
@@ -106,11 +121,13 @@ export class Inbox {
    * Returns the waiting notes that bear on the balance, and whether those are all. Only a `hasty` look may leave some out.
    * Transition `number` had consumed none of them, and all that are gone, unless the chain is now past it.
    */
-  async ofBalance(hasty = false, mayLookAgain = true): Promise<{ notes: Sealed[]; number: bigint; whole: boolean }> {
+  async ofBalance(hasty = false, mayLookAgain = true): Promise<Glance & { notes: Sealed[] }> {
     const scan = await this.#current();
     let whole = false;
     for (const pages = scan.pages(); !whole && !(hasty && scan.isFarBehind);) whole = (await pages.next()).done === true;
-    return scan.spoilt && mayLookAgain ? this.ofBalance(hasty, false) : { notes: [...scan.ofBalance], number: scan.number ?? 0n, whole };
+    if (scan.spoilt && mayLookAgain) return this.ofBalance(hasty, false);
+    const crowded = scan.crowded || scan.isCrowded;
+    return { notes: [...scan.ofBalance], number: scan.number ?? 0n, whole, crowded, recovered: scan.recovered };
   }
 
   /** The last look found so much that the mailbox may be full. */

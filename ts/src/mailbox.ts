@@ -22,7 +22,7 @@ export type Cursor = ReplyOf<"page">["cursor"];
 export const front: Cursor = { session: 0n, next: 0n, end: 0n };
 
 /** The notes of a page that no earlier one had. None was consumed by transition `number` or before. */
-export type Page = Pick<ReplyOf<"page">, "cursor" | "more" | "number"> & { notes: Sealed[] };
+export type Page = Pick<ReplyOf<"page">, "cursor" | "more" | "number" | "crowded" | "recovered"> & { notes: Sealed[] };
 
 /** Yields the pages from a cursor to the end of its pass, without the notes whose ids are in `seen`, to which it adds. */
 export async function* pagesFrom(pool: Pool, floor: bigint, cursor: Cursor, seen: Set<string>): AsyncGenerator<Page> {
@@ -41,7 +41,7 @@ export async function* pagesFrom(pool: Pool, floor: bigint, cursor: Cursor, seen
       throw new Unanswered(`no operator gets further in the mailbox${setback ? `: ${setback.message}` : ""}`, false, setback);
     ({ more, cursor } = page);
     const notes = page.runs.flatMap(({ position, notes }) => notes.filter(isNew).map((note) => ({ position, note })));
-    yield { cursor, more, number: page.number, notes };
+    yield { cursor, more, number: page.number, notes, crowded: page.crowded ?? false, recovered: page.recovered ?? 0n };
     if (notes.length > 0) [foundAt, setback] = [performance.now(), undefined];
   }
 }

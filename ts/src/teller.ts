@@ -2,7 +2,7 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { isConsumed, post } from "./direct.js";
 import type { Note } from "./format.js";
-import type { Inbox } from "./inbox.js";
+import type { Glance, Inbox } from "./inbox.js";
 import { checkPage, type Sealed } from "./mailbox.js";
 import type { Opener, Waiting } from "./opening.js";
 import type { Pool } from "./pool.js";
@@ -111,7 +111,7 @@ export class Tellers {
   }
 
   /** Opens the waiting notes that bear on the balance, and adds the answers that no fetch has shown yet. */
-  async waiting(hasty = false): Promise<{ notes: Waiting[]; number: bigint; whole: boolean }> {
+  async waiting(hasty = false): Promise<Glance & { notes: Waiting[] }> {
     const { notes, ...look } = await this.inbox.ofBalance(hasty);
     this.#early = this.#stillEarly().filter(({ answer }) => !notes.some(({ note }) => equalBytes(note.id, answer.id)));
     return { notes: [...this.#early.map(({ answer }) => answer), ...(await this.opener.open(notes))], ...look };

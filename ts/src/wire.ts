@@ -1,5 +1,6 @@
 // The client protocol's messages, as docs/internals/encoding.md lists them.
 import { bool, fixed, list, mapped, option, struct, text, u16, u32, u64, u8, union, type Codec, type Of } from "./codec.js";
+import { check } from "./errors.js";
 import * as f from "./format.js";
 import type { Key } from "./keys.js";
 import { Handovers } from "./seats.js";
@@ -25,6 +26,22 @@ const StandingQuestion: Codec<{ flags: number; about?: Uint8Array }> = {
   read(input) {
     const flags = u8.read(input);
     return flags & 2 ? { flags, about: f.Address.read(input) } : { flags };
+  },
+};
+
+const FlaggedPage = struct({ runs: list(f.Run, 4096), cursor: Cursor, flags: u8, number: u64 });
+
+/** `crowded` says that an output has lately waited for room in the mailbox. `recovered` is as in a standing. */
+const Page: Codec<Omit<Of<typeof FlaggedPage>, "flags"> & { more: boolean; crowded?: boolean; recovered?: bigint }> = {
+  write(out, page) {
+    FlaggedPage.write(out, { ...page, flags: Number(page.more) + (page.crowded ? 2 : 0) + (page.recovered ? 4 : 0) });
+    if (page.recovered) u64.write(out, page.recovered);
+  },
+  read(input) {
+    const { flags, ...page } = FlaggedPage.read(input);
+    const recovered = flags & 4 ? u64.read(input) : undefined;
+    check(flags < 8 && recovered !== 0n, "malformed", "a page has an unknown flag, or a time of 0");
+    return { ...page, more: (flags & 1) > 0, ...((flags & 2) > 0 && { crowded: true }), ...(recovered && { recovered }) };
   },
 };
 
@@ -111,7 +128,7 @@ const Reply = union({
   problem: ProblemReply,
   pong: struct({ voting: bool, time: u64 }),
   receipts: struct({ proof: f.Proof, notes: list(struct({ id: f.NoteID, path: f.Path }), 4096) }),
-  page: struct({ runs: list(f.Run, 4096), cursor: Cursor, more: bool, number: u64 }),
+  page: Page,
   claimed: struct({ head: f.Stretch, account: option(f.Account), recovered: u64 }),
   stretch: f.Stretch,
   history: struct({ stretch: f.Stretch, changes: list(f.Change, 1024), head: u64, account: option(f.Account) }),

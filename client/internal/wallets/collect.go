@@ -90,8 +90,9 @@ type Glance struct {
 	Begun    bool           // the key's chain has a transition
 	bytes    int            // that it read
 	Whole    *wire.Page     // the mailbox, if one page held it
+	crowded  bool           // a page says that notes may wait for room
 	heldBack bool           // a survey has found that advices wait for room
-	// Recovered is the time of the operators' last recovery, as a survey has found it.
+	// Recovered is the time of the operators' last recovery.
 	Recovered slip.Time
 }
 
@@ -106,6 +107,7 @@ func (w *Wallet) Look(ctx context.Context, limit int, atLeast uint64) (g Glance,
 	var notes, fromDesks []*format.Note
 	last, err := Skim(ctx, c, w.Key, limit, func(page *wire.Page) {
 		g.Whole, g.bytes = cmp.Or(g.Whole, page), g.bytes+mailbox.SizeOf(page)
+		g.crowded, g.Recovered = g.crowded || page.Crowded, max(g.Recovered, slip.Time(page.Recovered))
 		for _, n := range NotesOf(page, func(n *format.Note) bool { return n.Stamp != nil }) {
 			if api.IsFromTeller(c.Net, n) && !waiting[api.MarkOf(n.ID)] {
 				notes, waiting[api.MarkOf(n.ID)] = append(notes, n), true
@@ -163,15 +165,11 @@ func (w *Wallet) Look(ctx context.Context, limit int, atLeast uint64) (g Glance,
 
 // Survey is Look, and then an inquiry at each teller that can tell more.
 func (w *Wallet) Survey(ctx context.Context, limit int, atLeast uint64) (api.State, Glance, error) {
-	found := make(chan mishaps, 1)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() { found <- w.mishaps(ctx) }()
 	g, err := w.Look(ctx, limit, atLeast)
 	if err != nil {
 		return api.State{}, g, err
 	}
-	known := <-found
+	known := w.mishaps(ctx, &g)
 	g.heldBack, g.Recovered = known.HeldBack, known.Recovered
 	w.doubt(w.Client.Treasuries(), known.Recovered)
 	p := w.Copy()
@@ -197,9 +195,12 @@ func (w *Wallet) Survey(ctx context.Context, limit int, atLeast uint64) (api.Sta
 	return state, g, err
 }
 
-// mishaps sums up those of all the wallet's homes.
-func (w *Wallet) mishaps(ctx context.Context) (all mishaps) {
-	c, self := w.Client, w.Key.Address()
+// mishaps sums up those of all the wallet's homes. It asks about them only if the mailbox is crowded.
+func (w *Wallet) mishaps(ctx context.Context, g *Glance) mishaps {
+	c, self, all := w.Client, w.Key.Address(), mishaps{Recovered: g.Recovered}
+	if !g.crowded && !g.mayLackAdvices() {
+		return all
+	}
 	for _, treasury := range c.Treasuries() {
 		m := MishapsOf(ctx, c, c.HomeOf(treasury, self), self)
 		all = mishaps{all.HeldBack || m.HeldBack, max(all.Recovered, m.Recovered)}

@@ -108,6 +108,10 @@ type Page struct {
 	Cursor Cursor
 	More   bool
 	Number uint64
+
+	// A fetch's page spares its reader an AskStanding.
+	Crowded   bool   // an output has lately waited for room in the mailbox, so Standing.Blocked may be set
+	Recovered uint64 // as in a Standing
 }
 
 // MaxPageRuns is the most runs in a Page.
@@ -117,8 +121,10 @@ const MaxPageRuns = 4096
 func (m *Page) Code(c *codec.Coder) {
 	codec.List(c, &m.Runs, MaxPageRuns)
 	m.Cursor.Code(c)
-	c.Bool(&m.More)
+	recovered := m.Recovered > 0
+	codeFlags(c, &m.More, &m.Crowded, &recovered)
 	codec.Uint(c, &m.Number)
+	codeFlaggedTime(c, recovered, &m.Recovered)
 }
 
 // Claim makes the caller the only writer of the chain of the request's Key.

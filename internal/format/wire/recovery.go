@@ -1,6 +1,10 @@
 package wire
 
-import "noterelay.example/noterelay/internal/format/codec"
+import (
+	"cmp"
+
+	"noterelay.example/noterelay/internal/format/codec"
+)
 
 // A RecoveryMark says when the network last went on from too many old disks, and so may have lost confirmed writes.
 // Its times are the network's, in Unix milliseconds, or 0. Neither ever falls.
@@ -10,6 +14,9 @@ type RecoveryMark struct {
 	// chains have been written since, and an upgrade must not stop their payers.
 	Fence uint64
 }
+
+// Told returns the time that a Standing or a Page gives.
+func (m RecoveryMark) Told() uint64 { return cmp.Or(m.Fence, m.Last) }
 
 // Code implements codec.Value.
 func (m *RecoveryMark) Code(c *codec.Coder) {

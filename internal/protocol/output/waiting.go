@@ -47,6 +47,11 @@ func (o *Outputs) block(p *pending, recipients []format.Address) {
 	o.countBlocked(p, -1)
 	p.blocked = recipients
 	o.countBlocked(p, 1)
+	for i, to := range recipients {
+		if i == 0 || to != recipients[i-1] {
+			o.OnBlocked(to)
+		}
+	}
 }
 
 func (o *Outputs) countBlocked(p *pending, n int) {
