@@ -82,9 +82,9 @@ func TestTheCallsOfAWalletsVisits(t *testing.T) {
 	}
 	pay := func(w *client.Writer, id string) { expect(t, result(w.Pay(ctx, id, lamp)), client.Saved) }
 	tr.callsOf(visit(func(w *client.Writer) { try.OK(t, w.Receive(ctx)) }))
-	tr.expectCalls("a purchase", "Await Ping Send", visit(func(w *client.Writer) { pay(w, w.NewID(lamp)) }))
+	tr.expectCalls("a purchase", "Await Send", visit(func(w *client.Writer) { pay(w, w.NewID(lamp)) }))
 	twoNamed := visit(func(w *client.Writer) { pay(w, client.NewPayID()); pay(w, client.NewPayID()) })
-	tr.expectCalls("two purchases whose ids name no source", "Await Await ReadChain Send Send Submit Submit", twoNamed)
+	tr.expectCalls("two purchases whose ids name no source", "Await Await ReadChain ReadChain Send Send Submit Submit", twoNamed)
 	tr.expectCalls("a collection", "Fetch", visit(func(w *client.Writer) { try.Value(w.Collect(ctx)) }))
 	tr.expectCalls("a poll", "Fetch", pollOf(t, key))
 }

@@ -61,7 +61,7 @@ export function post(pool: Pool, note: Note, withheld?: () => boolean): Promise<
     verifyReceipt(pool.login.network, note.id, receipt);
     return receipt;
   };
-  return ask(pool, { type: "send", notes: [note] }, "receipts", accept, withheld);
+  return ask(pool, { type: "send", notes: [note], guessed: false }, "receipts", accept, withheld);
 }
 
 /** Asks whether a mailbox's owner has consumed a note. The answer is one operator's word. */

@@ -87,7 +87,7 @@ const Standing = mapped(
 
 const Request = union({
   ping: struct({}),
-  send: struct({ notes: list(f.Note, 4096) }),
+  send: struct({ notes: list(f.Note, 4096), guessed: bool }),
   fetch: struct({ cursor: Cursor, maxBytes: u32, wait: bool }),
   claim: struct({ claim: f.Claim, control: bool }),
   submit: struct({ claim: f.Claim, transition: f.Transition, control: bool, heeds: bool, recovered: u64 }),

@@ -133,15 +133,12 @@ func (w *Writer) namingOwn(result api.Result) api.Result {
 // order has a teller pay. If no try can have left, the Result has only the cause.
 func (w *Writer) order(ctx context.Context, source keyed.Source, p *api.Payment) (result api.Result, left bool) {
 	c, self := w.Client, w.Key.Address()
-	if err := c.AwaitTime(ctx); err != nil { // for the deadline
-		return api.Result{Err: err}, false
-	}
 	order := slip.Order{Ref: source.Ref, Payee: p.To, Asset: p.Asset, Amount: p.Amount}
 	order.Enclosure, result.Err = w.Wallet.Seals.Sealer.Enclose(order.Payment(self), p.Memo)
 	if result.Err != nil {
 		return result, false
 	}
-	began := slip.At(c.Now())
+	began := time.Now()
 	reply := w.Wallet.Ask(ctx, &wallets.Request{
 		Key: w.Key, Teller: c.HomeOf(source.Treasury, self), Kind: api.KindOrder, Ref: order.Ref,
 		Slip: func() slip.Slip {
@@ -157,7 +154,7 @@ func (w *Writer) order(ctx context.Context, source keyed.Source, p *api.Payment)
 	case reply.Answer == nil:
 		result = api.DoubtError(id, reply.Err)
 	default:
-		result = w.verdictIn(ctx, reply.Answer, began)
+		result = w.verdictIn(ctx, reply.Answer, slip.At(c.Now().Add(-time.Since(began)))) // whoever was served knows the time
 	}
 	result.Ref, result.Acked = order.Ref, reply.Acked
 	return api.NamingSource(result, source.Treasury), true

@@ -41,19 +41,24 @@ func sealsOf(c *remote.Conn, r *Request) *api.NoteOpener {
 
 // PostRequest sends one try, and calls done once.
 func PostRequest(c *remote.Conn, r *Request, done func(format.NoteID, pool.Verdict)) (abort func(error)) {
+	guessed := r.Kind == api.KindOrder && !c.KnowsTime() // only an order has a deadline
 	began, notes := time.Now(), []format.Note{format.NewNote(r.Teller, c.Now(), nil)}
 	if err := sealsOf(c, r).Sealer.Direct(&notes[0], r.Slip()); err != nil {
 		done(format.NoteID{}, pool.Verdict{Err: err})
 		return func(error) {}
 	}
-	return c.Pool.Post(notes, false, func(_ int, v pool.Verdict) {
+	report := func(_ int, v pool.Verdict) {
 		if c.OnPosted != nil {
 			result := remote.ResultOfPost(notes[0].ID, v)
 			result.Ref = r.Ref
 			c.OnPosted(api.Posted{From: r.Key.Address(), To: r.Teller, Kind: r.Kind, Began: began, Result: result})
 		}
 		done(notes[0].ID, v)
-	})
+	}
+	if guessed {
+		return c.Pool.PostGuessed(notes, report)
+	}
+	return c.Pool.Post(notes, false, report)
 }
 
 // A reply is how a request ended.
@@ -80,7 +85,27 @@ type petition struct {
 }
 
 // Ask sends a request, and waits for its answer until the timeout.
+// A client that has heard no node yet dates an order by its own clock. If that is wrong, it asks again by the network's.
 func Ask(ctx context.Context, c *remote.Conn, r *Request) reply {
+	first := ask(ctx, c, r)
+	if !isWrongTime(first.Err) {
+		return first
+	}
+	first.Err = c.AwaitTime(ctx)
+	if first.Err != nil {
+		return first
+	}
+	second := ask(ctx, c, r)
+	second.Left = second.Left || first.Left
+	return second
+}
+
+func isWrongTime(err error) bool {
+	problem, declined := errors.AsType[*wire.Problem](err)
+	return declined && problem.Reason == wire.WrongTime
+}
+
+func ask(ctx context.Context, c *remote.Conn, r *Request) reply {
 	waiting, end := context.WithTimeout(ctx, c.Pool.Timeout)
 	defer end()
 	p := &petition{Request: r, client: c, opener: sealsOf(c, r), end: end}
@@ -128,7 +153,7 @@ func (p *petition) try() {
 		p.Err, p.Left = v.Err, p.Left || v.Err == nil || v.Doubt
 		if v.Err == nil {
 			p.saved, p.Acked = id, cmp.Or(p.Acked, time.Now())
-		} else if !p.Left {
+		} else if !p.Left || isWrongTime(v.Err) {
 			p.end()
 		}
 	}))

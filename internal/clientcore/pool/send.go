@@ -54,6 +54,7 @@ type sendBatch struct {
 	notes    []*posted
 	left     int // that are not settled
 	bytes    int
+	guessed  bool // as in a wire.Send
 	attempts []sending
 }
 
@@ -65,6 +66,15 @@ type sending struct {
 
 // Post sends well-formed notes, and reports on each once. Again says that they may have been sent before.
 func (p *Pool) Post(notes []format.Note, again bool, report func(int, Verdict)) *Posting {
+	return p.post(notes, again, false, report)
+}
+
+// PostGuessed is Post for new notes that an operator must take only if their dates are right. See wire.Send.
+func (p *Pool) PostGuessed(notes []format.Note, report func(int, Verdict)) *Posting {
+	return p.post(notes, false, true, report)
+}
+
+func (p *Pool) post(notes []format.Note, again, guessed bool, report func(int, Verdict)) *Posting {
 	var skip set
 	if again {
 		p.noteReposts(notes)
@@ -72,7 +82,7 @@ func (p *Pool) Post(notes []format.Note, again bool, report func(int, Verdict)) 
 	}
 	posting := &Posting{notes: notes, states: make([]posted, len(notes)), report: report}
 	for i := 0; i < len(notes); {
-		b := &sendBatch{notes: make([]*posted, 0, min(len(notes)-i, batchNotes))}
+		b := &sendBatch{notes: make([]*posted, 0, min(len(notes)-i, batchNotes)), guessed: guessed}
 		b.retrier = retrier{pool: p, task: b, kind: retry.Notes, prefer: None, skip: skip}
 		for ; i < len(notes) && b.left < batchNotes && b.bytes < batchBytes; i++ {
 			posting.states[i] = posted{Posting: posting, index: i, tag: tagOf(&notes[i].ID), doubt: again}
@@ -114,7 +124,7 @@ func (b *sendBatch) absorb(t task, size int) bool {
 	other := t.(*sendBatch)
 	fits := b.left+other.left <= min(size, batchNotes) && b.bytes+other.bytes <= batchBytes
 	idle := len(b.open)+len(other.open) == 0
-	if !fits || !idle || b.began.Sub(other.began).Abs() > b.pool.Timeout/10 {
+	if !fits || !idle || b.guessed != other.guessed || b.began.Sub(other.began).Abs() > b.pool.Timeout/10 {
 		return false
 	}
 	for _, n := range other.notes {
@@ -136,7 +146,7 @@ func (b *sendBatch) request() (codec.Value, func(*Attempt)) {
 	for i, n := range b.notes {
 		notes[i] = *n.note()
 	}
-	return &wire.Send{Notes: notes}, b.sent
+	return &wire.Send{Notes: notes, Guessed: b.guessed}, b.sent
 }
 
 func (b *sendBatch) sent(a *Attempt) {

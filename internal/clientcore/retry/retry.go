@@ -112,7 +112,7 @@ func afterFailure(s Situation) Action {
 		return Leave
 	}
 	switch problem.Reason {
-	case wire.Invalid, wire.Denied, wire.Fenced, wire.Closed:
+	case wire.Invalid, wire.Denied, wire.Fenced, wire.Closed, wire.WrongTime:
 		return Stop
 	case wire.MailboxFull, wire.RecipientFull, wire.Spent, wire.Gap:
 		return Pause

@@ -3,6 +3,8 @@ package wire
 import (
 	"errors"
 	"math"
+	"slices"
+	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -29,10 +31,28 @@ func (m *Pong) Code(c *codec.Coder) {
 }
 
 // Send offers direct notes. Each is answered by Receipts or by a Problem that lists it.
-type Send struct{ Notes []format.Note }
+type Send struct {
+	Notes []format.Note
+	// Guessed says that a clock which no node has confirmed dated the notes and their contents.
+	// They are all declined as WrongTime, unless each date is within GuessWithin of the network's time.
+	Guessed bool
+}
+
+// GuessWithin is as near as a client's own clock must be for it to be preferred to the time that it is told.
+const GuessWithin = 5 * time.Second
 
 // Code implements codec.Value.
-func (m *Send) Code(c *codec.Coder) { codec.List(c, &m.Notes, MaxSendNotes) }
+func (m *Send) Code(c *codec.Coder) {
+	codec.List(c, &m.Notes, MaxSendNotes)
+	c.Bool(&m.Guessed)
+}
+
+// IsMisdated reports whether some note's date is too far from the network's time, in Unix milliseconds. With 0 any is.
+func (m *Send) IsMisdated(now uint64) bool {
+	return slices.ContainsFunc(m.Notes, func(n format.Note) bool {
+		return now == 0 || n.ID.Time().Sub(time.UnixMilli(int64(now))).Abs() >= GuessWithin
+	})
+}
 
 // Check refuses a note with a wrong id, or with a stamp, which only a commit gives.
 func (m *Send) Check(net *format.Network) error {

@@ -173,7 +173,7 @@ func TestSpoiltPeerMessagesAreRefused(t *testing.T) {
 func TestClientsRequestsAreChecked(t *testing.T) {
 	forged := step(alice, nil, 0, 0)
 	forged.Sign(home, bob)
-	send := func(notes ...format.Note) *Send { return &Send{notes} }
+	send := func(notes ...format.Note) *Send { return &Send{Notes: notes} }
 	for name, test := range map[string]struct {
 		body codec.Value
 		ok   bool

@@ -28,6 +28,7 @@ const (
 	UnknownNote   Reason = 13 // Notes are not in the mailbox, or not where their sources say
 	RecipientFull Reason = 14 // Notes are outputs for recipients that too many already wait for
 	Closed        Reason = 15 // Notes are for a desk that has left its account
+	WrongTime     Reason = 16 // Notes are dated by a guess that this operator cannot confirm
 )
 
 // Revoked is the detail of the Denied that a revoked token gets.

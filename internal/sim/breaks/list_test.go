@@ -113,6 +113,8 @@ var outputs = []breakage{
 		edit{"protocol/output/waiting.go", "o.full[n.To] > 0 && (atLimit || o.blocked[route{t.Partition, n.To}] >= MaxBlocked)", "atLimit || len(o.full) > 0"}),
 	broken("a mailbox's node is not told what waits for it", "TestPagesSayForAWhileThatAnOutputWaitsForRoom", "says that an output waits",
 		edit{"protocol/read/crowded.go", "rs.h.SendUnsynced(home, m)", "rs.OnCrowded(m)"}),
+	broken("a wrong guess at the time is taken", "TestANoteWithAGuessedDateIsTakenOnlyIfThatIsRight", "not a *wire.Problem",
+		edit{"protocol/calls.go", "m.Guessed && m.IsMisdated(c.NetworkTime())", "false"}),
 	broken("a direct note may carry a stamp", "TestADirectNoteCannotCarryAStamp", "not a *wire.Problem",
 		edit{"format/wire/calls.go", "if m.Notes[i].Stamp != nil {", "if m.Notes[i].Stamp != nil && false {"}),
 }
