@@ -22,7 +22,7 @@ Three details came from going through the cases.
   So a clock that is within 5 s of the told time (2 s at a node) is preferred. The dates are then exact for right clocks, and at most about 7 s off otherwise.
 
 **The cost.** A wallet that has heard no node, and pays under a drawn id, waits one round trip for the time of its deadline. One that would have signed on its saved head claims first.
-Any other call has read something before. The round trip could go if an order named the time that it assumed, and a node declined a wrong one. That was not built, since the order must then be sealed again.
+Any other call has read something before. The round trip could go if an order named the time that it assumed, and a node declined a wrong one. That was [built later](calls-of-a-visit.md#the-time-of-an-order).
 
 **What it deleted.** A recall's period now begins when the home credits the payment. A limit's day is the network's. The records that earlier releases made of disagreeing clocks are still read, since their periods may be running.
 If most operators' clocks are wrong together, dates are wrong too. Nothing outvotes that any more.
