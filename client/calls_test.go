@@ -12,7 +12,7 @@ import (
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-// callsOf returns the calls that a new client makes in a visit, sorted. Those for a writer's own chain are not among them.
+// callsOf returns the calls of a new client's visit, sorted. It misses a writer's own claims and transitions.
 func (w *world) callsOf(visit func(*client.Client)) string {
 	var mu sync.Mutex
 	var calls []string
@@ -29,7 +29,7 @@ func (w *world) callsOf(visit func(*client.Client)) string {
 	return strings.Join(slices.Sorted(slices.Values(calls)), " ")
 }
 
-// expectCalls repeats a visit until it makes just these calls, since a slow teller or an operator that lags causes more.
+// expectCalls repeats a visit until it makes just these calls, since a slow teller or a lagging operator causes more.
 func (w *world) expectCalls(what, want string, visit func(*client.Client)) {
 	w.t.Helper()
 	last := ""
@@ -84,7 +84,7 @@ func TestTheCallsOfAWalletsVisits(t *testing.T) {
 	tr.callsOf(visit(func(w *client.Writer) { try.OK(t, w.Receive(ctx)) }))
 	tr.expectCalls("a purchase", "Await Send", visit(func(w *client.Writer) { pay(w, w.NewID(lamp)) }))
 	twoNamed := visit(func(w *client.Writer) { pay(w, client.NewPayID()); pay(w, client.NewPayID()) })
-	tr.expectCalls("two purchases whose ids name no source", "Await Await ReadChain ReadChain Send Send Submit Submit", twoNamed)
+	tr.expectCalls("two purchases under plain ids", "Await Await ReadChain ReadChain Send Send Submit Submit", twoNamed)
 	tr.expectCalls("a collection", "Fetch", visit(func(w *client.Writer) { try.Value(w.Collect(ctx)) }))
 	tr.expectCalls("a poll", "Fetch", pollOf(t, key))
 }

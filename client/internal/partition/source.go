@@ -171,7 +171,7 @@ func (w *Writer) newSource(ctx context.Context, p *api.Payment, asked time.Time)
 
 func namesAccount(p *api.Payment) bool { return p.Amount > 0 && p.From.Treasury() != format.Hash{} }
 
-// readChainSince learns whether the key was a desk's at some time, and the ids that its chain has paid without a record.
+// readChainSince learns whether the key is a desk's, and the ids that its chain has paid without a record.
 // A chain that has begun outside any account stays there, so only an empty one is read again.
 func (w *Writer) readChainSince(ctx context.Context, asked time.Time) error {
 	s := &w.sourcing

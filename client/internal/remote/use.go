@@ -57,7 +57,7 @@ func (c *Conn) LeaveSigns(ctx context.Context, key format.Key, treasuries []form
 	})
 }
 
-// leaveSign writes the sign unless an operator has it. No device remembers that it has, since a recovery can lose the sign.
+// leaveSign writes the sign unless an operator has it. No device remembers that, since a recovery can lose the sign.
 func (c *Conn) leaveSign(ctx context.Context, key format.Key, home format.Address, treasury format.Hash) error {
 	side, err := signOfUse(c.Net, key, home)
 	if err != nil {
@@ -74,7 +74,7 @@ func (c *Conn) leaveSign(ctx context.Context, key format.Key, home format.Addres
 	return err
 }
 
-// ShowUse is ClaimPayments for a caller that has just read whether the key's chain has begun, which shows the use as well.
+// ShowUse is ClaimPayments for a caller that has just read whether the key's chain has begun, which shows use too.
 func (c *Conn) ShowUse(ctx context.Context, key format.Key, begun bool) error {
 	if !begun {
 		return c.ClaimPayments(ctx, key)

@@ -85,7 +85,7 @@ type petition struct {
 }
 
 // Ask sends a request, and waits for its answer until the timeout.
-// A client that has heard no node yet dates an order by its own clock. If that is wrong, it asks again by the network's.
+// A client that has heard no node dates an order by its own clock. If that is wrong, it asks again by the network's.
 func Ask(ctx context.Context, c *remote.Conn, r *Request) reply {
 	first := ask(ctx, c, r)
 	if !isWrongTime(first.Err) {

@@ -66,15 +66,12 @@ type sending struct {
 
 // Post sends well-formed notes, and reports on each once. Again says that they may have been sent before.
 func (p *Pool) Post(notes []format.Note, again bool, report func(int, Verdict)) *Posting {
-	return p.post(notes, again, false, report)
+	return p.PostSend(wire.Send{Notes: notes}, again, report)
 }
 
-// PostGuessed is Post for new notes that an operator must take only if their dates are right. See wire.Send.
-func (p *Pool) PostGuessed(notes []format.Note, report func(int, Verdict)) *Posting {
-	return p.post(notes, false, true, report)
-}
-
-func (p *Pool) post(notes []format.Note, again, guessed bool, report func(int, Verdict)) *Posting {
+// PostSend is Post for notes whose dates may be guessed.
+func (p *Pool) PostSend(send wire.Send, again bool, report func(int, Verdict)) *Posting {
+	notes := send.Notes
 	var skip set
 	if again {
 		p.noteReposts(notes)
@@ -82,7 +79,7 @@ func (p *Pool) post(notes []format.Note, again, guessed bool, report func(int, V
 	}
 	posting := &Posting{notes: notes, states: make([]posted, len(notes)), report: report}
 	for i := 0; i < len(notes); {
-		b := &sendBatch{notes: make([]*posted, 0, min(len(notes)-i, batchNotes)), guessed: guessed}
+		b := &sendBatch{notes: make([]*posted, 0, min(len(notes)-i, batchNotes)), guessed: send.Guessed}
 		b.retrier = retrier{pool: p, task: b, kind: retry.Notes, prefer: None, skip: skip}
 		for ; i < len(notes) && b.left < batchNotes && b.bytes < batchBytes; i++ {
 			posting.states[i] = posted{Posting: posting, index: i, tag: tagOf(&notes[i].ID), doubt: again}
