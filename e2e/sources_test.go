@@ -8,15 +8,18 @@ import (
 	"testing"
 )
 
-// ownPayers has the address of each lone key whose own balance a test has filled. The helpers that pay name that source for it.
+// ownPayers has each lone key whose own balance a test has filled. The helpers that pay name that source for it.
 var ownPayers sync.Map
 
+// payerName names a key in ownPayers. It has the test's folder, since tests that unpack one release share its keys.
+func (n *network) payerName(key string) [2]string { return [2]string{n.home, n.address(key)} }
+
 // paysFromOwn has those helpers take a key's payments from its own balance.
-func (n *network) paysFromOwn(key string) { ownPayers.Store(n.address(key), true) }
+func (n *network) paysFromOwn(key string) { ownPayers.Store(n.payerName(key), true) }
 
 // sourceOf returns what they give as the source of a key's payment, or "" for the default.
 func (n *network) sourceOf(key string) string {
-	if _, own := ownPayers.Load(n.address(key)); own {
+	if _, own := ownPayers.Load(n.payerName(key)); own {
 		return "own"
 	}
 	return ""
@@ -56,6 +59,11 @@ func TestEachCommandFlagsAWalletsPaymentFromBeforeARecovery(t *testing.T) {
 	n.awaitBalance(n.wallet, 10)
 	n.transfer("pay", n.wallet, n.desk(1), 4, "--id", "tea")
 	n.run("node", "mark-recovery", "--config", filepath.Join(n.dir, "operators", "0", "node-0", "node.toml")).exits(0)
+	n.killTellers() // they answer no repeat until they are reconciled
+	for _, key := range n.tellerKeys() {
+		n.client("reconcile", "--key", key).exits(0)
+	}
+	n.startTellers()
 
 	const flag = `"before_recovery":true`
 	n.client("fate", "--key", n.wallet, "--id", "tea").prints(flag, `"fate":"unknown"`, `"outcome":"in_doubt"`)

@@ -54,6 +54,7 @@ type sendBatch struct {
 	notes    []*posted
 	left     int // that are not settled
 	bytes    int
+	guessed  bool // as in a wire.Send
 	attempts []sending
 }
 
@@ -65,6 +66,12 @@ type sending struct {
 
 // Post sends well-formed notes, and reports on each once. Again says that they may have been sent before.
 func (p *Pool) Post(notes []format.Note, again bool, report func(int, Verdict)) *Posting {
+	return p.PostSend(wire.Send{Notes: notes}, again, report)
+}
+
+// PostSend is Post for notes whose dates may be guessed.
+func (p *Pool) PostSend(send wire.Send, again bool, report func(int, Verdict)) *Posting {
+	notes := send.Notes
 	var skip set
 	if again {
 		p.noteReposts(notes)
@@ -72,7 +79,7 @@ func (p *Pool) Post(notes []format.Note, again bool, report func(int, Verdict)) 
 	}
 	posting := &Posting{notes: notes, states: make([]posted, len(notes)), report: report}
 	for i := 0; i < len(notes); {
-		b := &sendBatch{notes: make([]*posted, 0, min(len(notes)-i, batchNotes))}
+		b := &sendBatch{notes: make([]*posted, 0, min(len(notes)-i, batchNotes)), guessed: send.Guessed}
 		b.retrier = retrier{pool: p, task: b, kind: retry.Notes, prefer: None, skip: skip}
 		for ; i < len(notes) && b.left < batchNotes && b.bytes < batchBytes; i++ {
 			posting.states[i] = posted{Posting: posting, index: i, tag: tagOf(&notes[i].ID), doubt: again}
@@ -114,7 +121,7 @@ func (b *sendBatch) absorb(t task, size int) bool {
 	other := t.(*sendBatch)
 	fits := b.left+other.left <= min(size, batchNotes) && b.bytes+other.bytes <= batchBytes
 	idle := len(b.open)+len(other.open) == 0
-	if !fits || !idle || b.began.Sub(other.began).Abs() > b.pool.Timeout/10 {
+	if !fits || !idle || b.guessed != other.guessed || b.began.Sub(other.began).Abs() > b.pool.Timeout/10 {
 		return false
 	}
 	for _, n := range other.notes {
@@ -136,7 +143,7 @@ func (b *sendBatch) request() (codec.Value, func(*Attempt)) {
 	for i, n := range b.notes {
 		notes[i] = *n.note()
 	}
-	return &wire.Send{Notes: notes}, b.sent
+	return &wire.Send{Notes: notes, Guessed: b.guessed}, b.sent
 }
 
 func (b *sendBatch) sent(a *Attempt) {
