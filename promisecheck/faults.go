@@ -128,6 +128,7 @@ func (s *saboteur) inflict(ctx context.Context, kind sabotage) error {
 	s.recover(ctx)
 	s.run.Faults = append(s.run.Faults, fault{span{start, now()}, what})
 	if err := errors.Join(s.err, ctx.Err()); err != nil {
+		log.Print("it failed: ", err) // now, since the drain of a network that is left broken takes minutes
 		return fmt.Errorf("%s: %w", what, err)
 	}
 	return nil

@@ -17,7 +17,8 @@ import (
 
 const (
 	steadyPatience = 15 * time.Second
-	sparePatience  = time.Second // for a comparison that the answer does not need, so that it names no operator for being a moment late
+	movePatience   = 5 * time.Second // for an operator that lacks only some shards, as it does while they move between its loops or nodes
+	sparePatience  = time.Second     // for a comparison that the answer does not need, so that it names no operator for being a moment late
 )
 
 // notVoting names the operators that do not vote, except one.
@@ -83,7 +84,10 @@ func (n *managedNode) steadyView(ctx context.Context, stop func(*web.Without) ab
 		settling := comparing || slices.ContainsFunc(view.Operators, func(o web.Operator) bool {
 			return o.Unsteady && o.Writable == view.Shards || o.Copy == outlook.Ailing && o.Owed == 0 && !o.ArchiveFailing
 		})
-		if !settling || q.idle() > steadyPatience || !pause.For(ctx, adminPoll) {
+		moving := time.Since(q.asked) < movePatience && slices.ContainsFunc(view.Operators, func(o web.Operator) bool {
+			return o.Writable > 0 && o.Writable < view.Shards
+		})
+		if !settling && !moving || q.idle() > steadyPatience || !pause.For(ctx, adminPoll) {
 			return view, nil
 		}
 	}
