@@ -42,7 +42,8 @@ acknowledged notes, so choose one only if no backup or snapshot includes its vol
 		if err != nil {
 			return err
 		}
-		if err := checkSettings(*path, node.Config{Data: config.Data, Runtime: config.Runtime, DurableCounter: config.DurableCounter}); err != nil {
+		forDisk := node.Config{Index: config.Index, Loops: config.Loops, Data: config.Data, Runtime: config.Runtime, DurableCounter: config.DurableCounter}
+		if err := checkSettings(*path, forDisk); err != nil {
 			return err
 		}
 		configured := config.DurableCounter
