@@ -21,9 +21,9 @@ import (
 
 // TestMain also plays a node that only holds its pid file. The e2e tests run real ones.
 func TestMain(m *testing.M) {
-	if len(os.Args) < 5 || os.Args[1] != "node" {
+	if len(os.Args) < 2 || strings.HasPrefix(os.Args[1], "-") { // with any command of the program, running the tests would start it again
 		m.Run()
-	} else if os.Args[2] == "run" {
+	} else if len(os.Args) >= 5 && os.Args[1] == "node" && os.Args[2] == "run" {
 		config := try.Value(nodeconf.Load(os.Args[4]))
 		held := try.Value(nodeconf.HoldPIDFile(config.Resolve(config.PIDFile)))
 		time.Sleep(time.Minute)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
 	"os/exec"
 	"runtime"
 
@@ -65,7 +66,11 @@ func (n *Net) SetLoops(ctx context.Context) error {
 }
 
 // programHasLoops tells an older release, which would refuse the setting.
+// It never asks the running program, which may be a test that would run itself again, without end.
 func (n *Net) programHasLoops(ctx context.Context) bool {
+	if self, _ := os.Executable(); n.options.Program == self {
+		return true
+	}
 	var version struct {
 		MaxLoops int `json:"max_loops"`
 	}
