@@ -39,7 +39,9 @@ func (p *Planner) claim(now time.Duration, id format.Shard, replicas Replicas) c
 	}
 	taken = taken || free && p.forgottenHolds(id, replicas)
 	// A whole disk was outranked by another machine, even if nobody has heard of that yet. A sole node ends if it was.
-	wary := p.voted[id] && !p.Sole && (now-v.since < unmet || p.twinHolds(id, replicas.Shard(id)))
+	// Or it has just frozen, and a word from before its heir's ticket can pass for a later one if the loop has been held up.
+	s := replicas.Shard(id)
+	wary := p.voted[id] && (!p.Sole || s.Heir() != 0) && (now-v.since < unmet || p.twinHolds(id, s))
 	switch {
 	case taken || prospect == catchup.Taken:
 		v.counted = 0

@@ -159,3 +159,16 @@ func TestATicketKeepsAShardOnlyBesideAFrozenSource(t *testing.T) {
 	b.after(0)
 	b.expect("once its source has lost its disk", held, share(2, 0, 2))
 }
+
+// A loop that is held up between its turn's start and its Step takes an old word for a new one.
+func TestASoleNodesFrozenSourceDistrustsAnEarlyWordOfItsHeir(t *testing.T) {
+	b, own := newBench(t, 0, 2), share(0, 0, 1)
+	b.Sole, b.words[1] = true, hasNothing
+	b.after(0)
+	b.shards[own[0]].FreezeFor(7)
+	b.after(0)
+	b.watch(unmet - 1)
+	b.expect("while the word may be from before the ticket", held, own[1:])
+	b.after(1)
+	b.expect("once the heir must have lost it", held, own)
+}
