@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"noterelay.example/noterelay/client"
@@ -81,22 +82,19 @@ func (w *Wallet) Order(ctx context.Context, c *client.Client, ref client.Ref, p 
 	g := gistFor(order, ref, &p)
 	g.wallet, g.shop = self, p.To
 	notes, posted := []format.Note{g.note(conn.Net, treasury.homeOf(self), began, nil)}, make(chan client.Result, 1)
-	ctx, cancel := context.WithTimeout(ctx, conn.Pool.Timeout)
-	defer cancel()
 	defer w.expect(ref)()
+	var refused atomic.Bool
 	conn.Pool.Post(notes, false, func(_ int, v pool.Verdict) {
 		result := remote.ResultOfPost(notes[0].ID, v)
 		treasury.OnOrder(&notes[0], began, result.Outcome)
-		switch result.Outcome {
-		case client.Saved:
+		if result.Outcome == client.Saved {
 			result.Acked = time.Now()
-		case client.Refused:
-			cancel()
-		case client.InDoubt: // a verdict may come all the same
 		}
+		refused.Store(result.Outcome == client.Refused)
 		posted <- result
 	})
-	err := w.awaitVerdict(ctx, conn, ref, &notes[0])
+	hopeless := func() bool { return refused.Load() || time.Since(began) > conn.Pool.Timeout }
+	err := w.awaitVerdict(ctx, conn, ref, &notes[0], hopeless)
 	if err == nil {
 		var receipt client.Result
 		select {
@@ -159,7 +157,9 @@ func isAdvice(n *format.Note) bool {
 	return k == verdict || k == credit
 }
 
-func (w *Wallet) awaitVerdict(ctx context.Context, conn *remote.Conn, ref client.Ref, sent *format.Note) error {
+func (w *Wallet) awaitVerdict(
+	ctx context.Context, conn *remote.Conn, ref client.Ref, sent *format.Note, hopeless func() bool,
+) error {
 	ticket := ticketOf(ref)
 	call := link.Call{Body: &wire.Await{Mailbox: w.chain.key.Address(), Ticket: ticket}}
 	for {
@@ -180,6 +180,9 @@ func (w *Wallet) awaitVerdict(ctx context.Context, conn *remote.Conn, ref client
 		}
 		if w.isAnswered(ref) {
 			return nil
+		}
+		if hopeless() {
+			return wallets.ErrTellerSilent(sent.To)
 		}
 		if len(page.Runs) > 0 { // another's note has the ticket
 			pause.For(ctx, wire.AwaitFor/4)
@@ -224,17 +227,16 @@ func (w *Wallet) Collect(ctx context.Context, c *client.Client) error {
 	conn, self := remote.ConnOf(c), w.chain.key.Address()
 	w.reading.Lock()
 	defer w.reading.Unlock()
-	asked := make(chan struct{})
-	go func() {
-		defer close(asked)
-		wallets.MishapsOf(ctx, conn, w.chain.treasury.homeOf(self), self)
-	}()
 	whole, err := w.look(ctx, conn)
-	<-asked
-	if err == nil {
-		w.clear(ctx, c, whole)
+	if err != nil {
+		return err
 	}
-	return err
+	if whole == nil || whole.Crowded {
+		wallets.MishapsOf(ctx, conn, w.chain.treasury.homeOf(self), self)
+	}
+	_ = conn.ShowUse(ctx, w.chain.key, w.chain.number.Load() > 0) // after a failure the next use tries again
+	w.clear(ctx, c, whole)
+	return nil
 }
 
 // ClearIfDue is what a wallet does after a purchase.
@@ -299,10 +301,13 @@ func Inbox(ctx context.Context, c *client.Client, key format.Key, visit func(*fo
 	conn := remote.ConnOf(c)
 	box, seen := mailbox.NewReader(conn.Pool, key), map[format.NoteID]struct{}{}
 	defer box.Close()
-	for more := true; more; {
+	for first, more := true, true; more; first = false {
 		page, err := box.Next(ctx, false, 0)
 		if err != nil {
 			return err
+		}
+		if first {
+			_ = conn.ShowUse(ctx, key, page.Number > 0) // after a failure the next use tries again
 		}
 		mailbox.Unseen(page, seen, func(_ int, n *format.Note) {
 			box.Found()
@@ -310,6 +315,5 @@ func Inbox(ctx context.Context, c *client.Client, key format.Key, visit func(*fo
 		})
 		more = page.More
 	}
-	_ = conn.ClaimPayments(ctx, key) // as client.Inbox does, whose next use also tries again
 	return nil
 }

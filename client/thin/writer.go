@@ -139,7 +139,11 @@ func (w *Writer) turn(job func()) {
 			w.core.Signed()
 			w.core.Stored(nil)
 		}
-		w.timer.Reset(wait)
+		if wait < writer.Never {
+			w.timer.Reset(wait)
+		} else { // a timer for each idle wallet would slow all the others
+			w.timer.Stop()
+		}
 	}
 	w.waiters = slices.DeleteFunc(w.waiters, func(waiting waiter) bool {
 		err := w.core.Err()

@@ -164,8 +164,12 @@ func (p *thinPrograms) device(w *wallet) *thin.Wallet {
 	return w.thin
 }
 
-func (p *thinPrograms) collect(ctx context.Context, s *session) error {
-	return p.device(s.wallet).Collect(ctx, s.client)
+// untilClosed is for the calls on the clock, which end with their client at the latest.
+// If they all waited on one context, the cores would queue for its lock.
+var untilClosed = context.Background()
+
+func (p *thinPrograms) collect(_ context.Context, s *session) error {
+	return p.device(s.wallet).Collect(untilClosed, s.client)
 }
 
 func (p *thinPrograms) clear(ctx context.Context, s *session) error {
@@ -177,15 +181,15 @@ func (p *thinPrograms) empty(ctx context.Context, c *client.Client, w *wallet) e
 	return p.device(w).Receive(ctx, c)
 }
 
-func (p *thinPrograms) buy(ctx context.Context, s *session, o *order) verdict {
+func (p *thinPrograms) buy(_ context.Context, s *session, o *order) verdict {
 	w, device := s.wallet, p.device(s.wallet)
 	if w.forged {
 		return verdictOf(device.PayOwn(s.client, o.Payment))
 	}
-	v := verdictOf(device.Order(ctx, s.client, thin.NewRef(), o.Payment))
+	v := verdictOf(device.Order(untilClosed, s.client, thin.NewRef(), o.Payment))
 	if v.Outcome == client.Saved {
 		w.balance.Add(-min(o.Amount, w.balance.Load()))
-		device.ClearIfDue(ctx, s.client)
+		device.ClearIfDue(untilClosed, s.client)
 	}
 	return v
 }
