@@ -136,6 +136,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [reusing-packs](reusing-packs.md): A new store takes over the old one's packs
 - [islands](islands.md): Keeping only the blocks that still wait in the store
 - [tiers](tiers.md): Moving old history to an archive, small files and dead lanes
+- [calls-of-a-visit](calls-of-a-visit.md): The calls of a wallet's visit
 
 ## Measurements and checks
 
@@ -331,6 +332,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [locked-wallet-leaves-its-key-on-disk](bugs/locked-wallet-leaves-its-key-on-disk.md): The wallet page left its key on the disk in the clear
 - [log-reader-stops-a-service](bugs/log-reader-stops-a-service.md): The reader of its log could kill or hang a node or a desk
 - [lone-node-waits-for-a-rival](bugs/lone-node-waits-for-a-rival.md): A lone node waited 10 s for a rival that could not exist
+- [long-line-behind-a-proxy-loses-its-sockets](bugs/long-line-behind-a-proxy-loses-its-sockets.md): A client on a long line behind a proxy closed its own connections
 - [long-outage-wedges-the-network](bugs/long-outage-wedges-the-network.md): A network outage of 90 s stopped writes for good
 - [long-run-says-not-ready](bugs/long-run-says-not-ready.md): A node under a long load says "not ready" (partly fixed)
 - [lost-advice-pays-from-another-source](bugs/lost-advice-pays-from-another-source.md): A wallet whose advice was lost paid again from its other source
