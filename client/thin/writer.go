@@ -249,6 +249,9 @@ func (w host) Head() format.Leaf {
 	return format.Leaf{}
 }
 
+// KnowsTime is true, since nothing reads the dates of a thin chain.
+func (host) KnowsTime() bool { return true }
+
 // Thin payments have no ids.
 
 func (host) Recall(*writer.Payment) (writer.Result, bool)    { return writer.Result{}, false }

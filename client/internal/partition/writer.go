@@ -159,6 +159,7 @@ type Writer struct {
 	confirming  sync.Once
 	Filling     sync.Once
 	Checking    bool // the ids of some payments are being looked up
+	askingTime  bool
 	repeats     repeats
 	reconciling bool // it serves Reconcile, and sends no money
 	wasAhead    bool // the register was, of a claim

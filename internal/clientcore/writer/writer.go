@@ -62,6 +62,8 @@ type Host interface {
 
 	// Due returns how long until the host wants a transition for its own reasons, such as notes to consume.
 	Due() time.Duration
+	// KnowsTime reports whether the host can date a transition. If not, it finds out the time, and then calls Later.
+	KnowsTime() bool
 	// Draft begins the next transition.
 	Draft() Draft
 	// Store starts to sign t, which may be nil, and to make it durable with the refusals. It calls Signed, and then Stored.

@@ -141,6 +141,8 @@ func (d host) Inherited(p *writer.Payment) (writer.Result, bool) {
 	return result, known
 }
 
+func (d host) KnowsTime() bool { return true }
+
 func (d host) Checked(*writer.Payment) bool { return true }
 
 // Read asks the network for a page, so that it takes the time that it would, and may fail. The oracle supplies the rest.
