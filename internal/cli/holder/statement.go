@@ -61,11 +61,13 @@ type entry struct {
 	Waiting      bool        `json:"waiting,omitempty"`       // the chain does not have it yet, so Number is the chain's last
 
 	BeforeRecovery bool `json:"before_recovery,omitempty"` // of the operators, which may have lost it, or its other half
-	SweptUntold    bool `json:"undated,omitempty"`         // it stands for a sweep that no advice told of, so Time is only the latest that it can have
+	Untold         bool `json:"undated,omitempty"`         // no advice told the wallet of this money, so Time is only the latest that it can have
 
 	undated bool   // its Time is not by the clock of its chain or its account
 	refund  bool   // it is from the chain, and brings back a payment of this key
 	advice  uint64 // its entry in that account
+
+	sweptUntold bool // it is Untold, and stands for a sweep before the account's first advice
 }
 
 func textOf(a client.Address) string {
@@ -176,7 +178,7 @@ func (e entry) remark() string {
 	if e.BeforeRecovery {
 		remarks = append(remarks, beforeRecovery)
 	}
-	if e.SweptUntold {
+	if e.Untold {
 		remarks = append(remarks, "undated: it came into the account at this time or earlier")
 	}
 	if e.Via != (client.Address{}) {

@@ -33,7 +33,7 @@ func datesOf(entries []entry) []time.Time {
 	return dates
 }
 
-func (e entry) isSweep() bool { return e.Kind == kindRaised && (e.advice > 0 || e.SweptUntold) }
+func (e entry) isSweep() bool { return e.Kind == kindRaised && (e.advice > 0 || e.sweptUntold) }
 
 // dateUntoldSweeps puts what an account held before its first advice no later than that. A sweep advises no account that is not open,
 // so its row has the time at which the wallet learned of the money, which may be after it has spent it.
@@ -46,7 +46,7 @@ func dateUntoldSweeps(entries []entry) {
 		// The row names no treasury, so it goes with the next account that had money before its advices.
 		at := slices.IndexFunc(firsts, func(first entry) bool { return e.transition() <= first.transition() })
 		if at >= 0 && e.Time.After(firsts[at].Time) {
-			entries[i].Time, entries[i].undated, entries[i].SweptUntold = firsts[at].Time, true, true
+			entries[i].Time, entries[i].undated, entries[i].sweptUntold = firsts[at].Time, true, true
 		}
 	}
 }

@@ -357,6 +357,7 @@ func (st *statement) list(e entry) error {
 	}
 	st.entries++
 	e.BeforeRecovery = e.Note != nil && e.Time.Before(st.recovered)
+	e.Untold = st.purse != nil && e.Kind == kindRaised && e.advice == 0
 	return st.out(e)
 }
 

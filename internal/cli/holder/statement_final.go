@@ -15,7 +15,8 @@ import (
 const provisionalRemark = "provisional: the period can still gain rows"
 
 var errProvisional = errors.New("this statement is provisional, since nothing is saved yet that is later than its end. " +
-	"Repeat it once that end has passed, while the desk or the wallet's teller runs")
+	"Repeat it once that end has passed, while the desk or the wallet's teller runs. " +
+	"A wallet with money that no advice told of must first run 'noterelay receive'")
 
 // An ending is what shows that a period with an end can gain no row.
 type ending struct {

@@ -1,12 +1,14 @@
 package holder
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/cli/deskd"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestSweptMoneyCountsBeforeThePaymentThatSpendsIt(t *testing.T) {
@@ -20,8 +22,30 @@ func TestSweptMoneyCountsBeforeThePaymentThatSpendsIt(t *testing.T) {
 	if dates := datesOf(entries); !dates[1].Equal(noon) || !dates[2].Equal(noon.Add(2*day)) {
 		t.Errorf("the rows are dated %v", dates)
 	}
-	if !strings.Contains(entries[1].remark(), "undated") || entries[2].SweptUntold {
-		t.Errorf("the rows are %v", entries)
+}
+
+// The market's clock stands in for the network's, and this machine's is a month behind it.
+func TestMoneyThatNoAdviceToldOfIsUndatedAndHasTheNetworksTime(t *testing.T) {
+	m := newMarket(t, 0)
+	m.advance(30 * day)
+	m.credit(client.Payment{Asset: m.assets[0], Amount: 1})
+	var rows []entry
+	st := &statement{ledger: &ledger{Client: m.client, ctx: t.Context(), key: m.wallet.key, warn: t.Logf}}
+	st.out = func(e entry) error {
+		rows = append(rows, e)
+		return nil
+	}
+	began := m.now().Add(-time.Second)
+	st.purse = st.readPurse() // with no advice listed, all of its balance is untold
+	try.OK(t, st.writeWaiting(st.purse.unlisted()))
+	if len(rows) == 0 {
+		t.Fatal("there is no row")
+	}
+	for _, row := range rows {
+		reason := row.record()[slices.Index(csvColumns, "reason")]
+		if row.Time.Before(began) || !row.Untold || !strings.Contains(reason, "undated") {
+			t.Errorf("the row is %v", row)
+		}
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 // A purse is a wallet's balance, and what the rows so far make of it.
 type purse struct {
 	client.State
+	read   time.Time // by the network's clock
 	listed *position
 	unsure bool // a row has a gap, or the chain has moved on since the balance was read
 }
@@ -35,7 +36,9 @@ func (st *statement) readPurse() *purse {
 	if err != nil || len(state.Accounts) == 0 {
 		return nil
 	}
-	return &purse{State: state, listed: positionOf(0, nil), unsure: state.MayBeOld}
+	var now time.Time
+	now, st.unreached = st.Now(st.ctx)
+	return &purse{State: state, read: now.Truncate(time.Millisecond), listed: positionOf(0, nil), unsure: state.MayBeOld}
 }
 
 func (p *purse) count(e *entry) {
@@ -51,7 +54,7 @@ func (p *purse) unlisted() (entries []entry) {
 	held := positionOf(p.Number, p.Balances)
 	for _, asset := range held.assetsWith(p.listed) {
 		if change := new(big.Int).Sub(held.of(asset), p.listed.of(asset)); change.Sign() != 0 && !p.unsure {
-			entries = append(entries, adjustment(&client.Posting{Time: time.Now().Truncate(time.Millisecond), Adjusted: map[string]*big.Int{asset: change}}, asset))
+			entries = append(entries, adjustment(&client.Posting{Time: p.read, Adjusted: map[string]*big.Int{asset: change}}, asset))
 		}
 	}
 	return entries
