@@ -107,3 +107,21 @@ func TestTypeScriptsStatementHasMoneyThatWasSweptUntold(t *testing.T) {
 		return slices.Contains(phone.call("statement", wallet, "", client.Payment{}).Entries, "raised 100")
 	})
 }
+
+func TestTypeScriptsStatementKeepsSweptMoneyOnceItsOldPaymentIsCollected(t *testing.T) {
+	tr, wallet := newBareTreasury(newWorld(t, withWeb), 1), client.GenerateKey()
+	tr.payOwed(tr.desks[0], wallet, 100, client.Route{})
+	tr.inbox(wallet, 1)
+	tr.addTellers()
+	tr.receive(tr.desks[0], 0)
+	tr.eventually("the sweep", func() bool {
+		return try.Value(tr.client.Balance(t.Context(), tr.home(wallet))).Balances.Of("USD").Equals64(100)
+	})
+	phone := tr.newDevice()
+	tr.eventually("the balance", func() bool { return phone.call("balance", wallet, "", client.Payment{}).USD == 100 })
+	phone.call("collect", wallet, "", client.Payment{})
+	tr.eventually("the rows", func() bool {
+		rows := phone.call("statement", wallet, "", client.Payment{}).Entries
+		return slices.Equal(rows, []string{"uncredited 100", "raised 100"})
+	})
+}

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 
 	"noterelay.example/noterelay/client"
@@ -39,24 +38,5 @@ func TestKnownAnEarlierPaymentThatAWalletHasIsCalledConsumed(t *testing.T) {
 	})
 	if legs[0].Fate != client.Consumed {
 		t.Errorf("its fate is %s, so the known issue may be gone", legs[0].Fate)
-	}
-}
-
-func TestKnownTypeScriptsHistoryLacksWhatWasSweptToAnUnopenedAccount(t *testing.T) {
-	tr, wallet := newBareTreasury(newWorld(t, withWeb), 1), client.GenerateKey()
-	tr.payOwed(tr.desks[0], wallet, 100, client.Route{})
-	tr.inbox(wallet, 1)
-	tr.addTellers()
-	tr.receive(tr.desks[0], 0)
-	tr.eventually("the sweep", func() bool {
-		return tr.tellerWriters[0].State().Balances.Of("USD").Add(tr.tellerWriters[1].State().Balances.Of("USD")).Equals64(100)
-	})
-	phone := tr.newDevice()
-	tr.eventually("the balance", func() bool { return phone.call("balance", wallet, "", client.Payment{}).USD == 100 })
-	phone.call("collect", wallet, "", client.Payment{})
-	for _, entry := range phone.call("history", wallet, "", client.Payment{}).Entries {
-		if !strings.HasPrefix(entry, "uncredited ") {
-			t.Errorf("TypeScript reads %q, so the known issue may be gone", entry)
-		}
 	}
 }

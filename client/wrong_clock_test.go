@@ -34,14 +34,20 @@ func TestADailyLimitGoesByTheNetworksDays(t *testing.T) {
 	var days atomic.Int64
 	tr := newTreasury(newWorld(t, withClock(&days)), 2)
 	limits := []client.Limit{{Asset: "USD", Payment: 100, Day: 100}}
+	wallet := tr.paidWallet(500)
+	try.OK(t, tr.client.SetControls(t.Context(), tr.home(wallet), wallet.Address(), client.Controls{Limits: limits}))
 	for day := range 2 { // on this machine both are one day
 		days.Store(int64(day))
 		tr.awaitDay(day)
-		desk := tr.open(tr.connect(patient), tr.desks[0], client.WriterOptions{})
-		try.OK(t, desk.SetLimits(limits))
-		expect(t, result(desk.Pay(t.Context(), client.NewPayID(), usd(tr.desks[1], 100))), client.Saved)
-		expect(t, result(desk.Pay(t.Context(), client.NewPayID(), usd(tr.desks[1], 1))), client.Refused)
-		try.OK(t, desk.Close())
+		c := tr.connect(patient)
+		host, desk := tr.open(c, tr.home(wallet), client.WriterOptions{}), tr.open(c, tr.desks[0], client.WriterOptions{})
+		try.OK(t, host.Claim(t.Context()), desk.SetLimits(limits))
+		go func() { _ = host.Follow(t.Context()) }() // a teller that stops fails the payments
+		for _, payer := range []*client.Writer{desk, tr.open(c, wallet, client.WriterOptions{})} {
+			expect(t, result(payer.Pay(t.Context(), client.NewPayID(), usd(tr.desks[1], 100))), client.Saved)
+			expect(t, result(payer.Pay(t.Context(), client.NewPayID(), usd(tr.desks[1], 1))), client.Refused)
+			try.OK(t, payer.Close())
+		}
 	}
 }
 

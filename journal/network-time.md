@@ -41,3 +41,10 @@ A member ends only the midnights that pass while it runs. Ending the last one at
 A wallet's own chain counts only if it has paid or taken a deposit there since tellers, or the statement of a wallet that only clears advices would never be final.
 
 Rows that an earlier release misdated cannot be put right, since nothing recorded the true time. The closing rows say so whenever a period has a row whose time is outside it, or lacks one whose time is inside.
+
+## Two places that still had another time
+
+- **A machine that has slept** holds its claim, so a desk signed its first payment with the time at which it fell asleep. With real processes that row was a day early.
+  Adding what the wall clock has gained would misdate a row whenever someone sets that clock. So a writer drafts nothing until it has heard the time again.
+  An answer that arrived just before the sleep, and is read after it, can still pass for fresh until the next one comes.
+- **A wallet's row for money that no advice told of** had the machine's time. By a slow clock, a period from before that money came showed it, and was called final.
