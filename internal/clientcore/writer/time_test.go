@@ -32,7 +32,8 @@ func TestAWriterDraftsNothingUntilItsHostKnowsTheTime(t *testing.T) {
 		t.Errorf("after a sleep it makes %d drafts, and waits %v", host.drafts, wait)
 	}
 	host.knowsTime = true
-	if m.build(); host.drafts != 1 {
+	m.build()
+	if host.drafts != 1 {
 		t.Errorf("once it has the time it makes %d drafts", host.drafts)
 	}
 }
