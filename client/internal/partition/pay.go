@@ -108,7 +108,7 @@ func (w *Writer) Enqueue(batch []api.Outgoing, done func(api.Result)) {
 	}
 	tell := func(r writer.Result) {
 		result := w.resultOf(r)
-		if r.Outcome != writer.Saved || r.Number > 0 { // only a payment of the first release is saved with no number, and it had no Ref
+		if !w.plainlyLacksRef(r) {
 			result.Ref = batch[0].Ref
 		}
 		if r.Earlier {
@@ -191,6 +191,9 @@ func (w *Writer) recoverPayments(p *folder.Pending) error {
 			for i := range batch {
 				batch[i].Memo, outputs = outputs[0].Sealed, outputs[1:]
 			}
+		}
+		if batch[0].Kind == api.KindPlain && !w.options.Opaque {
+			w.duties.conversion.leaveWithoutRef(batch[0].NoteID)
 		}
 		for i := 0; i < len(batch) && batch[i].Kind == api.KindPlain; i++ { // an earlier release made it, and it may have to be made again
 			batch[i].Ref, batch[i].Parts = remote.DeriveRef(w.Client.Net, w.refs(), batch[i].ID, i), nil

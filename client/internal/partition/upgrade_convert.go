@@ -42,6 +42,8 @@ type conversion struct {
 	opened       atomic.Bool // its key opened that before it joined
 
 	refsFrom atomic.Uint64 // a transition from which on payments are known to have Refs, or 0
+	// leftWithoutRefs has the first note of each payment that an earlier release left uncommitted. It is fixed once the writer is open.
+	leftWithoutRefs map[format.NoteID]bool
 
 	// shown has the outputs of the folder's events of earlier releases, once a note has needed them. Any goroutine may use it.
 	shown atomic.Pointer[map[slip.Ref]shownOutput]

@@ -7,6 +7,8 @@ import (
 	"noterelay.example/noterelay/client/internal/history"
 	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/upgrade"
+	"noterelay.example/noterelay/internal/clientcore/writer"
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/slip"
 )
@@ -17,6 +19,18 @@ func (w *Writer) withTrueRef(ctx context.Context, r api.Result) api.Result {
 		r.Ref = slip.Ref{}
 	}
 	return r
+}
+
+func (c *conversion) leaveWithoutRef(note format.NoteID) {
+	if c.leftWithoutRefs == nil {
+		c.leftWithoutRefs = map[format.NoteID]bool{}
+	}
+	c.leftWithoutRefs[note] = true
+}
+
+// plainlyLacksRef reports a payment of the first release, which is saved with no number, or one that a release before tellers left uncommitted.
+func (w *Writer) plainlyLacksRef(r writer.Result) bool {
+	return r.Outcome == writer.Saved && r.Number == 0 || w.duties.conversion.leftWithoutRefs[r.NoteID]
 }
 
 func (w *Writer) paidWithRefs(ctx context.Context, number uint64) bool {
