@@ -180,7 +180,12 @@ func found(w *world, desks, tellers int) *treasury {
 
 // foundWith makes desks of the first so many keys, and tellers of the rest.
 func foundWith(w *world, desks int, keys ...client.Key) *treasury {
-	tr := &treasury{world: w, account: &client.Account{Name: "treasury"}, bank: client.GenerateKey()}
+	return foundAs(w, &client.Account{Name: "treasury"}, desks, keys...)
+}
+
+// foundAs is foundWith for an account that has its settings already.
+func foundAs(w *world, account *client.Account, desks int, keys ...client.Key) *treasury {
+	tr := &treasury{world: w, account: account, bank: client.GenerateKey()}
 	for i, key := range keys {
 		tr.account.Partitions = append(tr.account.Partitions, key.Address())
 		if i < desks {

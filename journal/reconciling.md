@@ -32,6 +32,8 @@ That entry says that a new folder cannot tell. It can: a waiting note's stamp an
 - Late rows seemed to concern only the last recovery. But each `node recover` raises the mark, so an early payer reconciles twice, and a bank's rows of the first time were then dropped unseen.
 - A teller's host set its folder aside only once. Its standbys follow the same chain, so a second loss ended all the hosts together.
 - An active teller seemed sure to hear of the mark at its next write. But it waited at a place past its restored mailbox's end, and with no standby it then saw no note for a minute. It now asks each second, as a desk does.
+- An order from before the mark is in doubt to `fate`, and `recall` took that for "never saved". So it refused every such payment for good, even after its own earlier try was in doubt.
+  A recall needs only the payee and the `Ref`, and the payee's home decides. TypeScript erred the other way: it took an advice from before the mark for the money's return.
 - A payout file looked its ids up by a way of its own, and so called a row with another amount paid.
 
 ## What is left

@@ -22,6 +22,7 @@ const calls = {
   payUnlessPaid: (wallet, { id, to, amount, from }) => wallet.pay(id, { to, asset: "USD", amount: BigInt(amount), from }, 0n),
   payRequest: (wallet, { id }) => wallet.payRequest(parseRequest(network, id)),
   send: (wallet, { id, to, amount }) => wallet.send(id, { to, asset: "USD", amount: BigInt(amount) }),
+  recall: (wallet, { id }) => wallet.recall(id),
   async recallPart(wallet, { id, to, amount }) {
     const [via, noteID] = id.split(" ");
     const sent = { to, noteID, parts: [{ via, noteID, amount: BigInt(amount) }] };

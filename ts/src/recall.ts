@@ -41,9 +41,10 @@ export class Recaller {
       const teller = network.homeOf(key.address, hexToBytes(treasury ?? ""));
       check(teller, "other_treasury", otherTreasury);
       const slip = { type: "recall", payer: key.address, payee: parseAddress(to), ref: hexToBytes(ref ?? "") } as const;
+      // A recovery may have lost an earlier return, so the teller is asked again.
       const isBack = async () =>
         (await this.history.statement()).entries.some(
-          (entry) => entry.kind === "refunded" && entry.treasury === treasury && entry.ref === ref,
+          (entry) => entry.kind === "refunded" && entry.treasury === treasury && entry.ref === ref && !entry.beforeRecovery,
         );
       if (await isBack()) return saved;
 

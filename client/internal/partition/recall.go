@@ -44,6 +44,13 @@ func (w *Writer) Recall(ctx context.Context, id string) (api.Result, error) {
 	if err == nil && legs[0].Ref == (slip.Ref{}) && !legs[0].Direct() {
 		return api.Pair(api.RefusalError(format.NoteID{}, errEarlierPayment))
 	}
+	if errors.Is(err, api.ErrUnknownKey) {
+		var sent api.Sent
+		sent, err = UnlessUnreconciled(ctx, w.Client, w.Key, id, sent, err)
+		if err == nil {
+			return api.Pair(sent.Result)
+		}
+	}
 	if errors.Is(err, api.ErrUnknownKey) || errors.Is(err, api.ErrInvalid) {
 		return api.Pair(api.RefusalError(format.NoteID{}, err))
 	} else if err != nil {

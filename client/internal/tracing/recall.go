@@ -3,6 +3,7 @@ package tracing
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -25,6 +26,10 @@ func LegsOf(ctx context.Context, c *remote.Conn, key format.Key, id string) (leg
 	switch {
 	case err != nil:
 		return nil, err
+	case sent.BeforeRecovery: // the verdict still names the payee, whose home knows whether the credit has survived
+		return []api.Leg{sent.Leg()}, nil
+	case errors.Is(sent.Err, ErrLostNote):
+		return nil, ErrLostNote
 	case sent.Outcome != api.Saved:
 		return nil, fmt.Errorf("%w: no payment is known to be saved under %.80q", api.ErrUnknownKey, id)
 	case !api.WhereaboutsOf(&sent).Place.Batch:
