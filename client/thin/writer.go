@@ -139,7 +139,11 @@ func (w *Writer) turn(job func()) {
 			w.core.Signed()
 			w.core.Stored(nil)
 		}
-		w.timer.Reset(wait)
+		if wait < writer.Never {
+			w.timer.Reset(wait)
+		} else { // a timer for each idle wallet would slow all the others
+			w.timer.Stop()
+		}
 	}
 	w.waiters = slices.DeleteFunc(w.waiters, func(waiting waiter) bool {
 		err := w.core.Err()
@@ -244,6 +248,9 @@ func (w host) Head() format.Leaf {
 	}
 	return format.Leaf{}
 }
+
+// KnowsTime is true, since nothing reads the dates of a thin chain.
+func (host) KnowsTime() bool { return true }
 
 // Thin payments have no ids.
 
