@@ -61,6 +61,9 @@ So below the rate that fills one loop, further loops only cost: a quarter more C
 - **A damaged store stayed for good** while two operators were down, since the other loops' shards counted as lacking. A loop now takes their word.
 - **A restored ticket kept a shard vacant,** in one simulated run of 650. The heir was put back to the middle of a move, and the table that it shares with the frozen source had missed its last epoch.
   Between two loops that table is never behind the source, so the heir now claims.
+- **An upgrade used up all spare room.** A store at 58% of its disk went on moving shards until only the reserve was free, since the first store gives room back late. All five operators then declined notes.
+  A move inside a node now leaves half as much free as the node stores. Until there is that room, the shards stay on the loops that have them.
+- **A frozen source claimed its own shard,** on a sole node whose loop was held up for a moment. It took a word from before its heir's ticket for a later one, and with three operators up the shard stalled. It now waits, as between nodes.
 - **Reading a moving loop as "not voting"** would have sent gateways away from an operator's only node for as long as an upgrade copies its store. This one was found by reading.
 
 ## How far the roofline is

@@ -258,3 +258,19 @@ func TestOneLoopsDamagedStoreIsReplacedAndThenDeleted(t *testing.T) {
 		t.Errorf("%d stores were set aside", times)
 	}
 }
+
+func TestShardsMoveToNewLoopsOnlyWhileThatLeavesRoomForNotes(t *testing.T) {
+	p, m := newSmallRig(t, loopsBy(1, 1, 1, 1, 1))
+	p.sendMiB(smallDiskMiB * 2 / 5)
+	m.awaitFiled(smallDiskMiB * 2 / 5)
+	m.Stop()
+	m.Loops = 4
+	m.Start()
+	m.awaitLog("the disk has no room for more")
+	if holders := placement.Table(m.table()).Holders(); len(holders) != 1 {
+		t.Errorf("shards have moved to %v", holders)
+	}
+	m.disk.small.Store(nil)
+	m.awaitLoops(4)
+	p.expectRepaired(0)
+}

@@ -17,8 +17,8 @@ const (
 )
 
 // newSmallRig gives operator 0 a disk of smallDiskMiB.
-func newSmallRig(t *testing.T) (*post, *machine) {
-	r := newSoleRig(t, oneEach, alone)
+func newSmallRig(t *testing.T, changes ...func(*node.Config)) (*post, *machine) {
+	r := newSoleRig(t, oneEach, append(changes, alone)...)
 	m := r.first(0)
 	r.Stop(0)
 	m.disk.small.Store(&smallDisk{m.Data, smallDiskMiB << 20})

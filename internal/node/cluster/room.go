@@ -69,13 +69,14 @@ func (c *Cluster) measureRoom(ctx context.Context) {
 		g.tablesDue = now.Add(min(tablesRest*time.Since(now), 10*time.Minute))
 	}
 	var used [wire.MaxLoops]int64
-	var spare int64
+	var stored, spare int64
 	for k, l := range c.loops {
 		var err error
 		used[k], spare, err = l.Disk.Usage()
 		if err != nil { // the disk's own watcher reports that
 			return
 		}
+		stored += used[k]
 	}
 	if cramped && now.Sub(g.warned) >= warnEvery {
 		g.warned = now
@@ -92,6 +93,7 @@ func (c *Cluster) measureRoom(ctx context.Context) {
 			c.planner.SetSize(id, bytes)
 		}
 	}
+	c.planner.SetStored(stored)
 	c.planner.SetRoom(max(spare/3, spare-passingBytes))
 	c.saveSizes()
 }

@@ -370,6 +370,8 @@ func (p *Planner) order(now time.Duration, members map[uint32]Member, id format.
 		return catchup.Order{}
 	case !mine || !held.Current || !member || len(p.moving) >= movesAtOnce || !p.hasTurn(now, id, replicas):
 		return catchup.Order{}
+	case p.isMate(held.Node) && !p.affordsMoveInside(id):
+		return catchup.Order{}
 	case !p.makeRoom(id, s): // one huge shard here must not keep all others away
 		return catchup.Order{}
 	}

@@ -35,6 +35,7 @@ type room struct {
 	sizes    map[format.Shard]Size
 	mean     uint64 // of those, which stands in for one that is unknown
 	free     int64  // bytes that are not set aside yet
+	stored   int64  // bytes, in the stores of all the node's loops
 	measured bool
 }
 
@@ -83,6 +84,18 @@ func (r *room) sizeOf(id format.Shard) int64 {
 		return int64(s.Bytes)
 	}
 	return int64(r.mean)
+}
+
+// SetStored says how many bytes the node's stores take.
+func (p *Planner) SetStored(bytes int64) { p.room.stored = bytes }
+
+// affordsMoveInside reports whether a shard may begin to come from another loop of this node. Such a move only gains speed, and its
+// source gives the room back late. So it leaves half as much free as the node stores, and a disk that is filling keeps its room for notes.
+func (p *Planner) affordsMoveInside(id format.Shard) bool {
+	r := &cmp.Or(p.first, p).room
+	affords := !r.measured || r.free-r.sizeOf(id) > r.stored/2
+	p.cramped = p.cramped || !affords
+	return affords
 }
 
 // Cramped reports whether, at the last Step, a shard stayed away for lack of room.
