@@ -40,6 +40,15 @@ Other work filled the machine, so the times say little, and the CPU figures are 
 
 So below the rate that fills one loop, further loops only cost: a quarter more CPU for the second.
 
+Six runs offered 40,000 a second to one operator on 8 cores. The node got under 3 of them, and no run held the rate, so they do not show what binds.
+Every payment was acknowledged in the end, with no violation. Settling took 21 and 36 s with one loop, 27 and 20 s with two, and 6 and 11 s with four.
+Seven runs with two of five operators lost, at 15,000 and 20,000 a second, were as starved, and the order of the counts changed from run to run.
+**So the rates that this code holds with 1, 2 and 4 loops are still to be measured on a quiet machine:**
+
+```text
+noterelay bench workloads/wallets-two-lost.json --thin --rate 40000 --server-cpus 0-24 --client-cpus 25-31 --loops 4
+```
+
 ## Choices
 
 | question | choice | the rival, and why it lost |
