@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"noterelay.example/noterelay/internal/testnet/try"
@@ -45,9 +46,11 @@ func (n *network) agreeToRecover() {
 	for _, config := range try.Value(filepath.Glob(filepath.Join(n.dir, "operators", "*", "*", "node.toml"))) {
 		agreeing = append(agreeing, n.start("node", "recover", "--config", config))
 	}
+	var said string
 	for _, p := range agreeing {
-		p.wait().exits(0)
+		said += p.wait().exits(0).stdout
 	}
+	equal(n.T, "that they tell of a merge", strings.Contains(said, "token revoke"), true)
 }
 
 func TestALostPaymentIsNeitherWaitingNorSaved(t *testing.T) {

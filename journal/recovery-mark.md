@@ -21,6 +21,7 @@ So a `Submit` names the mark that its writer knows, and a node declines a lower 
 So it is told only to readers, and the mark for writers has a key of its own.
 
 **When it rises.** The last release raised it as soon as one operator agreed to a merge, even if the others' disks made that needless. A node now raises it only when it votes on a merge.
-`node recover` always ends by raising it, since five restored disks need no merge and have still lost writes. A needless mark costs each payer one `reconcile`, and a missing one can pay twice.
+`node recover` at first always ended by raising it, since five restored disks need no merge and have still lost writes. But then one operator's needless command stopped every desk and teller.
+It now does so only if the mark is newer than its agreement, and otherwise names `node mark-recovery`. A mark that has merely changed would not do: a node on a new disk learns an old one.
 
 **What it trusts.** The mark is not signed. A lying operator can raise it, and so stop payers until they reconcile, or date it far ahead.

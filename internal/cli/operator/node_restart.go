@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -160,8 +161,8 @@ whose copies are not yet whole.
 
 Whatever is on any node's disk survives. If a node is down, or has a store that it
 cannot read, the merge waits, and this names it. A write that only the lost disks
-held is gone, although it was confirmed. So this ends by marking the recovery, even
-if all operators voted already: every payer then stops until it has reconciled.
+held is gone, although it was confirmed. So a merge is marked, and every payer then
+stops until it has reconciled. If no merge is needed, this says so and marks nothing.
 Read "Too many old disks" in docs/runbook.md first.`,
 		Example: "  noterelay node recover --config node.toml",
 	}
@@ -169,6 +170,7 @@ Read "Too many old disks" in docs/runbook.md first.`,
 	return asAdmin(cmd, path, func(n *managedNode) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
+		var agreed agreement
 		for shown := ""; ; {
 			view, err := n.View(cmd.Context())
 			state := ""
@@ -177,11 +179,14 @@ Read "Too many old disks" in docs/runbook.md first.`,
 			} else if err := n.own(view.Operator); err != nil {
 				return err
 			} else if absent := notVoting(view, -1); len(absent) > 0 {
+				agreed.began = cmp.Or(agreed.began, time.Now())
 				state = "Not voting: " + strings.Join(absent, ", ") + "." + n.agree(cmd.Context())
-			} else if err := n.markRecovery(cmd.Context()); err != nil { // a merge is marked already, but restored disks may have needed none
+			} else if !agreed.ledToMerge(view) {
+				return n.emitRecovered(cmd, view, agreed)
+			} else if err := n.markRecovery(cmd.Context()); err != nil { // so that the shards which needed no merge have the mark too
 				state = "All operators vote, but " + command.Printable(err.Error()) + "."
 			} else {
-				return n.emitRecovered(cmd, view)
+				return n.emitRecovered(cmd, view, agreed)
 			}
 			if state != shown {
 				shown = state
@@ -195,7 +200,7 @@ Read "Too many old disks" in docs/runbook.md first.`,
 }
 
 // emitRecovered has the copies checked first. If that fails, the view in which all vote calls none whole.
-func (n *managedNode) emitRecovered(cmd *cobra.Command, view web.View) error {
+func (n *managedNode) emitRecovered(cmd *cobra.Command, view web.View, agreed agreement) error {
 	if checked, err := n.steadyView(cmd.Context(), withoutAll); err == nil {
 		view = checked
 	}
@@ -203,7 +208,11 @@ func (n *managedNode) emitRecovered(cmd *cobra.Command, view web.View) error {
 	if len(names) > 0 {
 		text += " These still count as lost disks, until 'noterelay node ready' passes there: " + strings.Join(names, ", ") + "."
 	}
-	return command.Emit(cmd, map[string]bool{"recovered": true, "copies_whole": len(names) == 0}, text+" "+afterRecovery)
+	recovered, advice := agreed.ledToMerge(view), nothingToRecover
+	if recovered {
+		advice = afterRecovery
+	}
+	return command.Emit(cmd, map[string]bool{"recovered": recovered, "copies_whole": len(names) == 0}, text+" "+advice)
 }
 
 // agree renews the node's consent, and returns any lines that say what the recovery waits for.

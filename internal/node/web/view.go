@@ -37,6 +37,8 @@ type View struct {
 	Handovers    int    `json:"handovers,omitempty"`     // that it has put into force, and likewise
 
 	WebCertificate *Certificate `json:"web_certificate,omitempty"` // likewise
+
+	MarkAgeMS *int64 `json:"recovery_mark_age_ms,omitempty"` // by the network's time, and likewise; absent if there is no mark
 }
 
 // A Certificate is the one that a node shows to browsers.
