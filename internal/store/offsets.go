@@ -10,11 +10,13 @@ import (
 // A wallet's notes are each in another block, and reading a block's table costs more than reading the note.
 // So the tables that were read stay in memory, at a byte or two for each record:
 //
-//	a table:  | a mark for each 64 slots | the records' sizes |
-//	a mark:   | those slots 8 | where the first one's record begins 4 | where its sizes are 2 |
+//	a table:  | a mark for each 16 slots | the records' sizes |
+//	a mark:   | those slots 2 | where the first one's record begins 4 | where its sizes are 2 |
 //	sizes:    | varint: twice the change in the body's size, plus 1 if this follows | varint: the change in the head's |
 const (
-	markSize     = 8 + 4 + 2
+	markSlots    = 16 // so a read decodes eight sizes on average
+	markSize     = 2 + 4 + 2
+	marks        = kv.BlockSlots / markSlots
 	offsetsChunk = 256 << 10
 	offsetsEntry = 80 // bytes that a table takes outside its chunk
 )
@@ -65,14 +67,14 @@ func (o *offsets) add(block kv.Place, t *blockTable) []byte {
 
 func packTable(buf []byte, t *blockTable) []byte {
 	start, rank := len(buf), 0
-	buf = append(buf, make([]byte, markSize*len(t.slots))...)
-	for i, word := range t.slots {
-		mark := buf[start+markSize*i:]
-		binary.LittleEndian.PutUint64(mark, word)
-		binary.LittleEndian.PutUint32(mark[8:], uint32(t.start(rank)))
-		binary.LittleEndian.PutUint16(mark[12:], uint16(len(buf)-start))
+	buf = append(buf, make([]byte, markSize*marks)...)
+	for i := range marks {
+		mark, slots := buf[start+markSize*i:], uint16(t.slots[i*markSlots/64]>>(i*markSlots%64))
+		binary.LittleEndian.PutUint16(mark, slots)
+		binary.LittleEndian.PutUint32(mark[2:], uint32(t.start(rank)))
+		binary.LittleEndian.PutUint16(mark[6:], uint16(len(buf)-start))
 		var lastHead, lastBody int64
-		for range bits.OnesCount64(word) {
+		for range bits.OnesCount16(slots) {
 			head, body := int64(t.start(rank+1)-t.start(rank)), int64(t.start(rank+2)-t.start(rank+1))
 			if head == lastHead {
 				buf = binary.AppendVarint(buf, 2*(body-lastBody))
@@ -87,16 +89,16 @@ func packTable(buf []byte, t *blockTable) []byte {
 
 // extentOf takes what packTable made.
 func extentOf(table []byte, slot int) (e extent, found bool) {
-	mark := table[slot/64*markSize:]
-	through := binary.LittleEndian.Uint64(mark) << (63 - slot%64)
-	sizes := table[binary.LittleEndian.Uint16(mark[12:]):]
+	mark := table[slot/markSlots*markSize:]
+	through := binary.LittleEndian.Uint16(mark) << (markSlots - 1 - slot%markSlots)
+	sizes := table[binary.LittleEndian.Uint16(mark[6:]):]
 	next := func() int {
 		change, n := binary.Varint(sizes)
 		sizes = sizes[n:]
 		return int(change)
 	}
-	start, head, body := int(binary.LittleEndian.Uint32(mark[8:])), 0, 0
-	for range bits.OnesCount64(through) {
+	start, head, body := int(binary.LittleEndian.Uint32(mark[2:])), 0, 0
+	for range bits.OnesCount16(through) {
 		start += head + body
 		change := next()
 		body += change >> 1
@@ -104,5 +106,5 @@ func extentOf(table []byte, slot int) (e extent, found bool) {
 			head += next()
 		}
 	}
-	return extent{start, start + head, start + head + body}, through>>63 != 0
+	return extent{start, start + head, start + head + body}, through>>(markSlots-1) != 0
 }
