@@ -125,6 +125,21 @@ func TestAWalletsRunsAreCheckedWithoutReadingThem(t *testing.T) {
 	}
 }
 
+func TestAWalletsFiledRunIsCheckedFromTheIndex(t *testing.T) {
+	m := newModel(t, 1, indexRuns)
+	m.addTo(0, wallet(7))
+	d, r := m.restartWatched(), m.runs[0]
+	d.reads = 0
+	if ref, _ := m.boxes.FindWhole(wallet(7), r.Position, idsOf(r)); ref != r.Ref() || d.reads > 0 {
+		t.Fatalf("the run has the Ref %+v, after %d reads", ref, d.reads)
+	}
+	other := idsOf(r)
+	other[0][31]++
+	if _, found := m.boxes.FindWhole(wallet(7), r.Position, other); found {
+		t.Fatal("the run is found with another id")
+	}
+}
+
 func TestADeepMailboxIsCountedAndDrainedWithoutWalkingIt(t *testing.T) {
 	m, desk := newModel(t, 1, indexRuns), format.Address{1}
 	m.fill(64, func(int) format.Address { return desk })

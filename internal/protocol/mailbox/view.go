@@ -97,17 +97,17 @@ func (b *Boxes) scanView(v *view, from, to uint64, visit func(arrival uint64) bo
 }
 
 // FindWhole finds a mailbox's run at a position without reading it, if its notes have exactly these ids. It
-// looks only among a wallet's older runs, which are each in another part of the disk. FindIDs finds all runs.
+// looks only among a wallet's filed runs, which are each in another part of the disk. FindIDs finds all runs.
 func (b *Boxes) FindWhole(mailbox format.Address, p format.Position, ids []format.NoteID) (ref Ref, found bool) {
 	s := b.shardOf(mailbox)
-	if s.find(p) != 0 {
-		return ref, false
+	digest := b.catalog.digest(&mailbox, p, len(ids), func(i int) *format.NoteID { return &ids[i] })
+	if i := s.find(p); i != 0 {
+		if s.entries[i].digest != digest {
+			return ref, false
+		}
+		return s.ref(i), true
 	}
 	v := b.view(s, &mailbox, patient)
-	if len(v.rows) == 0 {
-		return ref, false
-	}
-	digest := b.catalog.digest(&mailbox, p, len(ids), func(i int) *format.NoteID { return &ids[i] })
 	for _, start := range [...]int{v.found, 0} { // sources mostly come in order
 		if i := slices.IndexFunc(v.rows[start:], func(r row) bool { return r.digest == digest && b.lives(r.arrival) }); i >= 0 {
 			r := &v.rows[start+i]
