@@ -63,6 +63,10 @@ func (fs orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	return fs.FS.Create(name, category)
 }
 
+// baseLevelBytes keeps the first level below the checkpoints about as small as the keys of a few. Those
+// overlap all of it, so every second checkpoint has it written again whole.
+func baseLevelBytes(lim limits) int64 { return min(lim.baseBytes, max(int64(lim.tableBytes), 1<<20)) }
+
 func tableOptions(fs vfs.FS, guard *pebbleguard.Guard, lim limits) *pebble.Options {
 	opts := &pebble.Options{
 		FS: orderedFS{fs}, Logger: guard, EventListener: guard.Listener(),
@@ -71,7 +75,7 @@ func tableOptions(fs vfs.FS, guard *pebbleguard.Guard, lim limits) *pebble.Optio
 		MemTableSize:               256 << 10, // never written to
 		CacheSize:                  lim.cacheBytes,
 		MaxOpenFiles:               lim.openTables,
-		LBaseMaxBytes:              lim.baseBytes,
+		LBaseMaxBytes:              baseLevelBytes(lim),
 		MaxManifestFileSize:        4 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 1 },
 	}
