@@ -44,3 +44,24 @@ That entry says that a new folder cannot tell. It can: a waiting note's stamp an
   Their payee would need a record of each debt to tell a repeat. Rebooked payments count against no daily limit.
 - A note that is lost while its debit stands holds up every later close. Under load nearly every loss leaves some.
 - TypeScript stops as Go does, and needs the command to go on. It keeps its search for a stored payment's note, since `reconcile` cannot read a browser's store.
+
+## A design for writing off lost notes
+
+None of this is built or tested. A close waits while a payee has got fewer notes than a colleague has paid it, and a lost note keeps that so for good.
+
+| Option | Why not |
+| --- | --- |
+| The auditor stops waiting | The counts do not tell a lost note from a late one. The amounts are hidden, so no report could name the loss, and that pair would never match again. |
+| The payer takes its debit back, or sends the note again | An old disk may bring the note back in a later recovery. A payee does not look up each `Ref` that it consumes, so it would credit both. |
+| The payer lowers its flow | Flows only grow, and a member's answer takes pages back by that rule. |
+| **The payee books the flow, with no credit** | Preferred. It mirrors rebooking, where the payer books a flow with no note. |
+
+1. Once both have reconciled, the payer lists its notes to that payee from before the mark which the operators neither hold nor know as consumed: each one's stamp, asset and amount, as its flows count it.
+   Returns, sweeps and estates must be listed too, since the counts include them. The search is that of `fate`, but for every note.
+2. The payee checks each against the operators and its own chain. One transition then records the stamp, and notes a flow from that member and an equal one of a new way, `lost`. The record makes a repeat do nothing.
+3. The counts and commitments of the pair now match. An answer gives `lost` in the clear, by asset and payer, and the total is deposits less payouts less that.
+4. A close with a new loss ends with a fault that names the two members and the amount, until the auditor accepts it as it would an opening. Every later report still has the line.
+5. A note that comes back after all finds its stamp's record. It is credited, and lowers `lost`. That takes a look-up only for stamps from before the mark.
+
+Without the new way the amount would fall into the payee's opening position by itself. That needs no new format, but a report would call it money "from earlier releases", summed with all other openings.
+A teller's flow must not count as owed to wallets, as one that was on its way at the root does. The simulator's twin would have to lose notes as well as transitions.
