@@ -52,6 +52,27 @@ The id still pays once. The TypeScript client never guesses, and waits for nothi
 A payment looked at the mailbox only to learn that the key is no desk's. The head of the chain says that. A chain that has begun outside any account stays there,
 so a writer reads it once. An empty chain is read for each payment, since the key may yet join.
 
+## What it gains, and why settling was slow
+
+`wallets-two-lost`, cut to 50,000 wallets, ran three times in turn on 32 quiet cores, with ten for the nodes. Every note was acknowledged, with no violation.
+Its connections stay open and its ids are drawn, so this times the sign and the page together, and neither of the others.
+
+| | before | after |
+| --- | --- | --- |
+| Nodes' CPU a note, µs | 444, 429, 428 | 407, 418, 414 |
+| Settling's p99, s | 19.4, 13.0, 17.3 | 18.4, 8.5, 5.0 |
+| Of that, collections queued in the load, s | 17.0, 10.5, 14.9 | 12.5, 5.3, 2.1 |
+| Calls declined as overloaded, thousands | 167, 140, 153 | 138, 102, 72 |
+| Purchases' p99, s | 6.6, 3.7, 6.5 | 6.9, 4.5, 2.7 |
+| Worst window, ms | 2,023, 1,366, 1,556 | 3,681, 1,013, 706 |
+| Seconds waited for the host | 12, 7, 11 | 45, 14, 5 |
+
+Settling is the wallets' collections, and most of their time is a queue. The survivors are full and decline reads, each collection then keeps one of the load's 4,096 places for longer, and the rest wait.
+So a few percent of the nodes' work move it by many seconds. c3bb6bc6 added two calls to each of 5,000 collections a second, and a `Submit` to each of 1,000 polls. Without them the quietest run is back at the 5 s of 31ef0d4c.
+That makes them the likely cause, but the two releases were not bisected, and the run that its host starved gained nothing. The nodes are still overloaded here.
+
+Timing each change by itself failed. On a shared machine, equal runs of a small workload cost the nodes 451 to 789 µs a note, which hides any gain. Apart, the changes have only their counts of calls.
+
 ## What is left in the client
 
 In a profile of `visits`, cut to 2,000 wallets and 500 payments a second, dialling took 22% of the load's CPU, opening notes 15%, enclosing memos 8%, and checking proofs 7%.
