@@ -71,7 +71,7 @@ func (n *Node) serveAdminView(r *http.Request) (any, error) {
 		view.ArchiveError = trouble.Error()
 	}
 	view.WebCertificate, view.Handovers = n.webCertificate(), handovers
-	view.MarkAgeMS = loop.Get(n.life, n.Loop, markAge)
+	view.MarkAgeMS = n.markAge()
 	for operator := range view.Operators {
 		view.Without.Operators = append(view.Without.Operators, network.Without(operator, all).Refusals())
 		view.Without.OperatorsScarce = append(view.Without.OperatorsScarce, network.Scarce(operator, all))
