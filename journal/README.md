@@ -91,6 +91,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [placement-by-load](placement-by-load.md): Moving shards by their load
 - [separate-machines](separate-machines.md): Long runs, lost operators and slow disks on separate machines, and a catch-up that never ended
 - [scale](scale.md): What many nodes cost
+- [loops-as-one-node](loops-as-one-node.md): Showing several loops as one node
 
 ## Overload
 
@@ -137,6 +138,8 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [islands](islands.md): Keeping only the blocks that still wait in the store
 - [tiers](tiers.md): Moving old history to an archive, small files and dead lanes
 - [calls-of-a-visit](calls-of-a-visit.md): The calls of a wallet's visit
+- [less-as-it-ages](less-as-it-ages.md): What a payment costs an aged store
+- [many-loops](many-loops.md): Many loops in one node
 
 ## Measurements and checks
 
@@ -151,6 +154,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [tellers-at-size](tellers-at-size.md): Tellers in the benchmark, and their first runs at full size
 - [replaced/](replaced): Each test that pinned a rule which was replaced, and what now guards its promise
 - [quick-ci](quick-ci.md): A CI run of a quarter of an hour
+- [thin-load](thin-load.md): A thin load
 
 ## Bugs
 
