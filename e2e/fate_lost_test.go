@@ -33,15 +33,16 @@ func (n *network) losing(writes func()) {
 	}
 	try.OK(n.T, os.RemoveAll(filepath.Join(n.tellers(), "state"))) // which is ahead of their chains
 	n.restart(all...)
-	if len(n.nodes()) > len(all) { // only each first node is restored, and the others can tell
-		n.agreeToRecover()
+	if len(n.nodes()) > len(all) { // only each first node is restored
+		n.recoverOrMark()
 	}
 	n.awaitVoters(all...)
 	try.OK(n.T, os.RemoveAll(filepath.Join(n.tellers(), "state"))) // which is ahead of the operators
 	n.startTellers()
 }
 
-func (n *network) agreeToRecover() {
+// recoverOrMark follows the runbook. Copies of one moment may resume by themselves before all have agreed to a merge.
+func (n *network) recoverOrMark() {
 	var agreeing []*process
 	for _, config := range try.Value(filepath.Glob(filepath.Join(n.dir, "operators", "*", "*", "node.toml"))) {
 		agreeing = append(agreeing, n.start("node", "recover", "--config", config))
@@ -50,7 +51,10 @@ func (n *network) agreeToRecover() {
 	for _, p := range agreeing {
 		said += p.wait().exits(0).stdout
 	}
-	equal(n.T, "that they tell of a merge", strings.Contains(said, "token revoke"), true)
+	if !strings.Contains(said, "token revoke") {
+		equal(n.T, "that they name the mark", strings.Contains(said, "node mark-recovery"), true)
+		n.run("node", "mark-recovery", "--config", n.nodeConfig(0, 0)).exits(0).prints("token revoke")
+	}
 }
 
 func TestALostPaymentIsNeitherWaitingNorSaved(t *testing.T) {
