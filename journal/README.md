@@ -229,6 +229,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [declined-bytes-fill-memory](bugs/declined-bytes-fill-memory.md): A small note kept its whole frame in memory
 - [denied-recall-blames-a-silent-teller](bugs/denied-recall-blames-a-silent-teller.md): A recall that the payer's home denied ended in doubt
 - [deposit-to-an-abandoned-desk-stays-in-doubt](bugs/deposit-to-an-abandoned-desk-stays-in-doubt.md): A saved deposit to an abandoned desk stayed in doubt
+- [desk-and-reconcile-move-one-folder](bugs/desk-and-reconcile-move-one-folder.md): A waiting desk and `reconcile` moved one folder at once
 - [desk-announcements-go-wrong](bugs/desk-announcements-go-wrong.md): The record of where a desk runs went wrong
 - [desk-starts-during-its-first-message](bugs/desk-starts-during-its-first-message.md): One id was saved as a message and as a payment
 - [desk-still-pays-a-messages-id](bugs/desk-still-pays-a-messages-id.md): A desk still paid under the id of an earlier release's message

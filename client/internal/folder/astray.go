@@ -6,6 +6,9 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"time"
+
+	"github.com/gofrs/flock"
 
 	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/remote"
@@ -55,6 +58,21 @@ func CheckFurthest(ctx context.Context, c *remote.Conn, key format.Key, b *Book,
 
 // SetAsideIfAstray is SetStateAside for a folder that has a lost transition. For any other, or one that is in use, it returns "".
 func SetAsideIfAstray(ctx context.Context, c *remote.Conn, key format.Key, state string) (string, error) {
+	if state == "" {
+		return "", nil
+	}
+	// A waiting desk and the command that reconciles it come here at once. The folder's own lock would move with it.
+	turn := flock.New(c.StorePath(state, key, "SETTING-ASIDE"))
+	if _, err := turn.TryLockContext(ctx, 5*time.Millisecond); errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	aside, err := setAsideIfAstray(ctx, c, key, state)
+	return aside, errors.Join(err, turn.Unlock())
+}
+
+func setAsideIfAstray(ctx context.Context, c *remote.Conn, key format.Key, state string) (string, error) {
 	records, err := OpenRecords(ctx, c, key, state)
 	if err != nil {
 		return "", err
@@ -71,16 +89,12 @@ func SetAsideIfAstray(ctx context.Context, c *remote.Conn, key format.Key, state
 	}
 	b, _, err := OpenBook(store, key.Address())
 	if err == nil {
-		err = CheckFurthest(ctx, c, key, b, 0) // another process may have done this meanwhile
+		err = CheckFurthest(ctx, c, key, b, 0) // a writer may have changed it meanwhile
 	}
 	if closeErr := store.Close(); !errors.Is(err, writer.ErrAstray) || closeErr != nil {
 		return "", errors.Join(err, closeErr)
 	}
-	aside, err := SetStateAside(c, key, state)
-	if errors.Is(err, fs.ErrNotExist) {
-		return "", nil
-	}
-	return aside, err
+	return SetStateAside(c, key, state)
 }
 
 // LastUnhashed returns the last payment and the last refusal that were inherited past the furthest transition, if any.
