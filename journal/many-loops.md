@@ -49,6 +49,24 @@ Seven runs with two of five operators lost, at 15,000 and 20,000 a second, were 
 noterelay bench workloads/wallets-two-lost.json --thin --rate 40000 --server-cpus 0-24 --client-cpus 25-31 --loops 4
 ```
 
+### At the peak, on a quiet machine
+
+`wallets-two-lost --thin --rate 40000` ran whole, with 5 cores a node and 7 for the load, three times in turn. `f0078957` has one loop, and `15e29097` chose two.
+All 1,798,959 payments were acknowledged in each run, with no violation.
+
+| | window, s | purchases' p99, s | wallets' calls that failed | the load's lag at the p99, s | busiest node's cores |
+| --- | --- | --- | --- | --- | --- |
+| One loop | 6.6, 1.0, 2.7 | 11.5, 7.6, 8.2 | 4,482, 187, 3,434 | 0.8, 0.2, 0.6 | 3.1, 3.0, 3.0 |
+| Two loops | 10.8, 10.8, 11.6 | 29.0, 13.0, 16.7 | 284,842, 163,999, 211,144 | 1.5, 2.5, 1.7 | 3.0, 3.5, 3.5 |
+
+Both miss the goals of 0.1 and 0.5 s, and **two loops did worse than one.** With two, notes that were due in seconds 4 to 7 waited 10 s, before any fault.
+But the load's own cores were full in all six runs, so these do not say what the nodes hold.
+
+One more run of each had 12 cores for the load and 4 a node, 50,000 wallets, 10 s and no lost operator. Other tests shared four of the load's cores. Its lag was then under 10 ms, and the wait of 10 s was gone.
+One loop had a window of 237 ms at 350 µs a payment, and two had 337 ms at 399 µs. No node used over 3.3 cores.
+
+So no run has yet shown a gain from the loops. The next steps are to give the load enough cores, to time 1 to 4 loops with two operators lost, and to trace what declines calls while cores are idle.
+
 ## Choices
 
 | question | choice | the rival, and why it lost |

@@ -1,6 +1,6 @@
 # A waiting desk and `reconcile` moved one folder at once
 
-**Found by** CI on a loaded machine, where `TestRunningDesksWaitAfterARecoveryAndGoOnOnceReconciled` waited in vain for a deposit. On crowded cores it failed in 3 of about 40 runs.
+**Found by** CI on a loaded machine, where `TestRunningDesksWaitAfterARecoveryAndGoOnOnceReconciled` waited in vain for a deposit. On crowded cores it failed in 15 of 96 runs, and with the fix in none of 72.
 
 **How it showed.** The desk ended just as it was reconciled, and called its state folder damaged.
 

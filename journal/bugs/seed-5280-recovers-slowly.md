@@ -10,3 +10,6 @@ So on lines this thin, one byte draws the run anew. Why this backlog drains so s
 
 **Not fixed.** Three attempts through flow control have failed, and the next is to bound what is queued for a peer by its measured rate.
 The seed is listed in `known_test.go`, which runs all its other checks and fails once it recovers in time.
+
+**Since.** A later change of timing let the seed pass, and it left the list. It is back on it: at 21627005, which added one byte to `Send`, the run is drawn anew,
+and ten seconds after the overload a note takes 218 ms, against 57 before. The other 9,999 seeds pass. The bug was never fixed.

@@ -27,7 +27,7 @@ var (
 		"two-ailing/7 aim":     "the worst p99: 629.214656ms, which is over 300ms",
 		"two-ailing/8 aim":     "the worst p99: 721.155743ms, which is over 300ms",
 	}
-	unrecoveredSeeds = []uint64{56360}
+	unrecoveredSeeds = []uint64{5280, 56360}
 )
 
 // judge fails a test for a miss that is not the known one, and for a known one that does not show.
