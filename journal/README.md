@@ -155,6 +155,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [replaced/](replaced): Each test that pinned a rule which was replaced, and what now guards its promise
 - [quick-ci](quick-ci.md): A CI run of a quarter of an hour
 - [thin-load](thin-load.md): A thin load
+- [after-the-cures](after-the-cures.md): Payments after the cures of the known losses
 
 ## Bugs
 

@@ -31,3 +31,7 @@ of that. So whatever has a clock gets a lane, and that includes the fuzzer, the 
 
 Eight at a time on four crowded cores, one of the 327 failed. It read a notice on the wallet's page as soon as another part had been drawn.
 Two of the client's tests filled a mailbox until a send failed, and a timeout of 300 ms also ended that. Each now waits for what it means.
+
+## The whole run
+
+It took 669 s on 32 quiet cores, from a clean clone, with the dependencies compiled. Beside other work, at a load average of 100 to 200, it took 1,287 s, since the simulator's seeds then wait at idle priority.
