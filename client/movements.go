@@ -11,7 +11,7 @@ type (
 	MovementKind = movement.Kind
 )
 
-// The kinds of movement. Only the first three change a key's own balance, and only if the movement names no Treasury.
+// The kinds of movement. Sign says which change a balance. That is the key's own if the movement names no Treasury.
 const (
 	MovementPaid       = movement.Paid
 	MovementReceived   = movement.Received
@@ -23,4 +23,8 @@ const (
 	MovementRefused    = movement.Refused
 	MovementTakenBack  = movement.TakenBack
 	MovementSwept      = movement.Swept
+	MovementOffered    = movement.Offered
+	MovementReleased   = movement.Released
+	MovementGave       = movement.Gave
+	MovementGot        = movement.Got
 )

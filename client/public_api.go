@@ -150,6 +150,14 @@ const (
 	KindEstate   = api.KindEstate   // what a desk that leaves hands to its heir
 	KindQuestion = api.KindQuestion // it asks a teller whether a payment is unclaimed
 	KindControl  = api.KindControl  // it has a teller set a wallet's Controls
+	KindOffer    = api.KindOffer    // it has a teller reserve an amount, and sell it
+	KindTake     = api.KindTake     // it buys from an offer. If a desk's is refused, that comes back as a KindReturn with a Trade.
+	KindList     = api.KindList     // a desk's prices, for a teller
+	KindCancel   = api.KindCancel   // it ends a wallet's offer
+	KindLook     = api.KindLook     // it asks a teller for a maker's offers
+	KindOffers   = api.KindOffers   // the answer to a look or a cancel
+	KindFill     = api.KindFill     // what a desk gets by a trade. Its Ref is that of the desk's own offer or take, and its Payer the other party.
+	KindRelease  = api.KindRelease  // what was left of a desk's offer at one teller, and the Reason why that ended
 )
 
 // A Leg is one note of a payment, and where it is.

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"noterelay.example/noterelay/client/internal/members"
+	"noterelay.example/noterelay/client/internal/partition"
 )
 
 // NewRecoveryKey returns a random recovery key for a desk. Save it, and then have the chain name it with WriterOptions.Recovery.
@@ -32,10 +33,14 @@ func (c *Client) RecoveryOf(ctx context.Context, key Key) (Address, error) {
 }
 
 // Recover stops every earlier key of a desk for good, and returns its new key, which has the same address.
-// What those keys have committed stands. The chain forgets whom it credits, since a thief may have changed that.
+// What those keys have committed stands, but their offers end. The chain forgets whom it credits, since a thief may have changed that.
 // After an error, call it again.
 func (c *Client) Recover(ctx context.Context, recovery RecoveryKey) (Key, error) {
-	return members.Recover(ctx, c.conn, recovery)
+	key, err := members.Recover(ctx, c.conn, recovery)
+	if err != nil {
+		return key, err
+	}
+	return key, partition.WithdrawThiefsOffers(ctx, c.conn, key)
 }
 
 // ErrStranded reports a desk whose leaving could lose money for good. Nothing has changed.

@@ -16,7 +16,7 @@ import (
 )
 
 func showMovements(r *movement.Record) fields {
-	kinds := []string{"unknown", "paid", "received", "refunded", "passed_on", "sent_back", "uncredited", "suspended", "refused", "taken_back", "swept", "unknown"}
+	kinds := []string{"unknown", "paid", "received", "refunded", "passed_on", "sent_back", "uncredited", "suspended", "refused", "taken_back", "swept", "offered", "released", "gave", "got", "unknown"}
 	text := func(a format.Address) string {
 		if a == (format.Address{}) {
 			return ""
@@ -29,6 +29,9 @@ func showMovements(r *movement.Record) fields {
 		shown[fmt.Sprint(i)] = fmt.Sprintf("%s|%s|%s|%d|%s|%t|%s|%s", kind, text(m.Party), m.Asset, m.Amount, m.ID, m.Direct, text(m.Via), text(m.Payee))
 		if m.Ref != (slip.Ref{}) {
 			shown[fmt.Sprint(i, " ref")] = m.Ref.String()
+		}
+		if t := m.Trade; t != nil {
+			shown[fmt.Sprint(i, " trade")] = fmt.Sprintf("%t|%s|%s|%d", t.Taker, t.Ref, t.Asset, t.Amount)
 		}
 		if m.Treasury != (format.Hash{}) {
 			shown[fmt.Sprint(i, " advice")] = fmt.Sprintf("%s|%d|%d|%d|%s|%t|%t", m.Treasury, m.Entry, m.Time.UnixMilli(), m.Reason, m.Memo, m.MemoUnproved, m.MemoCut)
@@ -71,6 +74,13 @@ func movementRecords() []vector {
 			movement.Movement{Kind: movement.Swept, Party: teller, Asset: "USD", Amount: 5, Treasury: kept, Entry: 202, Time: sent},
 			movement.Movement{Kind: movement.Paid, Party: shop, Asset: "USD", Amount: 1, Ref: slip.Ref{3}},
 		),
+		record("a wallet trades", true,
+			movement.Movement{Kind: movement.Gave, Party: shop, Asset: "USD", Amount: 324, Ref: slip.Ref{1}, Treasury: kept, Entry: 1, Time: sent, Trade: &slip.Trade{Taker: true, Ref: slip.Ref{2}, Asset: "EUR", Amount: 300}},
+			movement.Movement{Kind: movement.Got, Party: shop, Asset: "EUR", Amount: 300, Ref: slip.Ref{1}, Treasury: kept, Entry: 2, Time: sent, Trade: &slip.Trade{Taker: true, Ref: slip.Ref{2}, Asset: "USD", Amount: 324}},
+			movement.Movement{Kind: movement.Offered, Asset: "EUR", Amount: 300, Ref: slip.Ref{3}, Treasury: kept, Entry: 3, Time: sent},
+			movement.Movement{Kind: movement.Got, Party: shop, Asset: "USD", Amount: 110, Ref: slip.Ref{3}, Treasury: kept, Entry: 4, Time: sent, Trade: &slip.Trade{Ref: slip.Ref{4}, Asset: "EUR", Amount: 100}},
+			movement.Movement{Kind: movement.Released, Asset: "EUR", Amount: 200, Ref: slip.Ref{3}, Treasury: kept, Entry: 5, Time: sent, Reason: slip.Cancelled},
+		),
 		record("a desk and its colleagues", false,
 			movement.Movement{Kind: movement.Received, Party: bob.Address(), Asset: "USD", Amount: 7, Place: &movement.Place{Number: 300, Index: 2}},
 			movement.Movement{Kind: movement.PassedOn, Party: shop, Asset: "USD", Amount: 8, Payee: alice.Address()},
@@ -80,7 +90,7 @@ func movementRecords() []vector {
 		bad("an address that it lacks", start+"01000200"+dollars, "malformed"),
 		bad("a third desk", start+"01000500"+dollars, "malformed"),
 		bad("an asset that it lacks", start+"01000001"+dollars, "malformed"),
-		bad("an unknown field", start+"0180400000"+dollars, "malformed"),
+		bad("an unknown field", start+"018080010000"+dollars, "malformed"),
 		bad("an amount cut short", start+"01000000"+"0500", "malformed"),
 	}
 }
@@ -91,7 +101,7 @@ func readMovements(_ *testing.T, input string) (fields, error) {
 		return nil, fmt.Errorf("cannot decode: %w", err)
 	}
 	shown := showMovements(record)
-	isLater := func(m movement.Movement) bool { return m.Kind > movement.Swept } // no wallet writes what it does not know
+	isLater := func(m movement.Movement) bool { return m.Kind > movement.Got } // no wallet writes what it does not know
 	if hex.EncodeToString(record.Encode(nil)) == input && !slices.ContainsFunc(record.Movements, isLater) {
 		shown["same"] = "true"
 	}

@@ -11,6 +11,7 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/offerlink"
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/slip/sliptest"
@@ -37,6 +38,8 @@ func slipFields(from format.Address, s slip.Slip) fields {
 	got := fields{"from": from.String(), "slip": encode(&slip.Any{Slip: s})}
 	if order, ok := s.(*slip.Order); ok {
 		got["terms"] = fmt.Sprintf("%x", order.Terms())
+	} else if deal, ok := s.(slip.Deal); ok {
+		got["terms"] = fmt.Sprintf("%x", slip.TermsOf(deal))
 	}
 	return got
 }
@@ -71,9 +74,14 @@ func slips() (vectors []vector) {
 		bad("an order for an unusable key", says(true, &slip.Order{Asset: "USD", Amount: 1}), "bad_content"),
 		bad("a memo beside an enclosure", says(false, &slip.Transfer{Payment: purchase, Memo: []byte{1}, Enclosure: []byte{1}}), "bad_content"),
 		bad("a return with no reason", says(false, &slip.Return{Payment: purchase}), "bad_content"),
-		bad("an advice of an unknown event", says(false, &slip.Advice{Event: 8}), "bad_content"),
+		bad("an advice of an unknown event", says(false, &slip.Advice{Event: 12}), "bad_content"),
 		bad("an advice that tells of a later one", says(false, &slip.Advice{Entry: 1}), "bad_content"),
 		bad("an advice with a balance of 0", says(false, &slip.Advice{Balances: ledger.Balances{{Asset: "USD"}}}), "bad_content"),
+		bad("an offer with no price", says(true, &slip.Offer{Asset: "EUR", Amount: 1, For: "USD", Price: slip.Price{Give: 1}}), "bad_content"),
+		bad("an offer of an asset for itself", says(true, &slip.Offer{Asset: "EUR", Amount: 1, For: "EUR", Price: slip.Price{Give: 1, Want: 1}}), "bad_content"),
+		bad("a take that asks for nothing", says(true, &slip.Take{Asset: "USD", Amount: 1, For: "EUR"}), "bad_content"),
+		bad("a list with a price of 0", says(false, &slip.List{Quotes: []slip.Quote{{}}}), "bad_content"),
+		bad("a list in a direct note", says(true, new(slip.List)), "bad_content"),
 		bad("a sweep of a debt of 0", says(false, &slip.Sweep{Debts: []slip.Holding{{Asset: "USD"}}}), "bad_content"),
 	)
 }
@@ -120,6 +128,28 @@ func readEnclosure(t *testing.T, input string) (fields, error) {
 		}
 	}
 	return fields{"memo": hex.EncodeToString(memo)}, err
+}
+
+func offerLinks() []vector {
+	link := offerlink.Link{Treasury: trustedTreasury, Maker: bob.Address(), Offer: sliptest.Offer}
+	input := func(text string) string { return encode(new(longBytes(text))) }
+	text, read := link.String(), fields{"link": encode(&link)}
+	return []vector{
+		good("a link", input(text), read),
+		good("in a page", input(link.In("https://example.org/wallet")), read),
+		bad("cut short", input(text[:len(text)-1]), "malformed"),
+		bad("with a letter changed", input(strings.Replace(text, "AAAA", "AABA", 1)), "malformed"),
+	}
+}
+
+func readOfferLink(_ *testing.T, input string) (fields, error) {
+	var text longBytes
+	must(decode(input, &text))
+	link, err := offerlink.Parse(string(text))
+	if err != nil {
+		return nil, err
+	}
+	return fields{"link": encode(link)}, nil
 }
 
 var trustedTreasury, someTerms = format.Hash{1, 31: 2}, format.Hash{3}

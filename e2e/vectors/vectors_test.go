@@ -69,11 +69,12 @@ var kinds = map[string]kind{
 	"slips/source":    {sources, readSource},
 	"slips/reason":    {reasons, readReason},
 	"slips/binding":   {bindings, readBinding},
+	"slips/link":      {offerLinks, readOfferLink},
 }
 
 // classes tells the Go errors apart by their words.
 var classes = map[string][]string{
-	"malformed":        {"cannot decode", "not an address", "not a secret key", "not an access token", "not a directory", "names no source", "not a payment request"},
+	"malformed":        {"cannot decode", "not an address", "not a secret key", "not an access token", "not a directory", "names no source", "not a payment request", "not the link of an offer"},
 	"checksum":         {"checksum"},
 	"unusable_address": {"not a usable public key"},
 	"wrong_network":    {"trusted_accounts", "was not issued"},

@@ -66,6 +66,9 @@ func (d *Draft) book(note *Note) Verdict {
 	if q, asks := note.Slip.(*slip.Question); asks { // which moves nothing, so a desk signs it with its first key
 		return d.question(note, q)
 	}
+	if l, asks := note.Slip.(*slip.Look); asks { // likewise
+		return d.look(note, l)
+	}
 	if r, is := note.Slip.(*slip.Recall); is && d.isLeavers(note, r) {
 		return d.undoCredit(note, r, &note.From)
 	}
@@ -84,6 +87,14 @@ func (d *Draft) book(note *Note) Verdict {
 		return d.order(note.From, s)
 	case *slip.Inquiry:
 		return d.inquiry(note.From, s)
+	case slip.Deal:
+		return d.dealt(note, s)
+	case *slip.List:
+		return d.listed(note, s)
+	case *slip.Cancel:
+		return d.cancel(note.From, s)
+	case *slip.Offers:
+		return Verdict{}
 	case *slip.Control:
 		return d.control(note.From, s)
 	case *slip.Transfer:

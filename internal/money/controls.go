@@ -110,6 +110,9 @@ func (d *Draft) control(from format.Address, c *slip.Control) Verdict {
 		a.Controls.Version++ // or a change by someone who had seen only the rival would thaw it
 		d.put(AccountKey(a.wallet), &a.Account)
 	}
+	if a.Controls.Frozen && !d.facts.inRoster(c.Wallet) { // or a thief could offer all for a cent, and have that filled afterwards
+		d.releaseEnded(c.Wallet, slip.Frozen)
+	}
 	if now := a.Controls; c.Version != now.Version || c.Frozen != now.Frozen || !slices.Equal(c.Limits, now.Limits) {
 		answer = slip.ControlsChanged
 	}

@@ -72,6 +72,7 @@ type Draft struct {
 	noteTime slip.Time // of the note that is being booked, by its sender's clock
 
 	readReconciled, rebooks bool // see hasRebooked
+	holdsLegs               bool // the step under way is a part of reconciling
 }
 
 // Used is how much of its limits a draft has taken.
@@ -92,6 +93,8 @@ const (
 	lowDiskBytes = 32 << 10 // operators that are short of space take transitions of up to 64 KiB
 	editBytes    = 4        // besides its key and value
 	recordBytes  = 150      // at most, of one balance or one record in a slip
+	quoteBytes   = 24
+	offerBytes   = 160
 )
 
 var (
@@ -199,7 +202,7 @@ func (d *Draft) set(key string, value []byte) {
 
 // send makes an output. Any of the treasury's money in it goes to a member.
 func (d *Draft) send(to format.Address, s slip.Slip) {
-	if r, is := s.(*slip.Return); is && d.causedSurvivor(&r.Payment, true) { // a lost transition has sent it
+	if r, is := s.(*slip.Return); is && d.hasSurvived(r) { // a lost transition has sent it
 		return
 	}
 	d.flowsOf(s, ToMember, to, 0)
@@ -214,6 +217,10 @@ func (d *Draft) output(to format.Address, s slip.Slip) {
 		d.Sealed += len(s.Memo) + len(s.Enclosure)
 	case *slip.Advice:
 		d.Sealed += len(s.Enclosure) + recordBytes*(len(s.Balances)+len(s.Desks))
+	case *slip.List:
+		d.Sealed += quoteBytes * len(s.Quotes)
+	case *slip.Offers:
+		d.Sealed += offerBytes * len(s.Offers)
 	case *slip.Sweep:
 		d.Sealed += recordBytes * len(s.Debts)
 	case *slip.Estate:

@@ -78,6 +78,9 @@ func (d *Draft) flowsOf(s slip.Slip, way Way, party format.Address, number uint6
 	switch s := s.(type) {
 	case *slip.Transfer:
 		note(s.Asset, amountOf(&s.Payment))
+	case slip.Deal:
+		o := s.Order()
+		note(o.Asset, amount{Lo: o.Amount})
 	case *slip.Return:
 		if s.Treasury == d.facts.Treasury {
 			note(s.Asset, amountOf(&s.Payment))

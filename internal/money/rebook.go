@@ -24,6 +24,7 @@ type Survivor struct {
 	slip.Payment
 	Mailbox format.Address // that it went to
 	Return  bool           // it sent the Payment back
+	Trade   *slip.Trade    // of a fill, a release, a refused take, a take, or a share of an offer
 	// Refunds is as in a Payment, and nil if that is not known: only the payer's own folder says it.
 	Refunds *string
 }
@@ -59,12 +60,15 @@ func arrearsKey(owner slip.Wallet, asset string) string {
 // must wait for its cause to come again, and Read if it was rebooked before.
 func (d *Draft) Rebook(s Survivor) Verdict {
 	return d.step(paymentRoom, func() Verdict {
-		f, key := d.facts, survivorKey(s.Ref, s.Return)
+		f, key := d.facts, survivorKey(s.Name(), s.Return)
 		if d.get(key) != nil || !s.Return && d.get(settledKey(s.Ref)) != nil { // the chain has it, as a payment out of suspense
 			return Verdict{}
 		}
 		record := rebooked{payee: s.Payee, asset: s.Asset, amount: s.Amount}
 		switch {
+		case s.Return && s.Trade != nil && f.isTeller():
+			record.open = true
+			d.redoTrade(&s)
 		case s.Return, f.isTeller() && (s.Payer == format.Address{} || s.Payer == f.Self): // a teller itself pays only out of suspense
 			record.open = true
 		case f.isTeller() && f.keeps(slip.WalletOf(s.Payer)):
@@ -74,7 +78,9 @@ func (d *Draft) Rebook(s Survivor) Verdict {
 		case f.Account != nil:
 			d.add(arrearsKey(slip.WalletOf(f.Self), s.Asset), amountOf(&s.Payment))
 			d.collectOwn(s.Asset)
-			d.notePossibleRefund(&s)
+			if s.Trade == nil {
+				d.notePossibleRefund(&s)
+			}
 		case !d.debit(s.Asset, amountOf(&s.Payment)): // a lone key can consume its funding first
 			return because(Refused, slip.LowBalance)
 		}
@@ -135,6 +141,16 @@ func (d *Draft) causedSurvivor(p *slip.Payment, isReturn bool) bool {
 	record.open = false
 	d.put(key, &record)
 	return true
+}
+
+// hasSurvived is causedSurvivor for a return.
+func (d *Draft) hasSurvived(r *slip.Return) bool {
+	if !d.hasRebooked() {
+		return false
+	}
+	p := r.Payment
+	p.Ref = r.Name()
+	return d.causedSurvivor(&p, true)
 }
 
 // settleSurvivor makes a payment out of suspense with no note, if that has survived. A desk's balance gets back what Rebook took.

@@ -28,7 +28,9 @@ const (
 
 // Lasting reports a record that is written once and seldom read, so that it can go to an archive.
 // All others are live, and grow only with the number of keys and of payments out of suspense.
-func Lasting(key string) bool { return Ages(key) || strings.HasPrefix(key, SaleTable) }
+func Lasting(key string) bool {
+	return Ages(key) || strings.HasPrefix(key, SaleTable) || strings.HasPrefix(key, OutcomeTable)
+}
 
 // Ages reports a Lasting record of a teller's, whose folder drops it in time.
 func Ages(key string) bool {
@@ -88,6 +90,7 @@ type pastVerdict struct {
 	reason slip.Reason // None if it was paid
 	entry  uint64
 	at     slip.Time // 0 if it is not known, as an earlier release recorded none
+	got    uint64    // by a take
 }
 
 // A fingerprint tells a repeat from any other order. A wallet can find two orders with the same slip.Terms
@@ -122,8 +125,11 @@ func (v *pastVerdict) Code(c *codec.Coder) {
 	c.Fixed(v.order[:])
 	v.reason.Code(c)
 	codec.Uint(c, &v.entry)
-	if v.at > 0 || c.More() {
+	if v.at > 0 || v.got > 0 || c.More() {
 		codec.Uint(c, &v.at)
+	}
+	if v.got > 0 || c.More() {
+		codec.Uint(c, &v.got)
 	}
 }
 

@@ -72,7 +72,10 @@ func (d *Draft) returned(note *Note, r *slip.Return) Verdict {
 	case r.Treasury != f.Treasury || r.By != f.Self && !f.inRoster(r.By):
 		return because(Read, slip.NeverPaid)
 	case f.isColleague(note.Stamp):
+		d.accountFor(note, r)
 		return d.undoPayment(r)
+	case r.Trade != nil: // or a bank could pass the return of a payout off as a trade
+		return because(Read, slip.NeverPaid)
 	case r.Reason == slip.PayeeIsDesk && f.isForeign(note.Stamp.Account):
 		return d.returnedDebt(note, r)
 	case !d.takeBack(d.payoutKey(r.By, &r.Payment), note.From, r):

@@ -51,6 +51,7 @@ func (d *Draft) Vacate(key format.Address) Verdict {
 
 // suspendAccount moves all of an account to suspense, under its owner's name. The outcome is Read if it has nothing.
 func (d *Draft) suspendAccount(key format.Address, reason slip.Reason) (verdict Verdict) {
+	d.releaseEnded(key, reason)
 	a := d.account(slip.WalletOf(key))
 	a.Swept, a.Latest = nil, max(a.Latest, 1) // as after an order
 	why := slip.Why{Reason: reason, Words: "this key is a wallet's no more, so the money went to its teller's suspense"}

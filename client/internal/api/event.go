@@ -144,6 +144,9 @@ func CodeEvent(e *Event, c *codec.Coder) {
 	if c.More() || slips {
 		e.codeSlips(c)
 	}
+	if c.More() || hasTrades(e) {
+		e.codeTrades(c)
+	}
 }
 
 func HasSlips(e *Event) bool {

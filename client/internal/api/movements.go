@@ -18,8 +18,8 @@ func (n *Incoming) Movement(trusted ...format.Hash) movement.Movement {
 	if m.Party != n.From {
 		m.Via = n.From
 	}
-	if n.Kind == KindReturn || n.Kind == KindTransfer { // by which its payer can rebook it
-		m.Ref = n.Ref
+	if n.Kind == KindReturn || n.Kind == KindTransfer || n.Trade != nil { // by which its payer can rebook it
+		m.Ref, m.Trade = n.Ref, n.Trade
 	}
 	switch {
 	case n.PassedOn() && n.For != nil: // it came back, and goes to the wallet that paid it
@@ -30,6 +30,10 @@ func (n *Incoming) Movement(trusted ...format.Hash) movement.Movement {
 		m.Kind = movement.Suspended
 	case n.Returned:
 		m.Kind = movement.SentBack
+	case n.Discarded == "" && n.Kind == KindFill:
+		m.Kind = movement.Got
+	case n.Discarded == "" && n.Kind == KindRelease:
+		m.Kind, m.Reason = movement.Released, n.Reason
 	case n.Discarded == "" && n.Returns != nil:
 		m.Kind = movement.Refunded
 	case n.Discarded == "":
@@ -41,12 +45,13 @@ func (n *Incoming) Movement(trusted ...format.Hash) movement.Movement {
 var advisedKinds = map[slip.Event]movement.Kind{
 	slip.Paid: movement.Paid, slip.Refused: movement.Refused, slip.Credited: movement.Received,
 	slip.Returned: movement.Refunded, slip.TakenBack: movement.TakenBack, slip.Swept: movement.Swept,
+	slip.Traded: movement.Gave, slip.Offered: movement.Offered, slip.Sold: movement.Got, slip.Released: movement.Released,
 }
 
 func AdvisedMovement(n *Incoming) movement.Movement {
 	a := n.Advice
 	m := movement.Movement{
-		Kind: cmp.Or(advisedKinds[a.Event], movement.Uncredited), Party: a.Party, Asset: n.Asset, Amount: n.Amount, Ref: a.Ref,
+		Kind: cmp.Or(advisedKinds[a.Event], movement.Uncredited), Party: a.Party, Asset: n.Asset, Amount: n.Amount, Ref: a.Ref, Trade: a.Trade,
 		Treasury: n.Stamp.Account, Entry: a.Entry, Time: n.ID.Time(), Reason: a.Reason, Memo: string(n.Memo), MemoUnproved: n.MemoUnproved,
 	}
 	if a.First > 0 { // so that a repeat does not date a verdict after a recovery which came between them
@@ -56,6 +61,17 @@ func AdvisedMovement(n *Incoming) movement.Movement {
 		m.Memo, m.MemoUnproved = a.Words, a.Words != ""
 	}
 	return m
+}
+
+// AppendLegs appends a note's movement. The verdict on a take that was filled has a second, for what the wallet got.
+func AppendLegs(all []movement.Movement, m movement.Movement) []movement.Movement {
+	if m.Kind != movement.Gave || m.Trade == nil {
+		return append(all, m)
+	}
+	got := m
+	got.Kind, got.Asset, got.Amount, got.Entry = movement.Got, m.Trade.Asset, m.Trade.Amount, m.Entry+1
+	got.Trade = &slip.Trade{Taker: true, Ref: m.Trade.Ref, Asset: m.Asset, Amount: m.Amount}
+	return append(all, m, got)
 }
 
 // MovesMoney reports whether a chain records the note. Estates, sweeps and bounces may be worth money with no amount to show.

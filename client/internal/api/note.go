@@ -100,6 +100,8 @@ type Incoming struct {
 	Payee format.Address
 	// Reason is the one that a return, a denial or an advice gives.
 	Reason slip.Reason
+	// Trade is set if the note is about an offer or a take. For a fill it has the other leg. Believe it only if the note was credited, or is an Advice.
+	Trade *slip.Trade
 	// Advice is set if the note is one from this wallet's home, in a treasury that it trusts. That money is in its account there.
 	Advice *slip.Advice
 	// BeforeRecovery is set by Collect, on an advice from before the operators' last recovery. That may have lost what it tells of.

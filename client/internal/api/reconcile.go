@@ -8,6 +8,7 @@ import (
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/money"
 )
 
 // ErrUnreconciled stops a payer whose chain has not answered for the network's last recovery. Client.Reconcile ends that.
@@ -26,9 +27,26 @@ type Survivor struct {
 	Payer  format.Address `json:"payer,omitzero"`
 	Payee  format.Address `json:"payee,omitzero"`
 	NoteID format.NoteID  `json:"note_id,omitzero"`
+	// Trade is set for an offer's share, a take, and a teller's return about one. Such a return has its Payer and its Payee.
+	Trade *slip.Trade `json:"trade,omitempty"`
 	// Paid is nil unless the payer's own state folder has the payment.
 	Paid *Outgoing `json:"-"`
 }
+
+// ForRules returns a row as the rules take it.
+func ForRules(row *Survivor) money.Survivor {
+	payment := slip.Payment{Payer: row.Payer, Payee: row.Payee, Ref: row.Ref, Asset: row.Asset, Amount: row.Amount}
+	return money.Survivor{Payment: payment, Mailbox: row.To, Return: row.Return, Trade: row.Trade}
+}
+
+// A RowName tells a payer's survivors apart.
+type RowName struct {
+	ref      slip.Ref
+	isReturn bool
+}
+
+// NameOf returns that of a row.
+func NameOf(row *Survivor) RowName { return RowName{new(ForRules(row)).Name(), row.Return} }
 
 // A Listing is what one key has of another's transitions, in its mailbox and its chain.
 type Listing struct {
@@ -51,7 +69,10 @@ func (l *Listing) Check(payer format.Address, mark uint64) error {
 	}
 	for i, row := range l.Rows {
 		err := errors.Join(seal.CheckAddress(row.To), ledger.CheckAsset(row.Asset, 1))
-		if row.Payer != (format.Address{}) {
+		if row.Trade != nil {
+			err = errors.Join(err, ledger.CheckAsset(row.Trade.Asset, row.Trade.Amount))
+		}
+		if row.Payer != (format.Address{}) || row.Return && row.Trade != nil {
 			err = errors.Join(err, seal.CheckAddress(row.Payer), seal.CheckAddress(row.Payee))
 		}
 		if row.To != l.By || row.Amount == 0 || row.Ref == (slip.Ref{}) {

@@ -28,11 +28,19 @@ const (
 	KindEstate               // what a desk that leaves hands to its heir
 	KindQuestion             // it asks a teller whether a payment is unclaimed
 	KindControl              // it has a teller set a wallet's Controls
+	KindOffer                // it has a teller reserve an amount, and sell it
+	KindTake                 // it buys from an offer. If a desk's is refused, that comes back as a KindReturn.
+	KindList                 // a desk's prices, for a teller
+	KindCancel               // it ends a wallet's offer
+	KindLook                 // it asks a teller for a maker's offers
+	KindOffers               // the answer to a look or a cancel
+	KindFill                 // what a desk gets by a trade. Its Ref is that of the desk's own offer or take, and its Payer the other party.
+	KindRelease              // what was left of a desk's offer at one teller, and the Reason why that ended
 )
 
 // Silent reports a teller's answer that tells of no movement. It matters only to the call that asked.
 func (n *Incoming) Silent() bool {
-	return n.Kind == KindDenial || n.Advice != nil && !MovesMoney(n)
+	return n.Kind == KindDenial || n.Kind == KindOffers || n.Advice != nil && !MovesMoney(n)
 }
 
 // NoteIDOf returns what stands for a payment in place of a note's id, where several notes carry it.
@@ -75,6 +83,11 @@ func Describe(n *Incoming, s slip.Slip, to format.Address) {
 		n.describePayment(KindTransfer, s.Payment, n.From)
 		n.Memo, n.MemoUnproved = s.Memo, n.For != nil && len(s.Memo) > 0
 	case *slip.Return:
+		if s.Trade.Filled() || s.Trade.Releases() {
+			n.describeLeg(s)
+			return
+		}
+		n.Trade = s.Trade
 		n.describePayment(KindReturn, s.Payment, s.By)
 		n.Returns = &seal.Origin{Partition: s.By, Note: NoteIDOf(s.Ref)}
 		n.describeWhy(s.Why)
@@ -82,6 +95,16 @@ func Describe(n *Incoming, s slip.Slip, to format.Address) {
 		n.describeAdvice(s, to)
 	case *slip.Order:
 		n.describePayment(KindOrder, s.Payment(n.From), n.From)
+	case slip.Deal:
+		n.describeDeal(s, to)
+	case *slip.List:
+		n.Kind = KindList
+	case *slip.Cancel:
+		n.Kind, n.Ref = KindCancel, s.Ref
+	case *slip.Look:
+		n.Kind, n.Ref = KindLook, s.Ref
+	case *slip.Offers:
+		n.Kind, n.Ref = KindOffers, s.Ref
 	case *slip.Inquiry:
 		n.Kind, n.Ref = KindInquiry, s.Ref
 	case *slip.Recall:
@@ -121,8 +144,10 @@ func (n *Incoming) describeAdvice(a *slip.Advice, wallet format.Address) {
 		p.Amount = math.MaxUint64
 	}
 	n.describePayment(KindAdvice, p, wallet)
+	n.Trade = a.Trade
 	switch n.Reason = a.Reason; a.Event {
-	case slip.Credited, slip.Swept:
+	case slip.Released:
+	case slip.Credited, slip.Swept, slip.Sold:
 		n.For = &seal.Origin{Partition: p.Payer, Note: NoteIDOf(p.Ref)} // even if the wallet has paid itself
 		if a.Words != "" {
 			n.Memo, n.MemoUnproved = []byte(a.Words), true
@@ -147,7 +172,7 @@ func (n *Incoming) vetAdvice(net *format.Network, wallet format.Address) {
 		if ByDesk(n) && !slices.Contains(net.Trusted, n.Stamp.Account) {
 			n.inner.Unvetted = new(*n)
 		}
-		n.Advice, n.Route, n.Memo, n.MemoUnproved, n.Discarded = nil, seal.Route{}, nil, false, slip.Untrusted.String()
+		n.Advice, n.Trade, n.Route, n.Memo, n.MemoUnproved, n.Discarded = nil, nil, seal.Route{}, nil, false, slip.Untrusted.String()
 	}
 }
 

@@ -153,7 +153,8 @@ func (d *Draft) Consume(note *api.Incoming) money.Verdict {
 	}
 	conclude(note, verdict, passedOn)
 	d.recordFate(note, verdict)
-	d.ListOutputs(d.Teller && (note.Kind == api.KindOrder || note.Kind == api.KindRecall || note.Stamp.IsBounce() && note.Amount == 0))
+	trades := note.Kind == api.KindList || note.Kind == api.KindTake && verdict.Outcome != money.SentBack
+	d.ListOutputs(d.Teller && (trades || note.Kind == api.KindOrder || note.Kind == api.KindRecall || note.Stamp.IsBounce() && note.Amount == 0))
 	d.list(note)
 	return verdict
 }

@@ -27,6 +27,9 @@ var errNotJoined = errors.New("the desk to pay has not joined the treasury yet: 
 // PayBatch books all of a batch, or returns why it is refused. Unless the verdict is Paid, nothing has changed.
 // A payment to a bank waits until it is informed, by a read of the roster that began after it was asked for.
 func (d *Draft) PayBatch(batch []api.Outgoing, informed bool) (money.Verdict, error) {
+	if terms := api.DealIn(&batch[0]); terms != nil {
+		return d.payDeal(batch, terms)
+	}
 	refused := money.Verdict{Outcome: money.Refused}
 	if len(batch) > 1 && d.Account == nil {
 		return refused, errBatchNeedsDesk
@@ -64,14 +67,20 @@ func (d *Draft) PayBatch(batch []api.Outgoing, informed bool) (money.Verdict, er
 	if verdict.Outcome == money.Refused {
 		return verdict, d.whyRefused(payments, verdict.Reason)
 	}
-	for i := 0; i < len(batch) && verdict.Done(); i++ {
-		out := batch[i]
-		out.Kind, out.Via, api.UnsealedOf(&out).Slip = api.KindTransfer, d.Outputs[d.listed].To, d.Outputs[d.listed].Slip
+	if verdict.Done() {
+		d.listPaid(batch, api.KindTransfer)
+	}
+	return verdict, nil
+}
+
+// listPaid adds to the event a batch whose outputs the rules have just made.
+func (d *Draft) listPaid(batch []api.Outgoing, kind api.Kind) {
+	for _, out := range batch {
+		out.Kind, out.Via, api.UnsealedOf(&out).Slip = kind, d.Outputs[d.listed].To, d.Outputs[d.listed].Slip
 		d.Change += PayoutBytes + history.PaymentRecordBytes(&out, d.Event.Paid)
 		d.Event.Paid = append(d.Event.Paid, out)
 		d.listed++
 	}
-	return verdict, nil
 }
 
 // payBy is Pay of some books. An opaque payment goes straight to its payee, and can never come back, so it needs no rule.

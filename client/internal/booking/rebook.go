@@ -5,14 +5,12 @@ import (
 
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/internal/format/movement"
-	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/money"
 )
 
 // RebookSurvivor books a note that has outlasted its transition, and has the chain record the debit and the id.
 func (d *Draft) RebookSurvivor(r api.Rebooked) money.Verdict {
-	payment := slip.Payment{Payer: r.Payer, Payee: r.Payee, Ref: r.Ref, Asset: r.Asset, Amount: r.Amount}
-	survivor := money.Survivor{Payment: payment, Mailbox: r.To, Return: r.Return}
+	survivor := api.ForRules(&r.Survivor)
 	if r.Paid != nil {
 		survivor.Refunds = new(refunds(r.Paid))
 	}

@@ -90,7 +90,9 @@ func readAccountPast(ctx context.Context, c *remote.Conn, key format.Key) (*acco
 		if err != nil {
 			return nil, err
 		} else if note.Advice != nil && api.MovesMoney(&note) {
-			p.hear(api.AdvisedMovement(&note), 0)
+			for _, m := range api.AppendLegs(nil, api.AdvisedMovement(&note)) {
+				p.hear(m, 0)
+			}
 		}
 	}
 	_, err = p.readChain(ctx, c, key, head) // an advice may have moved there meanwhile

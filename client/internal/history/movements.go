@@ -42,6 +42,8 @@ func NoteRecordBytes(note *api.Incoming) int {
 	switch {
 	case !api.MovesMoney(note):
 		return 0
+	case note.Trade != nil: // which may make two
+		return 2 * (movement.MaxBytes + movement.TradeBytes + len(note.Asset))
 	case note.Advice != nil:
 		return movement.MaxBytes + len(note.Asset) + min(len(note.Memo), movement.MaxMemo) + len(note.Advice.Words)
 	case note.Route == seal.Route{}:

@@ -21,7 +21,7 @@ const ConsumeEvery = 80 * time.Millisecond
 // Due implements writer.Host.
 func (w host) Due() time.Duration {
 	now := w.Core.Now
-	wait := min(w.untilRelease(now), w.untilBookmark(now), w.untilStep(now), w.untilMove(now), w.untilErrand(now), w.untilBeat(now))
+	wait := min(w.untilRelease(now), w.untilBookmark(now), w.untilStep(now), w.untilMove(now), w.untilErrand(now), w.untilBeat(now), w.untilExpiry(now))
 	switch waiting, urgent := w.intake.Waiting(w.maxConsumed()); {
 	case w.mustWrite(now), waiting && w.roomForNotes() && (urgent || w.isTeller()):
 		return 0

@@ -99,7 +99,7 @@ func (w *Writer) reviewDuties() {
 	}
 	w.duties.policy = cmp.Or(wanted, recorded)
 	w.duties.policyDue = wanted != nil && (changesPolicy(wanted, recorded) || completed != recorded)
-	w.duties.keepDue = w.mustStateKeep()
+	w.duties.keepDue, w.duties.teller.expiring.account = w.mustStateKeep(), nil
 	if held != "" || len(w.Core.Pipeline()) > 0 {
 		w.duties.releaseAt = w.Core.Now
 	}

@@ -8,6 +8,7 @@ import (
 	"noterelay.example/noterelay/client/internal/history"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/movement"
+	"noterelay.example/noterelay/internal/format/slip"
 )
 
 // RecordMovements returns the record of a transition whose header names its account.
@@ -30,13 +31,22 @@ func RecordMovements(p *folder.Pending, net *format.Network, account *format.Acc
 		} else if api.BookingOf(&p.Received[i]).Unvetted != nil {
 			m.Via = note.From
 		}
-		record.Movements = append(record.Movements, m)
+		if owner := api.OwnerOfLeg(note); owner != p.Signed.Partition && owner != (format.Address{}) {
+			m.Payee = owner
+		}
+		record.Movements = api.AppendLegs(record.Movements, m)
 	}
 	for i := range p.Paid {
 		paid := &p.Paid[i]
 		m := movement.Movement{Kind: movement.Paid, Party: paid.To, Asset: paid.Asset, Amount: paid.Amount, ID: paid.ID}
 		if paid.ID == "" && api.UnsealedOf(paid).Slip != nil {
 			m.Ref = paid.Ref
+		}
+		switch terms := api.DealIn(paid).(type) {
+		case *slip.Offer:
+			m.Kind, m.Ref = movement.Offered, paid.Ref
+		case *slip.Take:
+			m.Kind, m.Ref, m.Payee = movement.Gave, paid.Ref, terms.Maker
 		}
 		record.Movements = append(record.Movements, m)
 	}

@@ -138,17 +138,22 @@ func (w *Writer) order(ctx context.Context, source keyed.Source, p *api.Payment)
 	if result.Err != nil {
 		return result, false
 	}
-	began := time.Now()
+	try := func() slip.Slip {
+		try := order
+		try.Deadline = till.Deadline(order.Ref, slip.At(c.Now().Add(tracing.OrderLife)))
+		return &try
+	}
+	return w.askVerdict(ctx, source, try, func(a *slip.Advice) bool { return a.Answers(&order) })
+}
+
+// askVerdict sends the tries of an order or a deal, until an advice answers it.
+func (w *Writer) askVerdict(ctx context.Context, source keyed.Source, try func() slip.Slip, answers func(*slip.Advice) bool) (result api.Result, left bool) {
+	c, began := w.Client, time.Now()
 	reply := w.Wallet.Ask(ctx, &wallets.Request{
-		Key: w.Key, Teller: c.HomeOf(source.Treasury, self), Kind: api.KindOrder, Ref: order.Ref,
-		Slip: func() slip.Slip {
-			try := order
-			try.Deadline = till.Deadline(order.Ref, slip.At(c.Now().Add(tracing.OrderLife)))
-			return &try
-		},
-		IsDone: func(n *api.Incoming) bool { return n.Advice != nil && n.Advice.Answers(&order) },
+		Key: w.Key, Teller: c.HomeOf(source.Treasury, w.Key.Address()), Kind: api.KindOrder, Ref: source.Ref,
+		Slip: try, IsDone: func(n *api.Incoming) bool { return n.Advice != nil && answers(n.Advice) },
 	})
-	switch id := api.NoteIDOf(order.Ref); {
+	switch id := api.NoteIDOf(source.Ref); {
 	case !reply.Left:
 		return api.Result{Err: reply.Err}, false
 	case reply.Answer == nil:
@@ -156,7 +161,7 @@ func (w *Writer) order(ctx context.Context, source keyed.Source, p *api.Payment)
 	default:
 		result = w.verdictIn(ctx, reply.Answer, slip.At(c.Now().Add(-time.Since(began)))) // whoever was served knows the time
 	}
-	result.Ref, result.Acked = order.Ref, reply.Acked
+	result.Ref, result.Acked = source.Ref, reply.Acked
 	return api.NamingSource(result, source.Treasury), true
 }
 

@@ -105,6 +105,9 @@ func (w *Writer) Enqueue(batch []api.Outgoing, done func(api.Result)) {
 	}
 	for i := range batch {
 		batch[i].Ref = remote.DeriveRef(w.Client.Net, w.refs(), next.ID, i)
+		if batch[i].Kind == api.KindOffer { // whose shares have one name
+			batch[i].Ref = batch[0].Ref
+		}
 	}
 	tell := func(r writer.Result) {
 		result := w.resultOf(r)

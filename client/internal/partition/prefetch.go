@@ -14,10 +14,17 @@ func (w *Writer) prefetch(d *booking.Draft) {
 		return
 	}
 	var keys []string
+	offers := map[string]bool{}
 	w.intake.Peek(min(w.maxConsumed(), format.MaxOutputs), func(note *api.Incoming) {
 		switch note.Kind {
 		case api.KindOrder, api.KindInquiry:
 			keys = append(keys, money.AccountKey(slip.WalletOf(note.From)))
+		case api.KindTake:
+			take := api.BookingOf(note).Opened.Slip.(*slip.Take)
+			keys = append(keys, money.AccountKey(slip.WalletOf(note.From)))
+			if offer := money.OfferKey(take.Maker, take.Offer); !offers[offer] {
+				keys, offers[offer] = append(keys, offer, money.ListKey(take.Maker)), true
+			}
 		case api.KindTransfer:
 			keys = append(keys, money.AccountKey(slip.WalletOf(note.Payee)))
 		}

@@ -110,14 +110,10 @@ func (w *Writer) reconcile(ctx context.Context, o *ReconcileOptions, done *Recon
 
 // onceEach keeps the first row of each note.
 func onceEach(rows []api.Survivor) []api.Survivor {
-	type name struct {
-		ref      slip.Ref
-		isReturn bool
-	}
-	has := map[name]bool{}
+	has := map[api.RowName]bool{}
 	return slices.DeleteFunc(rows, func(row api.Survivor) bool {
-		before := has[name{row.Ref, row.Return}]
-		has[name{row.Ref, row.Return}] = true
+		before := has[api.NameOf(&row)]
+		has[api.NameOf(&row)] = true
 		return before
 	})
 }
@@ -140,6 +136,9 @@ func (w *Writer) book(ctx context.Context, s *evidence, done *Reconciled) error 
 		return err
 	}
 	if err := w.rebook(ctx, s.survivors, done); err != nil || !s.opens {
+		return err
+	}
+	if err := w.endOffers(ctx, s.survivors); err != nil {
 		return err
 	}
 	return w.commitEdit(ctx, func(d *booking.Draft) { d.EndReconciling(slip.Time(max(s.mark, uint64(s.Mark))), d.Number) })
@@ -165,11 +164,13 @@ func (w *Writer) rebook(ctx context.Context, survivors []api.Survivor, done *Rec
 		}
 	}
 	var mu sync.Mutex
+	recorded := map[crumb.Digest]bool{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(rebookAtOnce)
 	for i, row := range survivors {
 		rebooked := api.Rebooked{Survivor: row}
-		if !w.isTeller() && known[keys[i]] == nil {
+		if !w.isTeller() && known[keys[i]] == nil && !recorded[keys[i]] {
+			recorded[keys[i]] = row.Trade != nil // an offer's shares have one id
 			rebooked.Payout = &ledger.Payout{Key: keys[i], Note: row.NoteID}
 		}
 		group.Go(func() error {

@@ -35,6 +35,7 @@ type tellerDuties struct {
 	strangers *rate.Limiter
 	holding   time.Time // since when it has had notes that are in no transition; or zero
 	flushDue  atomic.Bool
+	expiring  expiring
 }
 
 func (w *Writer) pollEvery() time.Duration { return PollEvery(w.isTeller(), held(&w.intake)) }

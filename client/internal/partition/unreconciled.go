@@ -130,6 +130,9 @@ var errPartlyRebooked = errors.New("a recovery has lost some of this id's paymen
 func (w *Writer) rebookedResult(batch []api.Outgoing) (_ writer.Result, rebooked bool) {
 	var payments []money.Payment
 	for _, out := range batch {
+		if out.Kind == api.KindOffer {
+			out.Ref = money.ShareName(out.Ref, out.To)
+		}
 		if out.Amount > 0 {
 			payments = append(payments, money.Payment{To: out.To, Ref: out.Ref, Asset: out.Asset, Amount: out.Amount})
 		}

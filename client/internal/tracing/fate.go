@@ -98,6 +98,7 @@ func FindAfter(ctx context.Context, c *remote.Conn, key format.Key, id string, a
 			sent.To = format.Address{}
 		}
 		movements, err := paidUnder(ctx, c, key, id, header.Number)
+		api.WhereaboutsOf(&sent).Place.Deal = len(movements) > 0 && isDeal(movements[0].Kind)
 		if len(movements) == 1 {
 			m := movements[0]
 			sent.To, sent.Ref, api.WhereaboutsOf(&sent).Place.Asset, api.WhereaboutsOf(&sent).Place.Amount = m.Party, c.RefOf(key, id, 0), m.Asset, m.Amount

@@ -1,6 +1,7 @@
 package tracing
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sort"
@@ -23,7 +24,7 @@ func ListSurvivors(
 	if err != nil {
 		return nil, err
 	}
-	l := &lister{Listing: api.Listing{By: key.Address(), Of: payer, After: after, Mark: mark}, has: map[listed]bool{}}
+	l := &lister{Listing: api.Listing{By: key.Address(), Of: payer, After: after, Mark: mark}, has: map[api.RowName]bool{}}
 	l.Rows = []api.Survivor{}
 	for note, err := range c.Inbox(ctx, key) { // a note moves from the mailbox into the chain, so this looks in that order
 		if err != nil {
@@ -54,26 +55,22 @@ func ListSurvivors(
 
 type lister struct {
 	api.Listing
-	has map[listed]bool
+	has map[api.RowName]bool
 	// unplaced says that the chain has consumed a note without recording its stamp, and since then none that is known to be earlier than After.
 	unplaced bool
 }
 
-type listed struct {
-	ref      slip.Ref
-	isReturn bool
-}
-
 func (l *lister) add(row api.Survivor) {
-	switch name := (listed{row.Ref, row.Return}); {
+	row.To = l.By
+	switch name := api.NameOf(&row); {
 	case row.Number <= l.After || l.has[name]:
 	case row.Ref == slip.Ref{} || row.Amount == 0:
 		l.Partial = true
 	default:
-		if row.Return {
+		if row.Return && row.Trade == nil {
 			row.Payer, row.Payee = format.Address{}, format.Address{}
 		}
-		row.To, l.has[name] = l.By, true
+		l.has[name] = true
 		l.Rows = append(l.Rows, row)
 	}
 }
@@ -84,10 +81,13 @@ func (l *lister) addWaiting(note *api.Incoming) {
 	}
 	row := api.Survivor{
 		Number: note.Stamp.Number, Ref: note.Ref, Asset: note.Asset, Amount: note.Amount, Return: note.Kind == api.KindReturn,
-		Payer: l.Of, Payee: note.Payee, NoteID: note.ID,
+		Payer: l.Of, Payee: note.Payee, NoteID: note.ID, Trade: note.Trade,
 	}
 	if note.For != nil {
 		row.Payer = note.For.Partition
+	}
+	if owner := api.OwnerOfLeg(note); owner != (format.Address{}) {
+		row.Return, row.Payer, row.Payee = true, owner, note.Payer(note.Stamp.Account)
 	}
 	l.add(row)
 }
@@ -97,17 +97,20 @@ func (l *lister) addConsumed(m *movement.Movement, atTeller bool) {
 	if sender == (format.Address{}) {
 		sender = m.Party
 	}
-	if sender != l.Of || m.Kind == movement.Paid || m.Direct || m.Treasury != (format.Hash{}) {
+	if sender != l.Of || m.Kind.Sign() < 0 || m.Direct || m.Treasury != (format.Hash{}) {
 		return
 	}
 	if m.Place == nil || m.Place.Number <= l.After {
 		l.unplaced = m.Place == nil
 		return
 	}
-	row := api.Survivor{Number: m.Place.Number, Ref: m.Ref, Asset: m.Asset, Amount: m.Amount}
+	row := api.Survivor{Number: m.Place.Number, Ref: m.Ref, Asset: m.Asset, Amount: m.Amount, Trade: m.Trade}
 	row.Return = m.Kind == movement.Refunded || m.Kind == movement.Suspended
 	if !atTeller && m.Party != (format.Address{}) {
 		row.Payer, row.Payee = m.Party, l.By
+	}
+	if !atTeller && m.Trade != nil {
+		row.Return, row.Payer, row.Payee = true, cmp.Or(m.Payee, l.By), m.Party
 	}
 	l.add(row)
 }

@@ -86,7 +86,7 @@ func lostEvents(ctx context.Context, r *folder.Records) (lost []*api.Event, err 
 
 // movesBooks reports a note whose money no row can tell of, so that only its payee knows whether it has survived.
 func movesBooks(out api.Outgoing) bool {
-	return out.Kind == api.KindSweep || out.Kind == api.KindEstate
+	return out.Kind == api.KindSweep || out.Kind == api.KindEstate || out.Kind == api.KindFill || out.Kind == api.KindRelease
 }
 
 func survivorsIn(e *api.Event) (rows []api.Survivor) {
@@ -96,6 +96,9 @@ func survivorsIn(e *api.Event) (rows []api.Survivor) {
 		case out.Amount == 0 || out.Ref == slip.Ref{}:
 		case out.Kind == api.KindReturn:
 			row.Return = true
+			rows = append(rows, row)
+		case out.Kind == api.KindOffer, out.Kind == api.KindTake:
+			row.Payer, row.Payee, row.Trade = e.Partition, out.To, &slip.Trade{Taker: out.Kind == api.KindTake}
 			rows = append(rows, row)
 		case out.Kind == api.KindTransfer && out.Route.For == nil:
 			row.Payer, row.Payee, row.Paid = e.Partition, out.To, &out

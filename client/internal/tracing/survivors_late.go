@@ -60,7 +60,7 @@ func paidIn(c *remote.Conn, key format.Key, movements []movement.Movement, telle
 	paid, places := map[paidAs]bool{}, map[string]int{}
 	for _, m := range movements {
 		switch {
-		case m.Kind != movement.Paid:
+		case m.Kind.Sign() >= 0:
 		case teller:
 			paid[paidAs{to: m.Party, asset: m.Asset, amount: m.Amount}] = true
 		case m.ID == "":

@@ -28,6 +28,8 @@ type trail struct {
 	beforeRecovery bool // the verdict is
 }
 
+func isDeal(kind movement.Kind) bool { return kind == movement.Offered || kind == movement.Gave }
+
 // trailOf reads the mailbox and then the chain, since advices move that way.
 func trailOf(ctx context.Context, c *remote.Conn, key format.Key, source keyed.Source) (t trail, _ error) {
 	recovered, err := c.LastRecovery(ctx, key.Address())
@@ -38,7 +40,7 @@ func trailOf(ctx context.Context, c *remote.Conn, key format.Key, source keyed.S
 		mayBeLost := money.MayBeLost(slip.At(m.Time), recovered)
 		switch {
 		case m.Treasury != source.Treasury, m.Ref != source.Ref:
-		case m.Kind == movement.Paid, m.Kind == movement.Refused:
+		case m.Kind == movement.Paid, m.Kind == movement.Refused, isDeal(m.Kind):
 			// The first word of a verdict dates it. A teller gives another only if a recovery has lost the earlier.
 			if t.verdict == nil || (m.Kind == t.verdict.Kind) == m.Time.Before(t.verdict.Time) {
 				t.verdict, t.beforeRecovery = &m, mayBeLost
@@ -74,6 +76,7 @@ func findOrder(ctx context.Context, c *remote.Conn, key format.Key, sent api.Sen
 	sent.Result = api.DoubtError(format.NoteID{}, errors.New("no verdict on it has reached the wallet"))
 	if t.verdict != nil {
 		sent.To, sent.Result = t.verdict.Party, VerdictOf(source.Ref, t.verdict.Reason)
+		api.WhereaboutsOf(&sent).Place.Deal = isDeal(t.verdict.Kind)
 	}
 	if t.beforeRecovery {
 		sent.Result = api.DoubtError(sent.NoteID, errBeforeRecovery)
@@ -104,7 +107,7 @@ func FindUnrecorded(ctx context.Context, c *remote.Conn, key format.Key, id stri
 
 func traceOrder(ctx context.Context, c *remote.Conn, key format.Key, leg *api.Leg) error {
 	t, err := trailOf(ctx, c, key, keyed.Source{Treasury: api.TrailOf(leg).Treasury, Ref: leg.Ref})
-	leg.Fate, leg.Saved = api.Unknown, t.verdict != nil && t.verdict.Kind == movement.Paid
+	leg.Fate, leg.Saved = api.Unknown, t.verdict != nil && t.verdict.Kind != movement.Refused
 	switch {
 	case err != nil:
 		return err
@@ -112,6 +115,9 @@ func traceOrder(ctx context.Context, c *remote.Conn, key format.Key, leg *api.Le
 		leg.BeforeRecovery = true
 		return nil
 	case !leg.Saved:
+		return nil
+	case isDeal(t.verdict.Kind): // which the teller has made itself
+		leg.Fate, leg.To, leg.Asset, leg.Amount = api.Consumed, t.verdict.Party, t.verdict.Asset, t.verdict.Amount
 		return nil
 	case t.refunds != nil:
 		leg.Asset, leg.Amount = t.verdict.Asset, t.verdict.Amount

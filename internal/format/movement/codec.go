@@ -39,6 +39,7 @@ const (
 	hasMemo
 	isUnproved
 	isCut
+	hasTrade
 	unknownFields
 )
 
@@ -65,6 +66,7 @@ type row struct {
 	entry, time       uint64
 	reason            slip.Reason
 	memo              string
+	trade             *slip.Trade
 }
 
 func (p *packed) Code(c *codec.Coder) {
@@ -110,9 +112,27 @@ func (r *row) Code(c *codec.Coder) {
 	if r.fields&hasMemo != 0 {
 		c.Text(&r.memo, MaxMemo)
 	}
+	if r.fields&hasTrade != 0 {
+		codeTrade(c, &r.trade)
+	}
 	if r.fields >= unknownFields {
 		c.Fail(errors.New("a movement has an unknown field"))
 	}
+}
+
+// TradeBytes is the most that a Trade adds to that.
+const TradeBytes = len(slip.Ref{}) + maxAsset + 11
+
+func codeTrade(c *codec.Coder, trade **slip.Trade) {
+	var t slip.Trade
+	if !c.Decoding() {
+		t = **trade
+	}
+	c.Bool(&t.Taker)
+	t.Ref.Code(c)
+	c.Text(&t.Asset, maxAsset)
+	codeAmount(c, &t.Amount)
+	*trade = &t
 }
 
 // codeAmount gives every amount below 2^39 five bytes, since operators see a record's length.
@@ -172,6 +192,8 @@ func (r *row) setFields(m *Movement, lastID string) {
 	set(isAdvised, r.treasury != 0)
 	set(hasReason, r.reason != slip.None)
 	set(hasMemo, r.memo != "")
+	r.trade = m.Trade
+	set(hasTrade, r.trade != nil)
 	set(isUnproved, m.MemoUnproved)
 	set(isCut, m.MemoCut || len(m.Memo) > MaxMemo)
 	if m.Place != nil {
@@ -228,7 +250,7 @@ func Decode(data []byte, desks []format.Address) (*Record, error) {
 		}
 		m := Movement{
 			Kind: r.kind, Party: party(r.party), Asset: p.assets[r.asset], Amount: r.amount, ID: r.fullID(lastID),
-			Direct: r.fields&isDirect != 0, Via: party(r.via), Payee: party(r.payee), Ref: r.ref,
+			Direct: r.fields&isDirect != 0, Via: party(r.via), Payee: party(r.payee), Ref: r.ref, Trade: r.trade,
 			Treasury: format.Hash(party(r.treasury)), Entry: r.entry, Reason: r.reason,
 			Memo: r.memo, MemoUnproved: r.fields&isUnproved != 0, MemoCut: r.fields&isCut != 0,
 		}

@@ -12,7 +12,7 @@ import (
 // A Kind says what became of the money. A reader must expect kinds that it does not know.
 type Kind uint8
 
-// The kinds of movement. Only the first three change a key's own balance. The last three happen only in a wallet's account.
+// The kinds of movement. Sign says which change a balance. Refused, TakenBack and Swept happen only in a wallet's account.
 const (
 	Paid       Kind = iota + 1 // from the balance, to Party
 	Received                   // and credited
@@ -24,6 +24,10 @@ const (
 	Refused                    // an order will never be paid
 	TakenBack                  // an unclaimed credit was recalled
 	Swept                      // what the desk Party owed the wallet has moved to its account
+	Offered                    // it is reserved at a teller. A desk has one for each teller, which is the Party.
+	Released                   // what was left of an offer has come back
+	Gave                       // a take has paid it. For a desk the Party is the teller, and the Payee the maker.
+	Got                        // it is a leg of a trade with Party
 )
 
 // MaxMemo is how much of a memo a record keeps.
@@ -38,9 +42,10 @@ type Movement struct {
 	ID     string         // a payment's idempotency key
 	Direct bool           // it came by a direct note
 	Via    format.Address // the desk that passed it on to this key
-	Payee  format.Address // to whom this desk passed it on
+	Payee  format.Address // to whom this desk passed it on; or the desk that has left, whose leg or release this is
 	Place  *Place         // of a note from this desk's own account, or of a payment to a lone key
 	Ref    slip.Ref       // of an advice, a payment or a return that came, or a payment with no ID
+	Trade  *slip.Trade    // of a leg, a release, or a take that came back
 
 	// The rest is what an advice told a wallet. That money moved in its account in Treasury, and not in its own balance.
 	Treasury     format.Hash
@@ -58,6 +63,20 @@ type Movement struct {
 	BeforeRecovery bool
 }
 
+// TradeID returns what both parties' statements call the trade that m is a leg of: its taker, and the take's Ref.
+// The owner is the key whose movement it is. It is "" for any other movement.
+func (m *Movement) TradeID(owner format.Address) string {
+	switch {
+	case m.Kind != Gave && m.Kind != Got:
+		return ""
+	case m.Trade != nil && !m.Trade.Taker:
+		return slip.TradeID(m.Party, m.Trade.Ref)
+	case m.Kind == Got && m.Payee != format.Address{}:
+		owner = m.Payee
+	}
+	return slip.TradeID(owner, m.Ref)
+}
+
 // A Place is the transition that paid a note, and the note's index among its outputs. A bounce has number 0.
 type Place struct {
 	Number uint64
@@ -73,9 +92,9 @@ type Record struct {
 // Sign is what the kind does to the balance or the account: 1 if it adds its amount, -1 if it takes it, and otherwise 0.
 func (k Kind) Sign() int {
 	switch k {
-	case Paid, TakenBack:
+	case Paid, TakenBack, Offered, Gave:
 		return -1
-	case Received, Refunded, Swept:
+	case Received, Refunded, Swept, Released, Got:
 		return 1
 	}
 	return 0

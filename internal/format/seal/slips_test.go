@@ -71,7 +71,8 @@ func TestEachKindOpensOnlyInItsKindOfNote(t *testing.T) {
 		if got := openSlip(bob, right); !reflect.DeepEqual(got, OpenedSlip{From: alice.Address(), Slip: sample.Slip}) {
 			t.Errorf("%s opens as %+v", sample.Name, got)
 		}
-		if _, either := sample.Slip.(*slip.Recall); !either && !errors.Is(openSlip(bob, wrong).Err, errMalformed) {
+		_, isDeal := sample.Slip.(slip.Deal)
+		if _, either := sample.Slip.(*slip.Recall); !either && !isDeal && !errors.Is(openSlip(bob, wrong).Err, errMalformed) {
 			t.Errorf("%s opens in the wrong kind of note", sample.Name)
 		}
 		if !errors.Is(openSlip(carol, right).Err, errUnreadable) || !errors.Is(open(bob, right).Err, errUnreadable) {

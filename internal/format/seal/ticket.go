@@ -19,9 +19,11 @@ func Ticket(net *format.Network, asker format.Address, ref slip.Ref) format.Tick
 func answered(s slip.Slip) (_ slip.Ref, awaited bool) {
 	switch s := s.(type) {
 	case *slip.Advice:
-		if s.Event <= slip.Refused {
+		if s.Event == slip.Stated || s.IsVerdict() {
 			return s.Ref, true
 		}
+	case *slip.Offers:
+		return s.Ref, true
 	case *slip.Denial:
 		return s.Ref, true
 	}

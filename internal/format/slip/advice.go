@@ -26,10 +26,14 @@ const (
 	TakenBack                // an unclaimed credit was recalled, or turned down
 	NotRecalled              // the wallet's Recall moved nothing
 	Swept                    // a desk's debt has moved here
+	Traded                   // the verdict on a take that was filled. It is two changes: what was paid, and then what was got.
+	Offered                  // the verdict on an offer that was made
+	Sold                     // a take has paid for some of the wallet's offer
+	Released                 // what was left of that has come back
 	events
 )
 
-var eventNames = [events]string{"stated", "paid", "refused", "credited", "returned", "taken back", "not recalled", "swept"}
+var eventNames = [events]string{"stated", "paid", "refused", "credited", "returned", "taken back", "not recalled", "swept", "traded", "offered", "sold", "released"}
 
 func (e Event) String() string { return eventNames[e] }
 
@@ -52,7 +56,8 @@ type Advice struct {
 	Asset  string
 	Amount ledger.Sum // only a sweep's can pass 64 bits
 	Why
-	Terms     Terms // of the order, in a verdict
+	Terms     Terms  // of the order, in a verdict
+	Trade     *Trade // for Traded what the wallet got, and for Sold what its offer gave
 	Enclosure []byte
 	Desks     []format.Address // of those that an Inquiry named, the ones that have swept
 }
@@ -76,8 +81,11 @@ func (a *Advice) Code(c *codec.Coder) {
 		a.Why.Code(c)
 		c.Bytes(&a.Enclosure, MaxEnclosure)
 	}
-	if a.isVerdict() {
+	if a.IsVerdict() {
 		c.Fixed(a.Terms[:])
+	}
+	if a.Event == Traded || a.Event == Sold {
+		codec.Ref(c, &a.Trade)
 	}
 	if c.Decoding() {
 		require(c, a.Event < events, "an advice has an unknown event")
@@ -108,7 +116,7 @@ func (*Advice) fits(output bool) bool { return output }
 // Payment returns the payment that a tells wallet of.
 func (a *Advice) Payment(wallet format.Address) Payment {
 	p := Payment{Payer: wallet, Payee: a.Party, Ref: a.Ref, Asset: a.Asset, Amount: a.Amount.Lo}
-	if a.Event == Credited || a.Event == TakenBack {
+	if a.Event == Credited || a.Event == TakenBack || a.Event == Sold {
 		p.Payer, p.Payee = p.Payee, p.Payer
 	}
 	return p
@@ -116,10 +124,18 @@ func (a *Advice) Payment(wallet format.Address) Payment {
 
 // Answers reports whether a is the verdict on o. The Ref alone does not tell, since another device may have used it for another payment.
 func (a *Advice) Answers(o *Order) bool {
-	return a.isVerdict() && a.Ref == o.Ref && a.Terms == o.Terms()
+	return a.IsVerdict() && a.Ref == o.Ref && a.Terms == o.Terms()
 }
 
-func (a *Advice) isVerdict() bool { return a.Event == Paid || a.Event == Refused }
+// Decides is Answers for a deal.
+func (a *Advice) Decides(deal Deal) bool {
+	return a.IsVerdict() && a.Ref == deal.Order().Ref && a.Terms == TermsOf(deal)
+}
+
+// IsVerdict reports the answer to an Order or a Deal.
+func (a *Advice) IsVerdict() bool {
+	return a.Event == Paid || a.Event == Refused || a.Event == Traded || a.Event == Offered
+}
 
 // areHeld reports whether each balance has a good name, and is above 0.
 func areHeld(balances ledger.Balances) bool {

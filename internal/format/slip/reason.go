@@ -86,6 +86,26 @@ const (
 
 	// Why an order with a Guard is refused.
 	PaidSince
+
+	// Why a desk gets a leg of a trade.
+	Filled
+
+	// Why a take is refused.
+	NoSuchOffer
+	OtherAssets
+	OtherTaker
+	BelowLeast
+	OverOffer
+	OnlyWhole
+
+	// Why an offer ends, or is not made.
+	Cancelled
+	OfferExpired
+	ManyOffers
+	NetworkRecovered
+
+	// Why a member's account makes no deal.
+	FromMember
 )
 
 var reasonTexts = map[Reason]string{
@@ -131,6 +151,18 @@ var reasonTexts = map[Reason]string{
 	ControlsChanged:  "another change of the controls came first",
 	RemovedKey:       "it returns a payout, and its sender has been removed since",
 	PaidSince:        "this key has made another payment meanwhile",
+	Filled:           "it was traded",
+	NoSuchOffer:      "the offer is unknown, or has ended",
+	OtherAssets:      "the offer is of other assets",
+	OtherTaker:       "these two cannot trade on this offer: it names another taker, or they are the same, or neither is a desk",
+	BelowLeast:       "at the offer's price, that buys less than the least that was asked for",
+	OverOffer:        "that buys more than the offer has left at this teller",
+	OnlyWhole:        "the offer can only be taken whole",
+	Cancelled:        "the offer was cancelled",
+	OfferExpired:     "the offer has expired",
+	ManyOffers:       "the maker has too many offers open",
+	NetworkRecovered: "it is from before the network's recovery",
+	FromMember:       "a member of the treasury trades from its own balance, and not from an account",
 	Paced:            "too many keys that were never paid have sent orders",
 	Unproved:         "it may bring back a payment of an earlier release, and is in suspense until someone settles it",
 }

@@ -29,6 +29,7 @@ type Slip interface {
 var kinds = codec.NewUnion(map[uint8]codec.Value{
 	1: new(Order), 2: new(Inquiry), 3: new(Transfer), 4: new(Return), 5: new(Advice),
 	6: new(Recall), 7: new(Denial), 8: new(Declined), 9: new(Sweep), 10: new(Estate), 11: new(Question), 12: new(Control),
+	13: new(Offer), 14: new(Take), 15: new(List), 16: new(Cancel), 17: new(Look), 18: new(Offers),
 })
 
 // Any codes a slip of any kind.

@@ -1,6 +1,8 @@
 package slip
 
 import (
+	"crypto/sha256"
+
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 )
@@ -31,6 +33,21 @@ type Return struct {
 	By       format.Address
 	Payment
 	Why
+	// Trade is set if a teller pays a desk a leg, the rest of an offer, or a refused take.
+	// The payer is then that desk, and the Ref its own. The payee is the other party, or for the rest of an offer the teller.
+	Trade *Trade
+}
+
+// Name tells r from all other returns of its sender. Many fills share the Ref of one offer.
+func (r *Return) Name() Ref {
+	if r.Trade == nil {
+		return r.Ref
+	}
+	digest := sha256.Sum256(codec.Write(nil, func(c *codec.Coder) {
+		r.Payment.Code(c)
+		r.Trade.Code(c)
+	}))
+	return Ref(digest[:])
 }
 
 // Code implements codec.Value.
@@ -38,7 +55,17 @@ func (r *Return) Code(c *codec.Coder) {
 	r.Treasury.Code(c)
 	r.By.Code(c)
 	r.Payment.Code(c)
-	r.Why.Code(c)
+	first := r.Why
+	if r.Trade != nil {
+		first = Why{} // which says that a trade follows
+	}
+	first.Code(c)
+	if r.Trade != nil || c.Decoding() && first == (Why{}) {
+		r.Why.Code(c)
+		codec.Ref(c, &r.Trade)
+	} else if c.Decoding() {
+		r.Why = first
+	}
 	require(c, r.Amount > 0 && r.Reason != None, "a return has no amount, or no reason")
 }
 

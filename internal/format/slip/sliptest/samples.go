@@ -19,6 +19,9 @@ type Sample struct {
 // Ref is that of every sample's payment.
 var Ref = slip.Ref{0x01, 0xa3, 0x18, 0x5c, 0x50, 0x00, 7, 15: 9}
 
+// Offer is that of the samples.
+var Offer = slip.Offer{Ref: slip.Ref{8, 7, 6, 5, 15: 1}, Until: Ref.Time() + 3_600_000, Asset: "EUR", Amount: 10_000, For: "USD", Price: slip.Price{Give: 80_000, Want: 86_400}}
+
 // Samples returns slips about a payment between two usable addresses.
 func Samples(payer, payee format.Address) []Sample {
 	payment := slip.Payment{Payer: payer, Payee: payee, Ref: Ref, Asset: "USD", Amount: 300}
@@ -36,7 +39,7 @@ func Samples(payer, payee format.Address) []Sample {
 			Ref: Ref, Party: payee, Asset: "USD", Amount: ledger.Sum{Lo: 300}, Why: why, Enclosure: enclosure,
 		}
 	}
-	return []Sample{
+	return append([]Sample{
 		{"an order", &slip.Order{Ref: Ref, Deadline: Ref.Time() + 30_000, Payee: payee, Asset: "USD", Amount: 300, Enclosure: []byte{1, 2}}, true},
 		{"an inquiry", &slip.Inquiry{Ref: Ref, Desks: []format.Address{payee}}, true},
 		{"a wallet's recall", &recall, true},
@@ -61,5 +64,40 @@ func Samples(payer, payee format.Address) []Sample {
 		{"a question", &slip.Question{Recall: recall, Asked: slip.Ref{1, 15: 2}}, true},
 		{"a control", &slip.Control{Ref: Ref, Wallet: payer, Controls: slip.Controls{Version: 2, Frozen: true, Limits: []slip.Limit{{Asset: "USD", Payment: 300, Day: slip.Unlimited}}}}, true},
 		{"a guarded order", &slip.Order{Ref: Ref, Payee: payee, Asset: "USD", Amount: 300, Guard: &slip.Guard{Device: slip.Device{7}, Seen: 200}}, true},
+	}, trades(payer, payee)...)
+}
+
+// trades returns slips about a maker's Offer, and a take of it.
+func trades(taker, maker format.Address) []Sample {
+	named, take := Offer, slip.Take{Ref: Ref, Deadline: Ref.Time() + 60_000, Maker: maker, Offer: Offer.Ref, Asset: "USD", Amount: 324, For: "EUR", Least: 299}
+	named.Taker, named.Whole = taker, true
+	guarded := take
+	guarded.Guard = &slip.Guard{Device: slip.Device{7}, Seen: 200}
+	back := func(p slip.Payment, reason slip.Reason, trade slip.Trade) *slip.Return {
+		return &slip.Return{Treasury: format.Hash{3}, By: p.Payer, Payment: p, Why: slip.Why{Reason: reason}, Trade: &trade}
+	}
+	advice := func(event slip.Event, ref slip.Ref, party format.Address, asset string, amount uint64, terms slip.Terms, trade *slip.Trade) *slip.Advice {
+		return &slip.Advice{
+			Number: 9, Open: true, Balances: ledger.Balances{{Asset: "EUR", Amount: uint128.From64(300)}}, Event: event, Entry: 8,
+			Ref: ref, Party: party, Asset: asset, Amount: ledger.Sum{Lo: amount}, Terms: terms, Trade: trade,
+		}
+	}
+	got, gave := slip.Trade{Taker: true, Ref: Offer.Ref, Asset: "EUR", Amount: 300}, slip.Trade{Ref: Ref, Asset: "EUR", Amount: 300}
+	return []Sample{
+		{"a desk's offer", new(Offer), false},
+		{"a wallet's offer, whole and for one taker", &named, true},
+		{"a desk's take", &take, false},
+		{"a wallet's guarded take", &guarded, true},
+		{"a list", &slip.List{Quotes: []slip.Quote{{Offer: Offer.Ref.Handle(), Want: 86_480, Until: Offer.Until}, {Offer: slip.Handle{9}, Want: 5, Until: Offer.Until + 1000}}}, false},
+		{"a cancel", &slip.Cancel{Ref: Ref, Offer: Offer.Ref}, true},
+		{"a look at prices", &slip.Look{Ref: Ref, Maker: maker}, true},
+		{"the answer to a look", &slip.Offers{Ref: Ref, Offers: []slip.Offer{Offer, named}}, false},
+		{"a maker's leg", back(slip.Payment{Payer: maker, Payee: taker, Ref: Offer.Ref, Asset: "USD", Amount: 324}, slip.Filled, gave), false},
+		{"a refused take", back(slip.Payment{Payer: taker, Payee: maker, Ref: Ref, Asset: "USD", Amount: 324}, slip.BelowLeast, slip.Trade{Taker: true, Ref: Offer.Ref}), false},
+		{"the rest of an offer", back(slip.Payment{Payer: maker, Payee: taker, Ref: Offer.Ref, Asset: "EUR", Amount: 9700}, slip.Cancelled, slip.Trade{}), false},
+		{"the verdict traded", advice(slip.Traded, Ref, maker, "USD", 324, slip.TermsOf(&take), &got), false},
+		{"the verdict offered", advice(slip.Offered, named.Ref, taker, "EUR", 10_000, slip.TermsOf(&named), nil), false},
+		{"the advice of a sale", advice(slip.Sold, Offer.Ref, taker, "USD", 324, slip.Terms{}, &gave), false},
+		{"the advice of a release", advice(slip.Released, Offer.Ref, format.Address{}, "EUR", 9700, slip.Terms{}, nil), false},
 	}
 }

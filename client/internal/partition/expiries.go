@@ -1,0 +1,65 @@
+package partition
+
+import (
+	"cmp"
+	"time"
+
+	"noterelay.example/noterelay/client/internal/booking"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/money"
+)
+
+// expiriesEvery is how often a teller looks for offers whose time is up. Their queue is in the register, so a host keeps none of its own.
+const expiriesEvery = 250 * time.Millisecond
+
+// expiring is the loop's state of that.
+type expiring struct {
+	lookAt  time.Time
+	due     bool
+	account *format.Account // whose leavers have no offers left; nil after a claim or a dropped transition
+}
+
+func (w *Writer) expiredBefore() string { return money.ExpiriesFrom(slip.At(w.Client.Now())) }
+
+// untilExpiry returns how soon that wants a draft, or another look.
+func (w *Writer) untilExpiry(now time.Time) time.Duration {
+	e := &w.duties.teller.expiring
+	if !w.isTeller() || w.reconciling || w.Core.Closing() {
+		return never
+	}
+	if !e.due && !now.Before(e.lookAt) {
+		key, err := w.Book.Register.NextKey(money.ExpiryTable, w.expiredBefore())
+		e.due, e.lookAt = key != "" || err != nil, now.Add(expiriesEvery) // the draft meets an error itself
+	}
+	if e.due {
+		return 0
+	}
+	return e.lookAt.Sub(now)
+}
+
+// draftExpiries releases the offers that no note has ended.
+func (w *Writer) draftExpiries(d *booking.Draft) {
+	e := &w.duties.teller.expiring
+	if !d.Teller || !e.due && e.account == d.Account {
+		return
+	}
+	d.ListOutputs(false)
+	defer d.ListOutputs(true)
+	before := d.Change
+	defer func() { d.Needed = d.Needed || d.Change != before }()
+	if e.account != d.Account && d.Step(d.EndLeavers).Done() {
+		e.account = d.Account
+	}
+	if !e.due {
+		return
+	}
+	e.due = false
+	for key, err := range w.Book.Register.Keys(money.ExpiryTable, w.expiredBefore()) {
+		d.Failure = cmp.Or(d.Failure, err)
+		if err == nil && d.Get(key) != nil && !d.Step(func() money.Verdict { return d.Expire(key) }).Done() {
+			e.lookAt = time.Time{} // the next transition goes on
+			return
+		}
+	}
+}

@@ -1,0 +1,239 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/remote"
+	"noterelay.example/noterelay/client/internal/wallets"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/offerlink"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/money"
+)
+
+// The calls of trades. A wallet's part is in trades_wallet.go, and a desk's in trades_desk.go.
+
+// ErrNoOffer reports an offer that is unknown, or has ended.
+var ErrNoOffer error = slip.NoSuchOffer
+
+// Offered is what became of an offer's making.
+type Offered struct {
+	api.Result
+	Link    *offerlink.Link // nil unless it is Saved
+	Tellers int             // over which it is split
+}
+
+// Traded is what became of a take. Saved means that both legs are paid, and Refused that neither is.
+type Traded struct {
+	api.Result
+	Got uint64
+	ID  string // that both parties' statements have; "" unless it is Saved
+}
+
+// Cancelled is what has come back of an offer.
+type Cancelled struct {
+	api.Result
+	Asset    string
+	Released uint64
+}
+
+// A trader is a key's role in a treasury.
+type trader struct {
+	treasury format.Hash
+	tellers  []format.Address
+	account  *format.Account // nil for a wallet
+}
+
+// traderIn finds the key's role. A zero treasury is the default one. An id that names its source is a wallet's, so that needs no read.
+func (w *Writer) traderIn(ctx context.Context, treasury format.Hash, id string) (t trader, err error) {
+	c := w.Client
+	if w.options.Opaque {
+		return t, api.Invalid(errors.New("an opaque writer cannot trade"))
+	}
+	if w.mayOrder() && !keyed.NamesSource(id) {
+		err = w.readChainSince(ctx, time.Now())
+	}
+	t.account = w.account.Load()
+	if t.account == nil && err == nil && (!w.mayOrder() || w.Wallet.IsDesk()) {
+		t.account, err = c.AccountIfAny(ctx, w.Key)
+	}
+	switch {
+	case err != nil:
+		return t, err
+	case t.account != nil:
+		t.treasury, t.tellers = accountID(c.Net, t.account), t.account.Tellers.Addresses
+	case treasury == format.Hash{}:
+		t.treasury = w.treasuryFor(&api.Payment{Amount: 1})
+		t.tellers = c.Net.Tellers[t.treasury]
+	case wallets.IsUnlisted(c, treasury):
+		return t, wallets.ErrUnlisted(treasury)
+	default:
+		t.treasury, t.tellers = treasury, c.Net.Tellers[treasury]
+	}
+	switch {
+	case len(t.tellers) == 0:
+		return t, api.Invalid(errors.New("trades are made at tellers, and this key has no treasury with any"))
+	case t.account.IsTeller(w.Key.Address()):
+		return t, api.Invalid(errors.New("a teller does not trade"))
+	case treasury != format.Hash{} && treasury != t.treasury:
+		return t, api.Invalid(fmt.Errorf("a desk trades only in its own treasury, and not in %v", treasury))
+	}
+	return t, nil
+}
+
+// notBegun is the result of a call that has sent nothing. An earlier one with its id may have.
+func notBegun(err error) api.Result {
+	if errors.Is(err, api.ErrInvalid) || errors.Is(err, api.ErrKeyReused) {
+		return api.RefusalError(format.NoteID{}, err)
+	}
+	return api.DoubtError(format.NoteID{}, remote.IDUnchecked(err))
+}
+
+// deal makes an offer or a take, as far as a wallet's verdict or a desk's commit.
+func (w *Writer) deal(ctx context.Context, id string, t *trader, terms slip.Deal) api.Result {
+	switch other := terms.Order().Payee; {
+	case other == w.Key.Address():
+		return notBegun(api.Invalid(errors.New("a key cannot trade with itself")))
+	case t.account != nil:
+		return w.dealAsDesk(ctx, id, t, terms)
+	}
+	return w.dealAsWallet(ctx, id, t.treasury, terms)
+}
+
+// Offer reserves an amount at the tellers, which sell it while this key is offline.
+func (w *Writer) Offer(ctx context.Context, id string, o api.Offer) (Offered, error) {
+	var t trader
+	err := errors.Join(o.Check(), api.CheckID(id))
+	if err == nil {
+		t, err = w.traderIn(ctx, o.Treasury, id)
+	}
+	if err == nil && t.account != nil && o.Whole && o.Taker == (format.Address{}) {
+		err = api.Invalid(errors.New("a desk's offer is split over the tellers, so it can be whole only if it names its taker"))
+	}
+	if err != nil {
+		r := notBegun(err)
+		return Offered{Result: r}, r.Err
+	}
+	terms := api.OfferTerms(&o)
+	made := Offered{Result: w.deal(ctx, id, &t, terms)}
+	if made.Outcome != api.Saved {
+		return made, made.Err
+	}
+	sent := slip.At(w.Client.Now())
+	if made.Advice != nil && made.Advice.First > 0 {
+		sent = made.Advice.First
+	}
+	made.Link, made.Tellers = &offerlink.Link{Treasury: t.treasury, Maker: w.Key.Address(), Offer: *api.DealAt(terms, made.Ref, sent).(*slip.Offer)}, 1
+	if t.account != nil {
+		shares := money.Shares(t.tellers, terms)
+		if own, found := w.ownOffer(made.Ref); found {
+			made.Link.Until = own.Until
+		}
+		made.Link.Amount, made.Tellers = shares[0].Amount, len(shares)
+	}
+	return made, nil
+}
+
+// Take buys from an offer. Both legs are paid, or neither.
+func (w *Writer) Take(ctx context.Context, id string, take api.Take) (Traded, error) {
+	var t trader
+	err := errors.Join(take.Check(), api.CheckID(id))
+	if err == nil {
+		t, err = w.traderIn(ctx, take.Offer.Treasury, id)
+	}
+	if err != nil {
+		r := notBegun(err)
+		return Traded{Result: r}, r.Err
+	}
+	traded := Traded{Result: w.deal(ctx, id, &t, api.TakeTerms(&take))}
+	switch {
+	case traded.Outcome != api.Saved:
+	case t.account != nil:
+		w.awaitTake(ctx, &traded)
+	default:
+		traded.Got = traded.Advice.Trade.Amount
+	}
+	if traded.Outcome == api.Saved {
+		traded.ID = slip.TradeID(w.Key.Address(), traded.Ref)
+	}
+	return traded, traded.Err
+}
+
+// Cancel ends one of this key's offers, which it names by its id or its link.
+func (w *Writer) Cancel(ctx context.Context, offer string) (Cancelled, error) {
+	var treasury format.Hash
+	link, err := w.ownLink(offer)
+	if link != nil {
+		treasury = link.Treasury
+	}
+	var t trader
+	if err == nil {
+		t, err = w.traderIn(ctx, treasury, offer)
+	}
+	var done Cancelled
+	switch {
+	case err != nil:
+		done.Result = notBegun(err)
+	case t.account != nil:
+		done = w.cancelAsDesk(ctx, w.refOfOffer(offer, link))
+	default:
+		done = w.cancelAsWallet(ctx, offer, link)
+	}
+	return done, done.Err
+}
+
+// ownLink returns the link that names one of this key's offers, or nil if that is named by its id.
+func (w *Writer) ownLink(offer string) (link *offerlink.Link, err error) {
+	if offerlink.Is(offer) {
+		link, err = offerlink.Parse(offer)
+	}
+	switch {
+	case err != nil:
+		return nil, api.Invalid(err)
+	case offer == "":
+		return nil, api.Invalid(errors.New("name the offer by its id, or by its link"))
+	case link == nil:
+		return nil, api.CheckID(offer)
+	case link.Maker != w.Key.Address():
+		return nil, api.Invalid(fmt.Errorf("the offer is %v's, and only its maker can change it", link.Maker))
+	}
+	return link, nil
+}
+
+// Offers returns those of a maker's offers which this key may take, or for its own address those that it has open.
+func (w *Writer) Offers(ctx context.Context, treasury format.Hash, maker format.Address) (links []*offerlink.Link, _ error) {
+	self := w.Key.Address()
+	t, err := w.traderIn(ctx, treasury, "")
+	if err != nil {
+		return nil, err
+	}
+	var offers []slip.Offer
+	if t.account != nil && maker == self {
+		offers, err = w.ownOffers(ctx)
+	} else {
+		look := &slip.Look{Ref: keyed.NewSource(t.treasury, w.Client.Now()).Ref, Maker: maker}
+		teller := money.PlaceOf(t.tellers, maker, self, t.account == nil || t.account.Index(maker) >= 0)
+		offers, err = w.askForOffers(ctx, teller, api.KindLook, look.Ref, look)
+	}
+	for _, o := range offers {
+		links = append(links, &offerlink.Link{Treasury: t.treasury, Maker: maker, Offer: o})
+	}
+	return links, err
+}
+
+// askForOffers sends a look or a cancel, and returns what its answer lists.
+func (w *Writer) askForOffers(ctx context.Context, teller format.Address, kind api.Kind, ref slip.Ref, asks slip.Slip) ([]slip.Offer, error) {
+	reply := w.Wallet.Ask(ctx, &wallets.Request{
+		Key: w.Key, Teller: teller, Kind: kind, Ref: ref,
+		Slip: func() slip.Slip { return asks }, IsDone: func(n *api.Incoming) bool { return n.Kind == api.KindOffers },
+	})
+	if reply.Answer == nil {
+		return nil, reply.Err
+	}
+	return api.BookingOf(reply.Answer).Opened.Slip.(*slip.Offers).Offers, nil
+}

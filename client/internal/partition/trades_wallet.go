@@ -1,0 +1,129 @@
+package partition
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/remote"
+	"noterelay.example/noterelay/client/internal/wallets"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/offerlink"
+	"noterelay.example/noterelay/internal/format/slip"
+)
+
+// NewOfferID draws an idempotency key under which this key can make o, and nothing else.
+func (w *Writer) NewOfferID(o api.Offer) string {
+	return w.newDealID(cmp.Or(o.Treasury, w.treasuryFor(&api.Payment{Amount: 1})), api.OfferTerms(&o))
+}
+
+// NewTakeID is the same for a take.
+func (w *Writer) NewTakeID(t api.Take) string {
+	if t.Offer == nil {
+		return remote.NewPayID() // which Take will refuse
+	}
+	return w.newDealID(t.Offer.Treasury, api.TakeTerms(&t))
+}
+
+func (w *Writer) newDealID(treasury format.Hash, terms slip.Deal) string {
+	c := w.Client
+	if !w.mayOrder() || w.Wallet.IsDesk() {
+		return remote.NewPayID()
+	}
+	return keyed.NewSource(treasury, c.Now()).ID(c.Net, w.Key, api.DealFingerprint(c.Net, treasury, terms))
+}
+
+// dealAsWallet orders a deal, and binds its id as a payment's.
+func (w *Writer) dealAsWallet(ctx context.Context, id string, treasury format.Hash, terms slip.Deal) api.Result {
+	asked, results := time.Now(), make(chan api.Result, 1)
+	err := context.Cause(ctx)
+	if err == nil {
+		err = w.ordering.start(orderBytes, func(ctx context.Context) {
+			results <- w.orderDeal(ctx, id, treasury, terms, asked)
+			w.clearIfDue(ctx)
+		})
+	}
+	if err != nil {
+		return notBegun(err)
+	}
+	select {
+	case result := <-results:
+		return result
+	case <-ctx.Done():
+		return api.DoubtError(format.NoteID{}, context.Cause(ctx))
+	}
+}
+
+func (w *Writer) orderDeal(ctx context.Context, id string, treasury format.Hash, terms slip.Deal, asked time.Time) api.Result {
+	c, o := w.Client, terms.Order()
+	if keyed.IsVoid(id) {
+		return remote.RefusedVoid()
+	} else if remote.IsSendID(id) {
+		return api.RefusalError(format.NoteID{}, remote.UsedOtherwise(id, false))
+	}
+	pays := api.Payment{To: o.Payee, Asset: o.Asset, Amount: o.Amount, From: api.AccountIn(treasury)}
+	source, err := w.sourceOf(ctx, id, &pays, api.DealFingerprint(c.Net, treasury, terms), asked)
+	switch {
+	case err != nil:
+		return notBegun(err)
+	case source.Treasury != treasury: // the key's own balance has used it
+		return api.KeyReused(id)
+	}
+	try := func() slip.Slip { return api.DealAt(terms, source.Ref, slip.At(c.Now())) }
+	deal := api.DealAt(terms, source.Ref, 0)
+	result, left := w.askVerdict(ctx, source, try, func(a *slip.Advice) bool { return a.Decides(deal) })
+	if !left {
+		return notBegun(result.Err)
+	}
+	if result.Advice != nil {
+		w.storePurse()
+	}
+	return result
+}
+
+// cancelAsWallet returns what this call has released. After a repeat that is nothing.
+func (w *Writer) cancelAsWallet(ctx context.Context, id string, link *offerlink.Link) (done Cancelled) {
+	c := w.Client
+	source, err := w.sourceOfOffer(ctx, id, link)
+	if errors.Is(err, ErrNoOffer) {
+		return Cancelled{Result: api.RefusalError(format.NoteID{}, err)}
+	} else if err != nil {
+		return Cancelled{Result: notBegun(err)}
+	}
+	cancel := &slip.Cancel{Ref: keyed.NewSource(source.Treasury, c.Now()).Ref, Offer: source.Ref}
+	ended, err := w.askForOffers(ctx, c.HomeOf(source.Treasury, w.Key.Address()), api.KindCancel, cancel.Ref, cancel)
+	done.Result = api.Result{Outcome: api.Saved}
+	if err != nil {
+		done.Result = api.DoubtError(format.NoteID{}, err)
+	}
+	for _, o := range ended {
+		done.Asset, done.Released = o.Asset, o.Amount
+	}
+	done.Ref, done.Treasury = source.Ref, source.Treasury
+	return done
+}
+
+// sourceOfOffer finds where a wallet's offer lies. An id is bound before its order is sent, so one with no record has made no offer.
+func (w *Writer) sourceOfOffer(ctx context.Context, id string, link *offerlink.Link) (keyed.Source, error) {
+	c := w.Client
+	if link != nil {
+		return keyed.Source{Treasury: link.Treasury, Ref: link.Ref}, nil
+	}
+	if source, named := keyed.ClaimedSource(id, c.Treasuries()); named {
+		return source, nil
+	}
+	switch record, err := c.FindRecord(ctx, w.Key, id); {
+	case err != nil:
+		return keyed.Source{}, err
+	case record == nil || record.Treasury == format.Hash{}:
+		return keyed.Source{}, fmt.Errorf("%w: this key has made none under the id %.80q", ErrNoOffer, id)
+	case wallets.IsUnlisted(c, record.Treasury):
+		return keyed.Source{}, wallets.ErrUnlisted(record.Treasury)
+	default:
+		return record.Source(record.Terms)
+	}
+}

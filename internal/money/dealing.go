@@ -1,0 +1,225 @@
+package money
+
+import (
+	"cmp"
+	"slices"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/slip"
+)
+
+// A desk's side of trades. It keeps a Standing for each offer until the fills and releases add up, and a list of those that are open.
+
+// PlaceOf returns the teller at which a taker finds a maker's offers: the home of the one that is a wallet, or else the taker's.
+func PlaceOf(tellers []format.Address, maker, taker format.Address, makerIsDesk bool) format.Address {
+	if makerIsDesk {
+		return slip.WalletOf(taker).Home(tellers)
+	}
+	return slip.WalletOf(maker).Home(tellers)
+}
+
+// A Share is the part of a desk's offer that lies at one teller.
+type Share struct {
+	Teller format.Address
+	Amount uint64
+}
+
+// Shares splits a desk's offer evenly over the tellers, unless it names its taker. None is 0, and the first is the largest.
+func Shares(tellers []format.Address, o *slip.Offer) (all []Share) {
+	if o.Taker != (format.Address{}) {
+		return []Share{{slip.WalletOf(o.Taker).Home(tellers), o.Amount}}
+	}
+	for i, count := uint64(0), uint64(len(tellers)); i < min(count, o.Amount); i++ {
+		all = append(all, Share{tellers[i], o.Amount/count + uint64(flagIf(i < o.Amount%count, 1))})
+	}
+	return all
+}
+
+// Deal makes a desk's offer or take, or refuses it with no trace. An offer adds an output for each of its Shares, and a take one.
+// The caller checks its fields, makes each id once, and gives each deal a Ref of its own.
+func (d *Draft) Deal(deal slip.Deal) Verdict {
+	return d.whole(func() slip.Reason {
+		f, o := d.facts, deal.Order()
+		switch {
+		case !f.hasTellers():
+			return slip.NoTellers
+		case o.Payee == f.Self:
+			return slip.OtherTaker
+		case f.isTeller() || !d.debit(o.Asset, amount{Lo: o.Amount}):
+			return slip.LowBalance
+		}
+		if barred := d.Spend(o.Asset, o.Amount, ledger.Sum{Lo: o.Amount}); barred != slip.None {
+			return barred
+		}
+		if offer, is := deal.(*slip.Offer); is {
+			return d.sendShares(offer)
+		}
+		d.send(PlaceOf(f.Account.Tellers.Addresses, o.Payee, f.Self, f.inRoster(o.Payee)), deal)
+		return slip.None
+	})
+}
+
+func (d *Draft) sendShares(o *slip.Offer) slip.Reason {
+	self := d.facts.Self
+	if slices.ContainsFunc(d.shelfOf(self).refs, func(ref slip.Ref) bool { return ref.Handle() == o.Ref.Handle() }) {
+		return slip.OtherTerms
+	}
+	if reason := d.shelve(&Standing{Offer: *o, Maker: self}, slip.MaxDeskOffers); reason != slip.None {
+		return reason
+	}
+	d.keepList(append(d.OpenOffers(), *o))
+	for _, share := range Shares(d.facts.Account.Tellers.Addresses, o) {
+		part := *o
+		part.Amount = share.Amount
+		d.send(share.Teller, &part)
+	}
+	return slip.None
+}
+
+// OpenOffers returns those that a desk has not cancelled, at their present prices. Each Amount is what no teller has accounted for.
+func (d *Draft) OpenOffers() (open []slip.Offer) {
+	list := d.listOf(d.facts.Self)
+	for _, o := range d.offersOn(d.shelfOf(d.facts.Self)) {
+		if list.quote(o) {
+			open = append(open, o.Offer)
+		}
+	}
+	return open
+}
+
+func listOfOffers(offers []slip.Offer) (list slip.List) {
+	for _, o := range offers {
+		list.Quotes = append(list.Quotes, slip.Quote{Offer: o.Ref.Handle(), Want: o.Want, Until: o.Until})
+	}
+	slices.SortStableFunc(list.Quotes, func(a, b slip.Quote) int { return cmp.Compare(a.Until, b.Until) })
+	return list
+}
+
+func (d *Draft) keepList(open []slip.Offer) {
+	d.put(ListKey(d.facts.Self), &stampedList{List: listOfOffers(open)})
+}
+
+// A Requote changes one of a desk's offers. A field that is 0 stays as it was.
+type Requote struct {
+	Offer  slip.Ref
+	Want   uint64
+	Until  slip.Time
+	Cancel bool
+}
+
+// Requote sends a list to each teller that has one of these offers. It passes over those that have ended, and is Refused if that is all.
+// Its Reason is PayeeFull if a teller had no room for its list. The next list makes up for that.
+func (d *Draft) Requote(changes ...Requote) Verdict {
+	return d.sendLists(func() (concerned []slip.Offer, all bool) {
+		open := d.OpenOffers()
+		for _, c := range changes {
+			i := slices.IndexFunc(open, func(o slip.Offer) bool { return o.Ref == c.Offer })
+			o, found := load[Standing](d, OfferKey(d.facts.Self, c.Offer))
+			switch {
+			case i >= 0 && c.Cancel:
+				open = slices.Delete(open, i, i+1)
+			case i >= 0:
+				open[i].Want, open[i].Until = cmp.Or(c.Want, open[i].Want), cmp.Or(c.Until, open[i].Until)
+			case !found || !c.Cancel: // a cancel is sent again for as long as any money is out
+				continue
+			}
+			concerned = append(concerned, o.Offer)
+		}
+		d.keepList(open)
+		return concerned, false
+	})
+}
+
+// Withdraw sends every teller an empty list, which also ends the offers that the desk knows nothing of, and forgets its own.
+func (d *Draft) Withdraw() Verdict {
+	return d.sendLists(func() (_ []slip.Offer, all bool) {
+		s := d.shelfOf(d.facts.Self)
+		for _, ref := range s.refs {
+			d.set(OfferKey(s.maker, ref), nil)
+		}
+		d.set(MakerKey(slip.WalletOf(s.maker)), nil)
+		d.set(ListKey(s.maker), nil)
+		return nil, true
+	})
+}
+
+// sendLists takes a step that changes a desk's open offers, and says which tellers that concerns.
+func (d *Draft) sendLists(change func() (concerned []slip.Offer, all bool)) Verdict {
+	if slices.ContainsFunc(d.Outputs, func(out Output) bool { _, is := out.Slip.(*slip.Offer); return is }) {
+		return Verdict{Outcome: NoRoom} // a list binds only the offers of earlier transitions
+	}
+	var skipped slip.Reason
+	verdict := d.whole(func() slip.Reason {
+		if !d.facts.hasTellers() || d.facts.isTeller() {
+			return slip.NoTellers
+		}
+		concerned, all := change()
+		if len(concerned) == 0 && !all {
+			return slip.NoSuchOffer
+		}
+		open := d.OpenOffers()
+		for _, teller := range d.facts.Account.Tellers.Addresses {
+			elsewhere := func(o slip.Offer) bool { return o.Taker != format.Address{} && d.facts.homeOf(o.Taker) != teller }
+			switch {
+			case !all && len(slices.DeleteFunc(slices.Clone(concerned), elsewhere)) == 0:
+			case d.facts.Full(teller): // a list that was held would later pass for a newer one
+				skipped = slip.PayeeFull
+			default:
+				d.send(teller, new(listOfOffers(slices.DeleteFunc(slices.Clone(open), elsewhere))))
+			}
+		}
+		return slip.None
+	})
+	verdict.Reason = cmp.Or(verdict.Reason, skipped)
+	return verdict
+}
+
+// An Ending is what became of a desk's deal, once all its money is accounted for.
+type Ending struct {
+	OfTake bool
+	Reason slip.Reason // Filled, or why a take was refused or an offer's last part came back
+	Asset  string
+	Amount uint64 // that a take has got, or that has come back
+}
+
+// EndingKey holds the Ending of the deal with this Ref.
+func EndingKey(ref slip.Ref) string { return OutcomeTable + string(ref[:]) }
+
+// Code implements codec.Value.
+func (e *Ending) Code(c *codec.Coder) {
+	c.Bool(&e.OfTake)
+	e.Reason.Code(c)
+	c.Text(&e.Asset, ledger.MaxAsset)
+	codec.Uint(c, &e.Amount)
+}
+
+// isTellers reports the stamp of one of this member's tellers. Only those speak of trades.
+func (f *Facts) isTellers(stamp *format.Stamp) bool {
+	return f.isColleague(stamp) && f.Account.IsTeller(stamp.Partition)
+}
+
+// accountFor enters a teller's return in the desk's records of its own deals.
+func (d *Draft) accountFor(note *Note, r *slip.Return) {
+	if r.Trade == nil || r.By != d.facts.Self || !d.facts.isTellers(note.Stamp) {
+		return
+	}
+	if r.Trade.Taker {
+		d.put(EndingKey(r.Ref), &Ending{true, r.Reason, r.Asset, r.Amount})
+		return
+	}
+	o, found := load[Standing](d, OfferKey(r.By, r.Ref))
+	if !found {
+		return
+	}
+	gone := min(r.Trade.Amount, o.Amount)
+	if r.Trade.Releases() {
+		gone = min(r.Amount, o.Amount)
+		o.Released += gone
+	}
+	d.reduce(&o, gone)
+	if o.Amount == 0 {
+		d.put(EndingKey(r.Ref), &Ending{false, r.Reason, o.Asset, o.Released})
+	}
+}

@@ -1,0 +1,135 @@
+package money
+
+import (
+	"crypto/sha256"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/slip"
+)
+
+// One leg that has survived tells of the whole fill, so the teller makes that fill again, and holds the desks' legs.
+// Those that have survived are dropped when their turn comes, as any such return is. The others leave. So both legs are paid once.
+
+const (
+	gonePrefix     = ReconciledKey + "g" // how much of a desk's offer or take was paid out before its note came again
+	refilledPrefix = ReconciledKey + "t" // a record for each fill that was made again
+)
+
+func goneKey(desk format.Address, ref slip.Ref) string {
+	return gonePrefix + string(desk[:len(slip.Wallet{})]) + string(ref[:])
+}
+
+// goneAlready returns that, up to the note's amount, and forgets it.
+func (d *Draft) goneAlready(desk format.Address, ref slip.Ref, most uint64) uint64 {
+	if !d.hasRebooked() {
+		return 0
+	}
+	gone := lesser(d.sum(goneKey(desk, ref)), amount{Lo: most})
+	if !gone.IsZero() {
+		d.take(goneKey(desk, ref), gone)
+	}
+	return gone.Lo
+}
+
+// ShareName stands for the Ref of one share of an offer among survivors, since all its shares have the same.
+func ShareName(ref slip.Ref, teller format.Address) slip.Ref {
+	digest := sha256.Sum256(append(ref[:], teller[:]...))
+	return slip.Ref(digest[:])
+}
+
+// Name tells a survivor from the others of its kind.
+func (s *Survivor) Name() slip.Ref {
+	switch {
+	case s.Return:
+		return (&slip.Return{Payment: s.Payment, Trade: s.Trade}).Name()
+	case s.Trade != nil && !s.Trade.Taker:
+		return ShareName(s.Ref, s.Mailbox)
+	}
+	return s.Ref
+}
+
+// redoTrade does again what made a teller's return with a Trade, unless the chain has that or will be given its cause again.
+func (d *Draft) redoTrade(s *Survivor) {
+	leg := &slip.Return{Payment: s.Payment, Trade: s.Trade}
+	if s.Mailbox != s.Payer || d.get(heldKey(s.Payer, causeOf(leg))) != nil { // an heir's has bounced
+		return
+	}
+	d.holdsLegs = true
+	defer func() { d.holdsLegs = false }()
+	switch other := s.Trade; {
+	case other.Releases():
+		d.takeFromOffer(s.Payer, s.Ref, s.Amount)
+		d.payDesk(d.returnOf(s.Payment, slip.NetworkRecovered, *other))
+	case !other.Filled():
+	case other.Taker:
+		d.refill(s.Payer, &slip.Take{Ref: s.Ref, Maker: s.Payee, Offer: other.Ref, Asset: other.Asset, Amount: other.Amount, For: s.Asset}, s.Amount)
+	default:
+		d.refill(s.Payee, &slip.Take{Ref: other.Ref, Maker: s.Payer, Offer: s.Ref, Asset: s.Asset, Amount: s.Amount, For: other.Asset}, other.Amount)
+	}
+}
+
+// takeFromOffer takes an amount out of a desk's offer. What that lacks is taken when the offer's note comes again.
+func (d *Draft) takeFromOffer(desk format.Address, ref slip.Ref, sum uint64) {
+	if o, found := load[Standing](d, OfferKey(desk, ref)); found && d.debit(o.Asset, amount{Lo: min(sum, o.Amount)}) {
+		taken := min(sum, o.Amount)
+		d.reduce(&o, taken)
+		sum -= taken
+	}
+	if sum > 0 {
+		d.add(goneKey(desk, ref), amount{Lo: sum})
+	}
+}
+
+// refill makes a fill that has happened. No price, limit or balance can refuse it any more.
+func (d *Draft) refill(taker format.Address, t *slip.Take, got uint64) {
+	name := d.makersLeg(taker, t, got).Name()
+	if d.get(refilledPrefix+string(name[:])) != nil { // by its other leg
+		return
+	}
+	d.set(refilledPrefix+string(name[:]), []byte{1})
+	if d.facts.inRoster(t.Maker) {
+		d.takeFromOffer(t.Maker, t.Offer, got)
+		d.payDesk(d.makersLeg(taker, t, got))
+	} else {
+		d.releaseEnded(t.Maker, slip.NetworkRecovered)
+		d.closeRef(d.account(slip.WalletOf(t.Maker)), t.Maker, t.Offer) // or its order, if that comes again, would offer the whole once more
+		a := d.exchange(t.Maker, t.For, got, t.Asset, t.Amount)
+		d.enter(a, &t.Maker, saleOf(taker, t, got))
+	}
+	if d.facts.inRoster(taker) {
+		d.add(goneKey(taker, t.Ref), amount{Lo: t.Amount})
+		d.payDesk(d.takersLeg(taker, t, got))
+		return
+	}
+	a := d.exchange(taker, t.Asset, t.Amount, t.For, got)
+	v := &pastVerdict{order: bareFingerprint(taker, new(t.Order())), entry: a.Number + 1, got: got}
+	if _, decided := d.verdictOn(a, t.Ref); !decided {
+		d.put(verdictKey(a.wallet, t.Ref), v)
+	}
+	d.conclude(a, taker, v, v.advice(t, t.Digest()))
+}
+
+// exchange books both legs in an account that the caller will store.
+func (d *Draft) exchange(wallet format.Address, pays string, paid uint64, gets string, got uint64) *account {
+	a := d.account(slip.WalletOf(wallet))
+	d.add(arrearsKey(a.wallet, pays), amount{Lo: paid})
+	d.collect(a, pays)
+	if !d.addToAccount(a, gets, amount{Lo: got}) {
+		d.suspend(a.wallet, gets, amount{Lo: got}, slip.ManyAssets)
+	}
+	return a
+}
+
+// EndOffers ends all the offers of the maker that a key of the MakerTable names, since a recovery may have lost their cancels.
+// It holds what goes to a desk, so that no listing has that before the teller is reconciled.
+func (d *Draft) EndOffers(key string) Verdict {
+	d.holdsLegs = true
+	defer func() { d.holdsLegs = false }()
+	return d.step(noteRoom, func() Verdict {
+		if s, found := load[shelf](d, key); found {
+			d.releaseEnded(s.maker, slip.NetworkRecovered)
+		}
+		d.set(key, nil) // which only a thief's record still needs
+		return Verdict{}
+	})
+}
