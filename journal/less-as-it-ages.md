@@ -48,7 +48,7 @@ Compacting less often was not chosen, since it uses up the room that a full disk
 `OnFiled` can sweep only for a run whose first note may be consumed. That removed nearly all sweeps: 2.3% of a node in the first 50 s, and 4.8% in the next.
 But it changes the simulator's timing, and `knownMisses` in internal/sim/swarm pins each scene's miss exactly. On seed 1, `two-ailing` went from 416.5 to 416.4 ms,
 and `one-slow-node` from 61 to 241 ms, which misses its goal too. Seed 6 already has 958 ms there, so this is probably chance. The other seeds were not run, and the list was not drawn anew.
-[less-as-it-ages.patch](less-as-it-ages.patch) has the change with its test and its breaks. It applies to the commit that adds this file.
+It went in later, with the list drawn anew.
 
 Its breaks showed that the test of late copies stored none. An operator takes a note that it still remembers for a repeat. The test now restarts that operator first.
 

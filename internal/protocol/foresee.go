@@ -6,7 +6,6 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/chain"
 	"noterelay.example/noterelay/internal/protocol/host"
-	"noterelay.example/noterelay/internal/protocol/mailbox"
 )
 
 // Foresee makes the reads that a Core will most likely make for the body of a call or of a peer's message,
@@ -27,7 +26,6 @@ func Foresee(f *host.Foresight, key *format.Address, body codec.Value) {
 	case *wire.Fetch:
 		if key != nil && m.Cursor.Session == 0 { // a later page is mostly a desk's, whose notes are in memory
 			f.Touch(f.Key(host.TableChain, *key))
-			mailbox.ForeseeScan(f, *key)
 		}
 	case *wire.Claim:
 		if key != nil {
@@ -48,13 +46,8 @@ func Foresee(f *host.Foresight, key *format.Address, body codec.Value) {
 
 // foreseeTransition leaves out the desks, which are in memory. A resumed term has no Prepare that would have read the record.
 func foreseeTransition(f *host.Foresight, t *format.Transition) {
-	if t.Account != (format.Hash{}) {
-		return
-	}
-	f.Touch(f.Key(host.TableChain, t.Partition))
-	if len(t.Sources) > 0 {
-		f.Touch(f.Key(host.TableMailbox, t.Partition))
-		mailbox.ForeseeFind(f, t.Partition, t.Sources)
+	if t.Account == (format.Hash{}) {
+		f.Touch(f.Key(host.TableChain, t.Partition))
 	}
 }
 

@@ -96,22 +96,6 @@ func (r *foreseer) keep(key, value []byte) []byte {
 	return value
 }
 
-// Scan brings a range into Pebble's cache, and keeps its bodies for the owner.
-func (r *foreseer) Scan(from, to []byte, visit func(key, value []byte) bool) {
-	if bytes.Compare(from, to) >= 0 || !r.open() {
-		return
-	}
-	it, err := r.points.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: dataKey(nil, from), UpperBound: dataKey(nil, to)}})
-	if err != nil {
-		return
-	}
-	for more := it.First(); more; {
-		value, err := r.seen.follow(it.Value(), r.store.log.salt, r.readBody)
-		more = err == nil && visit(it.Key()[1:], value) && it.Next()
-	}
-	_ = it.Close()
-}
-
 func (r *foreseer) open() bool {
 	if r.points == nil {
 		r.points, _ = r.store.tables.db.NewIter(pointOptions) // nil at an error

@@ -21,7 +21,6 @@ func TestForeseeingChangesNoRead(t *testing.T) {
 		foreseers.Go(func() {
 			for s.running.Err() == nil {
 				s.Foresee(func(r kv.Reader) {
-					r.Scan(nil, []byte{0xff}, func(_, _ []byte) bool { return true })
 					for _, key := range keys {
 						r.Get(key)
 					}

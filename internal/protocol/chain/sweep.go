@@ -51,15 +51,24 @@ func (cs *Chains) Sweep(name format.Address) {
 	}
 }
 
-// OnFiled has a run swept if it may be a late copy of consumed notes.
+// OnFiled has a run swept if it may be a late copy of consumed notes. Otherwise its first note
+// still waits, and the commit that consumes it will have the run deleted.
 func (cs *Chains) OnFiled(r *format.Run) {
-	name := r.Mailbox()
-	if cs.loaded[name] == nil && !cs.aboveTop(name, r.Notes[0].ID) {
-		if s := new(state); cs.read(name, s) && (s.Merged < s.committed() || r.Notes[0].ID.Compare(s.bound()) <= 0) {
-			cs.get(cs.h.ShardOf(name), name)
+	name, first := r.Mailbox(), r.Notes[0].ID
+	c := cs.loaded[name]
+	if c == nil && !cs.aboveTop(name, first) {
+		if s := new(state); cs.read(name, s) && (s.Merged < s.committed() || s.covers(first)) {
+			c = cs.get(cs.h.ShardOf(name), name)
 		}
 	}
-	cs.Sweep(name)
+	if c != nil && c.committed() > 0 && c.mayHaveConsumed(first) {
+		c.sweepSoon()
+	}
+}
+
+// mayHaveConsumed reads no page of spent ids, and so suspects every id that those or the archive could hold.
+func (c *chain) mayHaveConsumed(id format.NoteID) bool {
+	return c.covers(id) || c.Merged < c.committed() && c.spentSet().Has(id, c.committed())
 }
 
 // sweepSoon finds what collect cannot know of: second copies of a note, and

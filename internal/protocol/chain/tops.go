@@ -33,6 +33,9 @@ func (s *state) bound() format.NoteID {
 	return s.Top
 }
 
+// covers reports whether an id is within the bound.
+func (s *state) covers(id format.NoteID) bool { return id.Compare(s.bound()) <= 0 }
+
 // slotOf takes a part of the address that does not choose its shard.
 func slotOf(name format.Address, bounds []uint64) *uint64 {
 	return &bounds[int(binary.BigEndian.Uint16(name[16:]))%len(bounds)]

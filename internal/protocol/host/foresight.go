@@ -28,14 +28,6 @@ func (f *Foresight) get(k Key) []byte {
 // Touch reads the value at k.
 func (f *Foresight) Touch(k Key) { f.get(k) }
 
-// TouchRange reads up to count values in [from, to).
-func (f *Foresight) TouchRange(from, to Key, count int) {
-	f.Reader.Scan(from.Bytes(), to.Bytes(), func(_, _ []byte) bool {
-		count--
-		return count > 0
-	})
-}
-
 // Load fills v from the start of the value at k, and reports whether it could.
 func (f *Foresight) Load(k Key, v codec.Value) bool {
 	data := f.get(k)

@@ -10,6 +10,9 @@ import "errors"
 // a Failure instead, because no rule could safely go on.
 type Map interface {
 	Reader
+	// Scan visits the keys in [from, to) in order, until visit returns false.
+	// The key and value are valid only during the visit, which may Get but not write.
+	Scan(from, to []byte, visit func(key, value []byte) bool)
 	// Put sets key. It copies both arguments. The value must not be empty.
 	Put(key, value []byte)
 	// Insert is Put for a key known to be absent, which lets a Delete that follows soon cancel it.
@@ -25,13 +28,10 @@ type Map interface {
 	Segments() Segments
 }
 
-// A Reader is the reads of a Map.
+// A Reader looks up single keys of a Map.
 type Reader interface {
 	// Get returns the value of key, or nil. The result stays valid and must not be changed.
 	Get(key []byte) []byte
-	// Scan visits the keys in [from, to) in order, until visit returns false.
-	// The key and value are valid only during the visit, which may Get but not write.
-	Scan(from, to []byte, visit func(key, value []byte) bool)
 }
 
 // An Encoder appends a value to a buffer. Any goroutine may call it at any time, and gets the same bytes.

@@ -15,7 +15,7 @@
 //	warm.go     having the disk read it, while the loop goes on
 //	keyed.go, unfiled.go  what earlier formats left
 //	kept.go     consumed runs that a chain wants kept
-//	quota.go, weight.go, deepest.go, evict.go, foresee.go
+//	quota.go, weight.go, deepest.go, evict.go
 package mailbox
 
 import (

@@ -93,6 +93,8 @@ type Disk struct {
 	Durable Image
 	// Read counts the bytes of the values that were got or scanned.
 	Read int
+	// Records counts the reads of segments.
+	Records int
 
 	live         Image
 	open, closed []Write
@@ -115,7 +117,23 @@ func (d *Disk) Scan(from, to []byte, visit func(key, value []byte) bool) {
 }
 
 // Segments implements kv.Map. They are no part of a round, so a crash leaves them as they are.
-func (d *Disk) Segments() kv.Segments { return &d.Durable.segments }
+func (d *Disk) Segments() kv.Segments { return countedSegments{&d.Durable.segments, &d.Records} }
+
+// countedSegments counts a node's reads, and not those of whoever judges its disk.
+type countedSegments struct {
+	*segments
+	records *int
+}
+
+func (g countedSegments) Read(at kv.Place, slot int, last kv.Part) kv.Record {
+	*g.records++
+	return g.segments.Read(at, slot, last)
+}
+
+func (g countedSegments) Peek(at kv.Place, slot int) (kv.Record, bool) {
+	*g.records++
+	return g.segments.Peek(at, slot)
+}
 
 // BindWhile says when the segments report the disk as bound, until the next Reset.
 func (d *Disk) BindWhile(bound func() bool) { d.Durable.segments.bound = bound }

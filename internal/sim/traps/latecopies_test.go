@@ -67,3 +67,14 @@ func TestALateCopyForABusyWalletIsDeleted(t *testing.T) {
 		}
 	}
 }
+
+func TestFilingANoteThatWaitsReadsNoNote(t *testing.T) {
+	s, n := five(t)
+	w, _, work := s.busyWallet(n[0])
+	work(time.Second)
+	node := n[3] // which writes no sheets
+	before := node.RecordsRead()
+	s.Save(n[0], w.Address)
+	work(12 * time.Second)
+	s.want(node.RecordsRead() == before, "nothing is read")
+}
