@@ -16,6 +16,7 @@ func (d *Draft) dealt(note *Note, deal slip.Deal) Verdict {
 	order := deal.Order()
 	if !d.facts.isTeller() || !d.facts.isColleague(note.Stamp) {
 		why := slip.Why{Reason: slip.Misrouted}
+		order.Payee = d.facts.Self
 		return d.giveBack(note, note.From, why, &slip.Return{Treasury: note.Stamp.Account, By: note.From, Payment: order.Payment(note.From), Why: why})
 	}
 	t, isTake := deal.(*slip.Take)

@@ -1,5 +1,7 @@
 package breaks
 
+import "slices"
+
 // inEconomy is a rule of money whose lack random runs of the economy show.
 func inEconomy(name, symptom, file, old, replacement string) breakage {
 	return broken(name, "economy.TestTheModelBreaksNoRule", symptom, edit{"money/" + file, old, replacement})
@@ -12,7 +14,7 @@ func atALimit(name, test, symptom, file, old, replacement string) breakage {
 
 const awaitsItsTicket = "TestAnAwaitGetsOnlyTheRecentOutputWithItsTicket"
 
-var moneyRules = append(append(tellerRules, retailRules...), reachRules...)
+var moneyRules = slices.Concat(tellerRules, retailRules, tradeRules, reachRules)
 
 var tellerRules = []breakage{
 	// Route
@@ -37,16 +39,16 @@ var tellerRules = []breakage{
 	inEconomy("a step that waits leaves its edits", "half a step", "draft.go", "if !verdict.Done() {", "if verdict.Outcome == NoRoom {"),
 
 	// One id
-	inEconomy("a paid order leaves no verdict", "an id paid twice", "teller.go", "d.put(key, &pastVerdict{this, reason, entry, d.facts.Now})\n\tif reason != slip.None {", "if reason != slip.None {\nd.put(key, &pastVerdict{this, reason, entry, d.facts.Now})"),
-	inEconomy("a repeat in time is paid again", "an id paid twice", "teller.go", "\t\t\treturn d.repeat(a, first, this, advice)\n",
+	inEconomy("a paid order leaves no verdict", "an id paid twice", "teller.go", "d.put(key, &pastVerdict{order: this, reason: reason, entry: entry, at: d.facts.Now})\n\tif reason != slip.None {", "if reason != slip.None {\nd.put(key, &pastVerdict{order: this, reason: reason, entry: entry, at: d.facts.Now})"),
+	inEconomy("a repeat in time is paid again", "an id paid twice", "teller.go", "\t\treturn d.repeat(a, first, this, advice)\n",
 		"if first.reason != slip.None || first.order != this || d.facts.Now > o.Deadline || a.Balances.Of(o.Asset).Cmp64(o.Amount) < 0 {\nreturn d.repeat(a, first, this, advice)\n}\nkey += string(rune(a.Number))\n"),
-	inEconomy("a refusal leaves no verdict", "not told", "teller.go", "d.put(key, &pastVerdict{this, reason, entry, d.facts.Now})", "if reason == slip.None {\nd.put(key, &pastVerdict{this, reason, entry, d.facts.Now})\n}"),
+	inEconomy("a refusal leaves no verdict", "not told", "teller.go", "d.put(key, &pastVerdict{order: this, reason: reason, entry: entry, at: d.facts.Now})", "if reason == slip.None {\nd.put(key, &pastVerdict{order: this, reason: reason, entry: entry, at: d.facts.Now})\n}"),
 	inEconomy("a repeat gives its own time as the verdict's", "false verdict", "teller.go", "true, first.at,", "true, d.facts.Now,"),
 	inEconomy("a repeat's terms are not compared", "false advice", "teller.go", "if first.order != this {", "if false {"),
-	inEconomy("the latest id counts as new", "lasting record rewritten", "teller.go", "o.Ref.Time() <= a.Latest", "o.Ref.Time() < a.Latest"),
+	inEconomy("the latest id counts as new", "lasting record rewritten", "teller.go", "ref.Time() <= a.Latest", "ref.Time() < a.Latest"),
 	inEconomy("a slow clock lowers the latest id", "rewritten", "teller.go", "max(a.Latest, o.Ref.Time())", "o.Ref.Time()"),
 	inEconomy("the archive is not searched", "lasting record rewritten", "draft.go", "value == nil && d.facts.Unread", "false && d.facts.Unread"),
-	inEconomy("the archive is searched for every id", "a new id is searched for", "teller.go", "if o.Ref.Time() <= a.Latest {", "if true {"),
+	inEconomy("the archive is searched for every id", "a new id is searched for", "teller.go", "if ref.Time() <= a.Latest {", "if true {"),
 
 	// Guard
 	inEconomy("an order is paid past its guard", "paid what it must refuse", "guard.go", "if g.others > guard.Seen {", "if false {"),
@@ -57,15 +59,15 @@ var tellerRules = []breakage{
 	inEconomy("a survivor has no flow", "wrong rebooking", "rebook.go", "\t\td.countSurvivor(&s)\n", ""),
 	inEconomy("a rebooked order has no verdict", "wrong rebooking", "rebook.go", "d.get(key) == nil {\n\t\td.put(key, &pastVerdict", "false {\n\t\td.put(key, &pastVerdict"),
 	inEconomy("an order does not settle its survivor", "wrong rebooking", "teller.go", "d.causedSurvivor(&p, false) {", "d.causedSurvivor(&p, false) && false {"),
-	inEconomy("a return that survived is sent again", "paid again after a recovery", "draft.go", "is && d.causedSurvivor(&r.Payment, true)", "is && d.causedSurvivor(&r.Payment, true) && false"),
+	inEconomy("a return that survived is sent again", "paid again after a recovery", "draft.go", "is && d.hasSurvived(r)", "is && d.hasSurvived(r) && false"),
 	inEconomy("a desk's arrears are never collected", "wrong rebooking", "sums.go", "\t\td.collectOwn(asset)\n", ""),
-	inEconomy("an account's arrears are never collected", "wrong rebooking", "teller.go", "\t\td.collect(a, advice.Asset)\n", ""),
+	inEconomy("an account's arrears are never collected", "wrong rebooking", "teller.go", "\t\td.collect(a, asset)\n", ""),
 	atALimit("a survivor is never a refund", "TestASurvivorThatMayBeARefundCountsAgainstTheSale", "want at most 50", "rebook.go", "\t\t\td.notePossibleRefund(&s)\n", ""),
 	atALimit("a settlement that survived is paid again", "TestASettlementWhosePaymentHasSurvivedMakesNoNote", "want refused", "settle.go", "d.settleSurvivor(&p); survived", "d.settleSurvivor(&p); survived && false"),
 
 	// Expire
 	inEconomy("an order has no deadline", "paid what it must refuse", "teller.go", "d.facts.Now > till.Deadline(o.Ref, o.Deadline)", "d.facts.Now > till.Deadline(o.Ref, d.facts.Now)"),
-	inEconomy("a late repeat is called expired", "rewritten", "teller.go", "first, found := load[pastVerdict](d, key); found {", "first, found := load[pastVerdict](d, key); found && d.facts.Now <= o.Deadline {"),
+	inEconomy("a late repeat is called expired", "rewritten", "teller.go", "first, found := d.verdictOn(a, o.Ref); found {", "first, found := d.verdictOn(a, o.Ref); found && d.facts.Now <= o.Deadline {"),
 
 	// Tell
 	inEconomy("an advice goes to a full mailbox", "a note stops its recipient", "teller.go", "if !d.facts.Full(*to) {", "if true {"),

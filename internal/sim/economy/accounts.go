@@ -40,6 +40,7 @@ type verdict struct {
 	reason slip.Reason
 	entry  uint64
 	at     slip.Time
+	got    uint64 // by a take
 }
 
 type credit struct {
@@ -132,6 +133,9 @@ func (j judge) creditWallet(by *party, p slip.Payment) {
 }
 
 func (j judge) bookedAtTeller() {
+	if j.traded() {
+		return
+	}
 	switch s := j.arrival.slip.(type) {
 	case *slip.Order:
 		if a := j.admitted(); a != nil {
@@ -265,7 +269,7 @@ func (j judge) order(a *account, o *slip.Order) {
 }
 
 func (j judge) newOrder(a *account, o *slip.Order, paid bool) {
-	v, payee := verdict{o.Terms(), j.verdict.Reason, a.number() + 1, j.facts.Now}, j.e.byAddress[o.Payee]
+	v, payee := verdict{terms: o.Terms(), reason: j.verdict.Reason, entry: a.number() + 1, at: j.facts.Now}, j.e.byAddress[o.Payee]
 	late, poor := j.facts.Now > o.Deadline || j.hasExpired(o), a.balances()[o.Asset] < int64(o.Amount)
 	frozen := j.facts.Account.EverBank(a.holder.address) && payee != a.holder
 	switch {
@@ -429,8 +433,9 @@ func (o *oracle) checkAccounts(teller *party) {
 			total.add(asset, amount)
 		}
 	}
+	o.checkOffers(teller, total)
 	if got := sumsOf(teller.balances); !maps.Equal(got, total) {
-		fail("wrong account", "%v holds %v, and its accounts add up to %v", teller, got, total)
+		fail("wrong account", "%v holds %v, and its accounts and offers add up to %v", teller, got, total)
 	}
 }
 

@@ -100,6 +100,10 @@ func (e *economy) deposit() {
 	e.post(&letter{from: from, to: to, plain: &seal.Content{From: from.address, Asset: asset, Amount: amount * 100}})
 }
 
+func (e *economy) depositAt(desk *party, asset string, amount uint64) {
+	e.post(&letter{from: e.bank, to: desk, plain: &seal.Content{From: e.bank.address, Asset: asset, Amount: amount}})
+}
+
 // somePayee favours the keys whose payments take the longest ways.
 func (e *economy) somePayee() *party {
 	if e.chance(0.4) {
@@ -311,6 +315,9 @@ func (e *economy) settle() {
 	}
 	for _, p := range e.parties {
 		p.full, p.rests, p.clock = false, false, 0
+	}
+	if e.Trades {
+		e.endTrades()
 	}
 	e.quiesce()
 	for _, in := range e.orders {

@@ -131,7 +131,7 @@ func (e *economy) emptyAccount(p *party, t *treasury) {
 func (e *economy) payACent(t *treasury, to *party) {
 	desk := e.staying(t)[0]
 	desk.policy.Senders = nil // or it might pay that desk straight
-	e.post(&letter{from: e.bank, to: desk, plain: &seal.Content{From: e.bank.address, Asset: "USD", Amount: 1}})
+	e.depositAt(desk, "USD", 1)
 	e.receive(desk)
 	batch := []money.Payment{{To: to.address, Ref: e.newRef(desk), Asset: "USD", Amount: 1}}
 	e.write(desk, step{batch: batch}, func(d *money.Draft) money.Verdict { return d.Pay(batch...) })

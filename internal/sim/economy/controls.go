@@ -62,7 +62,7 @@ func (e *economy) spendAcrossMidnight() {
 	if desk.closed {
 		return
 	}
-	e.post(&letter{from: e.bank, to: desk, plain: &seal.Content{From: e.bank.address, Asset: limit.Asset, Amount: 2 * limit.Day}})
+	e.depositAt(desk, limit.Asset, 2*limit.Day)
 	e.quiesce()
 	now := time.UnixMilli(int64(e.timeAt(desk)))
 	e.now += now.Truncate(24 * time.Hour).Add(24*time.Hour + time.Second).Sub(now)
@@ -130,6 +130,9 @@ func (j judge) control(c *slip.Control) {
 		a.Controls = c.Controls
 	case c.Version == a.Version && c.Frozen && !c.LimitsOnly && !a.Frozen:
 		a.Frozen, a.Version = true, a.Version+1
+	}
+	if a.Frozen && j.facts.Account.Index(c.Wallet) < 0 && j.verdict.Reason != slip.Misrouted {
+		j.endOffers(j.e.byAddress[c.Wallet], true)
 	}
 }
 

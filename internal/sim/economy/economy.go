@@ -29,6 +29,8 @@ type Config struct {
 	Retail bool
 	// Roles adds keys that become desks or banks, and has the earlier release's keys upgrade one by one.
 	Roles bool
+	// Trades adds offers, takes, lists and cancels.
+	Trades bool
 	// Trace, if set, gets each transition that the rules make.
 	Trace io.Writer
 	// OnBook, if set, sees each note just before a draft books it.
@@ -103,6 +105,7 @@ func (p *party) treasuryID() (id format.Hash) {
 type economy struct {
 	Config
 	retail
+	trading
 	rand       *rand.Rand
 	net        *format.Network
 	relay      relay
@@ -162,6 +165,9 @@ func Run(config Config) (counts map[string]int, err error) {
 		}
 		if config.Retail {
 			e.actInRetail()
+		}
+		if config.Trades {
+			e.actInTrades()
 		}
 		e.tendClose()
 	}

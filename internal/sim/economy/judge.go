@@ -70,6 +70,9 @@ func (j judge) checkRoute(to *party, t *slip.Transfer) {
 
 // began judges a step that the writer began.
 func (j judge) began() {
+	if j.deal != nil || j.requote != nil {
+		j.beganTrading()
+	}
 	for _, payment := range j.batch {
 		if j.p.isTeller() {
 			fail("a teller trades", "%v pays out of its wallets' money", j.p)

@@ -52,6 +52,7 @@ type flow struct {
 
 // The oracle keeps books of its own, from what was consumed and the verdicts on it. The chains must agree with those.
 type oracle struct {
+	tradeBooks
 	e                 *economy
 	deposits, payouts map[pot]int64
 	out               map[flow]int64
@@ -67,7 +68,8 @@ type oracle struct {
 
 func newOracle(e *economy) *oracle {
 	return &oracle{
-		e: e, deposits: map[pot]int64{}, payouts: map[pot]int64{}, out: map[flow]int64{},
+		tradeBooks: tradeBooks{listed: map[[2]*party][]*letter{}, meant: map[slip.Ref]deal{}},
+		e:          e, deposits: map[pot]int64{}, payouts: map[pot]int64{}, out: map[flow]int64{},
 		own: map[*party]sums{}, accounts: map[accountName]*account{}, settlements: map[slip.Ref]*party{},
 		unswept: map[[2]*party][]*letter{}, firstEnd: map[[2]*party]*letter{}, seen: map[seenName]uint64{},
 	}
@@ -100,6 +102,10 @@ func (o *oracle) committed(p *party, t *transition) {
 		} else if s.verdict.Outcome == money.Paid {
 			j.began()
 		}
+		for _, maker := range s.tidied {
+			j.endOffers(maker, false)
+		}
+		j.checkLegs()
 	}
 	if p.isTeller() {
 		o.checkAccounts(p)
@@ -140,6 +146,8 @@ func worthOf(from, to *party, s slip.Slip) (all []worth) {
 	switch s := s.(type) {
 	case *slip.Transfer:
 		add(s.Asset, s.Amount)
+	case slip.Deal:
+		add(s.Order().Asset, s.Order().Amount)
 	case *slip.Return:
 		if s.Treasury == t.id {
 			add(s.Asset, s.Amount)

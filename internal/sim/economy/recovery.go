@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -50,10 +51,17 @@ func (p *party) copy() party {
 // canLose reports a step whose money all comes to the same place when it is rebooked or taken again.
 func canLose(p *party, s step) bool {
 	if s.arrival == nil {
-		return s.batch != nil
+		return s.batch != nil || s.deal != nil
 	}
 	note, paid := &s.arrival.note, len(survivorsOf(s)) > 0
 	switch note.Slip.(type) {
+	case *slip.Take: // rebooking ends a wallet's offers, and a real teller's all end before a take could be judged anew
+		legs, isFill := len(survivorsOf(s)), s.verdict.Reason == slip.None
+		return note.Stamp == nil && (paid || s.verdict.Outcome == money.Refused) || isFill && legs == 2 || !isFill && paid && s.verdict.Reason != slip.PayeeFull
+	case *slip.Offer:
+		return note.Stamp != nil && (s.verdict.Outcome == money.Credited || paid)
+	case *slip.List:
+		return !s.arrival.from.full
 	case *slip.Order:
 		return note.Bounce == nil && (paid || s.verdict.Outcome == money.Refused)
 	case *slip.Transfer:
@@ -67,7 +75,12 @@ func survivorsOf(s step) (all []money.Survivor) {
 		if t, is := l.slip.(*slip.Transfer); is && t.Amount > 0 {
 			all = append(all, money.Survivor{Payment: t.Payment, Mailbox: l.to.address})
 		} else if r, is := l.slip.(*slip.Return); is {
-			all = append(all, money.Survivor{Payment: r.Payment, Mailbox: l.to.address, Return: true})
+			all = append(all, money.Survivor{Payment: r.Payment, Mailbox: l.to.address, Return: true, Trade: r.Trade})
+		} else if d, is := l.slip.(slip.Deal); is {
+			_, isTake := d.(*slip.Take)
+			o := d.Order()
+			o.Payee = l.to.address
+			all = append(all, money.Survivor{Payment: o.Payment(l.from.address), Mailbox: l.to.address, Trade: &slip.Trade{Taker: isTake}})
 		}
 	}
 	return all
@@ -82,11 +95,12 @@ func (e *economy) recover(p *party, w *twin) {
 	}
 	refs := map[slip.Ref]bool{}
 	for _, s := range survivors {
-		if refs[s.Ref] { // a forger has used another's
+		if refs[s.Name()] { // a forger has used another's
 			return
 		}
-		refs[s.Ref] = true
+		refs[s.Name()] = true
 	}
+	held := w.keysOf(money.HeldTable)
 	for _, i := range e.recoveries.rand.Perm(2 * len(survivors)) { // each is listed twice
 		s := survivors[i/2]
 		if i/2%2 == 0 && w.treasury.IsTeller(s.Mailbox) { // as that teller's chain tells of it
@@ -94,11 +108,25 @@ func (e *economy) recover(p *party, w *twin) {
 		}
 		verdict := w.step(w.lost[len(w.lost)-1], func(d *money.Draft) money.Verdict { return d.Rebook(s) })
 		e.counts["survivor "+verdict.Outcome.String()]++
+		if s.Trade.Filled() {
+			e.counts["a trade is rebooked"]++
+		}
+	}
+	for _, key := range w.keysOf(money.HeldTable) {
+		if !slices.Contains(held, key) {
+			w.step(w.lost[0], func(d *money.Draft) money.Verdict { return d.Release(key) })
+		}
 	}
 	for _, t := range w.lost {
 		for _, s := range t.steps {
 			if s.arrival == nil || s.verdict.Outcome == money.Refused {
 				continue
+			}
+			t := t
+			switch s.arrival.slip.(type) {
+			case *slip.Offer, *slip.List: // which must find the offers that they did
+				t = &transition{facts: new(*t.facts)}
+				t.facts.Now -= lateness
 			}
 			again := w.step(t, func(d *money.Draft) money.Verdict { return d.Book(new(s.arrival.note)) })
 			if s.verdict.Outcome == money.Paid && again.Reason != slip.None {
@@ -117,10 +145,12 @@ func (e *economy) recover(p *party, w *twin) {
 	}
 }
 
+const lateness = slip.Time(10 * orderLife / time.Millisecond)
+
 // step commits a rule with the facts of a lost transition, but once every deadline has passed.
 func (w *twin) step(lost *transition, rule func(*money.Draft) money.Verdict) money.Verdict {
 	facts := *lost.facts
-	facts.Now, facts.Unread, facts.Strangers = facts.Now+slip.Time(10*orderLife.Milliseconds()), false, 1
+	facts.Now, facts.Unread, facts.Strangers = facts.Now+lateness, false, 1
 	facts.Full, facts.MayReturn = func(format.Address) bool { return false }, func(format.Address, bool) bool { return true }
 	d := money.NewDraft(&facts, w.register, w.balances)
 	verdict := rule(d)

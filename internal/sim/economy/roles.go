@@ -100,6 +100,7 @@ func (j judge) vacatedAccount() {
 }
 
 func (j judge) takeAll(a *account) {
+	j.endOffers(a.holder, true)
 	for _, asset := range slices.Sorted(maps.Keys(a.balances())) {
 		j.move(a, slip.TakenBack, asset, -a.balances()[asset])
 		a.givenUp = true

@@ -26,7 +26,10 @@ type step struct {
 	batch   []money.Payment
 	settled *slip.Payment // out of suspense
 	vacated *party
-	release bool // of what was held
+	deal    slip.Deal
+	requote *money.Requote // a zero one withdraws all
+	tidied  []*party       // the makers whose ended offers it releases
+	release bool           // of what was held
 	verdict money.Verdict
 	outputs []*letter
 }

@@ -1,0 +1,47 @@
+package breaks
+
+// inTrades is inEconomy for the runs that have trades.
+func inTrades(name, symptom, file, old, replacement string) breakage {
+	return broken(name, "economy.TestTradesBreakNoRule", symptom, edit{"money/" + file, old, replacement})
+}
+
+const mustRefuse = "dealt what it must refuse"
+
+var tradeRules = []breakage{
+	// Price
+	inTrades("a take is rounded up", "false", "takes.go", "got, fits := o.Buys(t.Amount)", "got, fits := o.Buys(t.Amount)\nif got*o.Want < t.Amount*o.Give && got >= t.Least && got < o.Amount && !o.Whole && !isDesk {\ngot++\n}"),
+	inTrades("a take gets any asset", mustRefuse, "takes.go", "t.Asset != o.For || t.For != o.Asset", "t.Asset != o.For"),
+	inTrades("a take pays any asset", mustRefuse, "takes.go", "t.Asset != o.For || t.For != o.Asset", "t.For != o.Asset"),
+	inTrades("a take gets less than its least", mustRefuse, "takes.go", "got < t.Least", "got == 0"),
+	inTrades("a take gets more than is left", mustRefuse, "takes.go", "!fits || got > o.Amount", "!fits"),
+	inTrades("a whole offer is taken in part", mustRefuse, "takes.go", "o.Whole && got != o.Amount", "false"),
+	inTrades("anybody takes an offer that names its taker", mustRefuse, "takes.go", "!o.isFor(taker, isDesk)", "taker == o.Maker || !isDesk && o.Made == 0"),
+	inTrades("a late take is filled", mustRefuse, "takes.go", "d.facts.Now > t.Deadline", "false"),
+	inTrades("a take does not check the expiry", mustRefuse, "takes.go", "ended != slip.None {", "ended != slip.None && ended != slip.OfferExpired {"),
+	inTrades("a take is filled for a full mailbox", mustRefuse, "takes.go", "case d.facts.Full(o.Maker):", "case false:"),
+
+	// Both legs
+	inTrades("a desk's leg is a transfer", "wrong route", "takes.go", "d.payDesk(d.makersLeg(taker, t, got))",
+		"d.send(t.Maker, &slip.Transfer{Payment: slip.Payment{Payer: taker, Payee: t.Maker, Ref: t.Ref, Asset: t.Asset, Amount: t.Amount}})"),
+	inTrades("a leg that bounces is dropped", "return dropped", "returns.go", "return d.sendToHeir(note, s)", "if s.Trade != nil {\nreturn Verdict{}\n}\nreturn d.sendToHeir(note, s)"),
+	inTrades("a release does not wait for room", "a note stops its recipient", "offers.go", "case d.facts.Full(r.By), d.holdsLegs:", "case d.holdsLegs:"),
+	inTrades("a teller takes a stranger's deal", "forgery credited", "takes.go", "!d.facts.isTeller() || !d.facts.isColleague(note.Stamp)", "!d.facts.isTeller()"),
+
+	// One id
+	inTrades("a deal leaves no verdict", "an id dealt twice", "takes.go", "if repeated {", "if repeated && (v.got == 0 || v.order != fingerprint(digest[:])) {"),
+	inTrades("a deal's terms are not compared", "false", "takes.go", "v.order == (fingerprint{}) ||", "true ||"),
+	inTrades("a cancel leaves no verdict", "not told", "offers.go", "d.closeRef(a, from, c.Offer)", "_ = a"),
+
+	// Ending
+	inTrades("an old list undoes a newer one", "", "offers.go", "last.index)) < 0", "last.index)) < -1"),
+	inTrades("a list does not bind an offer that comes late", mustRefuse, "offers.go", "d.whyEnded(&quoted, d.listOf(o.Maker))", "d.whyEnded(&quoted, new(stampedList))"),
+	inTrades("a list ends a later offer", "", "offers.go", "list.number > o.Made", "list.number > 0"),
+	inTrades("an offer that has expired stays", "stuck", "offers.go", "d.lookBy(o.Maker, quoted.Until)", ""),
+	inTrades("an offer outlasts a freeze", "not told", "controls.go", "d.releaseEnded(c.Wallet, slip.Frozen)", ""),
+	inTrades("an offer escapes the limits", "controls broken", "takes.go", "d.allow(a, &o); barred != slip.None", "d.allow(a, &o); barred == slip.Frozen || barred != slip.None && o.Payee != (format.Address{})"),
+	inTrades("a desk lists what it has cancelled", "false list", "dealing.go", "open = slices.Delete(open, i, i+1)", ""),
+
+	// Reconciling
+	inTrades("a rebooked take is filled again", "paid again after a recovery", "takes.go", "d.goneAlready(note.From, t.Ref, t.Amount) > 0", "false"),
+	inTrades("a rebooked fill leaves its offer whole", "wrong rebooking", "rebook_trades.go", "d.takeFromOffer(t.Maker, t.Offer, got)", ""),
+}
