@@ -17,7 +17,7 @@ var (
 	ErrUnheard = partition.ErrUnheard
 )
 
-// A Survivor is a payment's note, or a return, as its recipient has it.
+// A Survivor is a payment's note, a return, a sweep or an estate, as its recipient has it.
 type Survivor = api.Survivor
 
 // A Listing is what one key has of another's transitions, in its mailbox and its chain.

@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -134,18 +136,60 @@ func TestATellersLostSettlementOfSuspenseIsRepeatedAndPaysOnce(t *testing.T) {
 	a.expectBalance(shop, deposit+20)
 }
 
-func TestAFolderDoesNotVouchForAHandOverThatWasLost(t *testing.T) {
-	a, ctx := newHalvedAudited(t, 2, restored, spared, spared), t.Context()
-	leaver, heir, folder := a.desks[0], a.desks[1], client.WriterOptions{State: t.TempDir()}
-	a.pay(leaver, usd(a.bank, 1)) // whose sum is handed over
-	a.losingWithoutTellers(func() {
-		writer := a.open(a.client, leaver, folder)
-		try.OK(t, errors.Join(writer.HandOver(ctx, heir.Address()), writer.Close()))
-		a.awaitWaiting(heir, 2)
-	})
-	listing := try.Value(a.client.ListSurvivors(ctx, heir, leaver.Address(), 0))
-	done, err := a.client.Reconcile(ctx, leaver, client.ReconcileOptions{State: folder.State, Listings: []client.Listing{*listing}})
-	if !errors.Is(err, client.ErrUnheard) || done.Unheard[0].Address != heir.Address() || !done.Unheard[0].Partial {
-		t.Errorf("it ends with %+v, %v", done, err)
+func TestALostHandOverIsRebookedFromTheHeirsRows(t *testing.T) {
+	for name, consumed := range map[string]bool{"waiting": false, "consumed": true} {
+		t.Run(name, func(t *testing.T) {
+			a, ctx := newHalvedAudited(t, 2, restored, spared, spared), t.Context()
+			leaver, heir, folder := a.desks[0], a.desks[1], client.WriterOptions{State: t.TempDir()}
+			bank := a.suspendPayout(leaver)
+			a.receive(leaver, 1)
+			handOver := func(options client.WriterOptions) error {
+				writer := a.open(a.client, leaver, options)
+				return errors.Join(writer.HandOver(ctx, heir.Address()), writer.Close())
+			}
+			a.losingWithoutTellers(func() {
+				try.OK(t, handOver(folder))
+				a.awaitWaiting(heir, 2)
+				if consumed {
+					a.receive(heir, 2)
+				}
+			})
+			done, err := a.client.Reconcile(ctx, leaver, client.ReconcileOptions{State: folder.State})
+			if !errors.Is(err, client.ErrUnheard) || done.Unheard[0].Address != heir.Address() {
+				t.Errorf("a folder alone ends with %+v, %v", done, err)
+			}
+			try.Value(a.client.Reconcile(ctx, leaver, client.ReconcileOptions{GiveUp: true}))
+			if err := handOver(client.WriterOptions{}); !errors.Is(err, client.ErrInvalid) {
+				t.Fatalf("a hand-over without the heir's rows ends with %v", err)
+			}
+			a.reconcileAll(leaver, heir, bank)
+			try.OK(t, handOver(client.WriterOptions{}))
+			a.closesWith(2*deposit, 0)
+			writer := a.open(a.client, heir, client.WriterOptions{})
+			try.OK(t, writer.Claim(ctx))
+			if entries := try.Value(writer.SuspenseEntries()); len(entries) != 1 || entries[0].Amount != 20 {
+				t.Errorf("the heir's suspense is %+v", entries)
+			}
+		})
 	}
+}
+
+func TestALostSweepIsNotSentAgain(t *testing.T) {
+	a, ctx := newHalvedAudited(t, 2, restored, spared, spared), t.Context()
+	desk, home, wallet := a.desks[0], a.tellers[0], a.keyOn(spared)
+	a.record(desk, debtTo(wallet, 100))
+	a.losingWithoutTellers(func() { a.expectAccount(wallet, 100, desk) })
+	try.Value(a.client.Reconcile(ctx, desk, client.ReconcileOptions{GiveUp: true}))
+	a.receive(desk, 0)
+
+	var listing client.Listing
+	try.OK(t, json.Unmarshal(try.Value(json.Marshal(try.Value(a.client.ListSurvivors(ctx, home, desk.Address(), 0)))), &listing))
+	for _, want := range []int{2, 0} { // one sweep has the debt, and one says that there are no more
+		if done := try.Value(a.client.Reconcile(ctx, desk, client.ReconcileOptions{Listings: []client.Listing{listing}})); len(done.Rebooked) != want {
+			t.Errorf("it rebooks %+v", done.Rebooked)
+		}
+	}
+	a.reconcileAll(desk)
+	a.closes(fmt.Sprint(2*deposit+100, " = ", 2*deposit, " + ", 100), client.CloseOptions{AcceptOpenings: true}, a.desks...)
+	a.expectAccount(wallet, 100, desk)
 }

@@ -55,6 +55,7 @@ func (d *Draft) Book(note *Note) Verdict {
 	return d.step(limit, func() Verdict {
 		verdict := d.book(note)
 		d.flowsIn(note) // second, since booking opens a bounce
+		d.keepParcel(note)
 		return verdict
 	})
 }

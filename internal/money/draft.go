@@ -82,6 +82,7 @@ type Used struct {
 	Unlists   bool // it has dropped balances of 0, so its change must be a checkpoint
 	Collected int  // how often a desk's credit went to its arrears
 	flowCount int
+	parcels   uint64
 	pageRoom  int // of Change, set aside for those flows
 }
 

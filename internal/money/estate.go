@@ -29,6 +29,9 @@ const maxHandedRecord = 512
 // Each such note also has the key that opens the desk's outputs. Repeat it until the desk has nothing left, and at least once.
 // A record of a table that these rules do not know goes as it is, for the heir's caller to enter.
 func (d *Draft) HandOver(heir format.Address, keys []string) Verdict {
+	if d.awaitsRows() {
+		return because(Refused, slip.Misrouted)
+	}
 	return d.sendEstate(heir, func(estate *slip.Estate) {
 		for _, b := range slices.Clone(d.Balances) {
 			if !b.Amount.IsZero() && len(estate.Balances) < slip.MaxEstate && d.debit(b.Asset, b.Amount) {

@@ -80,10 +80,7 @@ func (d *Draft) Rebook(s Survivor) Verdict {
 		}
 		d.countSurvivor(&s)
 		d.put(key, &record)
-		if r := d.reconciled(); !r.Rebooked {
-			r.Rebooked, d.readReconciled, d.rebooks = true, true, true
-			d.put(ReconciledKey, &r)
-		}
+		d.markRebooked()
 		if record.open {
 			return Verdict{Outcome: Suspended}
 		}

@@ -69,6 +69,13 @@ func (d *Draft) AnswerFor(mark slip.Time) {
 	}
 }
 
+func (d *Draft) markRebooked() {
+	if r := d.reconciled(); !r.Rebooked {
+		r.Rebooked, d.readReconciled, d.rebooks = true, true, true
+		d.put(ReconciledKey, &r)
+	}
+}
+
 // hasRebooked spares all other chains the reads of survivors and arrears.
 func (d *Draft) hasRebooked() bool {
 	if !d.readReconciled {

@@ -102,6 +102,7 @@ func (d *Draft) add(key string, more amount) {
 	} else {
 		d.setSum(key, sum.Add(more))
 	}
+	d.dropSent(key)
 }
 
 // take takes from a record's sum, if that is enough.
@@ -127,6 +128,7 @@ func (d *Draft) holding(key string) (h slip.Holding, ok bool) {
 	if len(key) <= assetAt {
 		return h, false
 	}
+	d.dropSent(key) // since the caller may have added to it
 	h = slip.Holding{Owner: slip.Wallet([]byte(key[1:])), Asset: key[assetAt:], Amount: ledger.Sum(d.sum(key))}
 	return h, h.Amount != ledger.Sum{} && ledger.CheckAsset(h.Asset, 1) == nil
 }

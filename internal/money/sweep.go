@@ -10,11 +10,15 @@ import (
 // Before there were tellers, each desk recorded what it owed the wallets that it had paid. It moves those debts
 // to the wallets' homes, and deletes them in the transition that sends them. So each is in one place at any time.
 
-// Sweep moves the debts under these keys, of which a transition holds some thousands. One whose home is full stays.
+// Sweep moves the debts under these keys, of which a transition holds some thousands. One whose home is full stays,
+// and so do all while a colleague is Unheard.
 func (d *Draft) Sweep(keys []string) Verdict {
 	return d.step(paymentRoom, func() Verdict {
 		if !d.facts.hasTellers() {
 			return because(Refused, slip.NoTellers)
+		}
+		if d.awaitsRows() {
+			return Verdict{}
 		}
 		tellers, debts := d.facts.Account.Tellers.Addresses, map[format.Address][]slip.Holding{}
 		for _, key := range keys {

@@ -8,13 +8,14 @@ import (
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/money"
 )
 
 // ErrUnreconciled stops a payer whose chain has not answered for the network's last recovery. Client.Reconcile ends that.
 var ErrUnreconciled = errors.New("the network was recovered from old disks, " +
 	"so this key pays nothing until 'noterelay reconcile' has run with it")
 
-// A Survivor is a payment's note, or a return, as its recipient has it.
+// A Survivor is a payment's note, a return, a sweep or an estate, as its recipient has it.
 type Survivor struct {
 	Number uint64         `json:"number"` // of the payer's transition
 	Ref    slip.Ref       `json:"ref"`
@@ -26,6 +27,8 @@ type Survivor struct {
 	Payer  format.Address `json:"payer,omitzero"`
 	Payee  format.Address `json:"payee,omitzero"`
 	NoteID format.NoteID  `json:"note_id,omitzero"`
+	// Parcel is a sweep or an estate. Its row has no Asset and no Amount.
+	Parcel *money.Parcel `json:"parcel,omitempty"`
 	// Paid is nil unless the payer's own state folder has the payment.
 	Paid *Outgoing `json:"-"`
 }
@@ -36,7 +39,7 @@ type Listing struct {
 	Of    format.Address `json:"of"`
 	After uint64         `json:"after"` // it leaves out the transitions up to this one
 	Mark  uint64         `json:"mark"`  // of the last recovery before it was made
-	// Partial says that other money came too, such as a sweep, or a note that an earlier release consumed.
+	// Partial says that other money came too, by a note that an earlier release consumed.
 	Partial bool       `json:"partial,omitempty"`
 	Rows    []Survivor `json:"rows"`
 }
@@ -49,19 +52,33 @@ func (l *Listing) Check(payer format.Address, mark uint64) error {
 	case l.Mark < mark:
 		return Invalid(fmt.Errorf("the rows of %v are from before the last recovery: have it list them again", l.By))
 	}
-	for i, row := range l.Rows {
-		err := errors.Join(seal.CheckAddress(row.To), ledger.CheckAsset(row.Asset, 1))
-		if row.Payer != (format.Address{}) {
-			err = errors.Join(err, seal.CheckAddress(row.Payer), seal.CheckAddress(row.Payee))
-		}
-		if row.To != l.By || row.Amount == 0 || row.Ref == (slip.Ref{}) {
-			err = errors.New("it lacks an amount or a ref, or is another key's")
-		}
-		if err != nil {
+	for i := range l.Rows {
+		if err := l.checkRow(&l.Rows[i]); err != nil {
 			return Invalid(fmt.Errorf("row %d of %v: %w", i+1, l.By, err))
 		}
 	}
 	return nil
+}
+
+func (l *Listing) checkRow(row *Survivor) error {
+	switch p := row.Parcel; {
+	case p != nil && (p.From != l.Of || *row != RowOf(p, l.By)):
+		return errors.New("it does not match its parcel")
+	case p != nil:
+		return nil
+	case row.To != l.By || row.Amount == 0 || row.Ref == slip.Ref{}:
+		return errors.New("it lacks an amount or a ref, or is another key's")
+	}
+	err := errors.Join(seal.CheckAddress(row.To), ledger.CheckAsset(row.Asset, 1))
+	if row.Payer != (format.Address{}) {
+		err = errors.Join(err, seal.CheckAddress(row.Payer), seal.CheckAddress(row.Payee))
+	}
+	return err
+}
+
+// RowOf returns the row of a parcel that a key has.
+func RowOf(p *money.Parcel, holder format.Address) Survivor {
+	return Survivor{Number: p.Number, Ref: p.Ref(), To: holder, Parcel: p}
 }
 
 // A Rebooked is a survivor that a transition debits, with what the chain records of its id.

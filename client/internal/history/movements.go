@@ -70,6 +70,9 @@ type Posting struct {
 	Adjusted map[string]*big.Int
 	// Incomplete says that money may have moved, and that there is no record: an earlier release wrote it, or a thief.
 	Incomplete bool
+	// Parcels are the sweeps and estates that it consumed, and Sends says that it made any note.
+	Parcels []*money.Parcel
+	Sends   bool
 
 	ofAccounts bool // it has a wallet's advices or views
 }
@@ -167,16 +170,21 @@ func (r *PostingReader) begin(ctx context.Context, c *remote.Conn, first *format
 }
 
 func (r *PostingReader) Read(h *format.Header, sealed []byte) (*Posting, error) {
-	posting := &Posting{Number: h.Number, Hash: h.Hash(r.Net), Incomplete: true}
+	posting := &Posting{Number: h.Number, Hash: h.Hash(r.Net), Incomplete: true, Sends: h.PaidHash != format.PaidHash(r.Net, nil)}
 	change, err := ledger.OpenChange(r.Net, r.Key, h, sealed)
 	if Spoiled(r.Key, err) {
 		return posting, nil
 	} else if err != nil {
 		return nil, err
 	}
+	for _, edit := range change.Edits {
+		if parcel := money.ParcelIn(edit.Key, edit.Value); parcel != nil {
+			posting.Parcels = append(posting.Parcels, parcel)
+		}
+	}
 	record, err := movement.Decode(change.Movements, r.desks)
 	if err != nil {
-		idle := h.SpentHash == format.SpentHash(r.Net, nil) && h.PaidHash == format.PaidHash(r.Net, nil)
+		idle := h.SpentHash == format.SpentHash(r.Net, nil) && !posting.Sends
 		posting.Incomplete = len(r.follow(h, &change, nil)) > 0 || !idle
 		return posting, nil //nolint:nilerr // a transition with no record must not hide the others
 	}

@@ -103,6 +103,9 @@ func (w *Writer) checkHeir(ctx context.Context, heir format.Address) error {
 	if err := checkStays(ctx, w.Client, account, heir); err != nil {
 		return err
 	}
+	if colleague := money.Unheard(account, w.ReadRecord); colleague != nil {
+		return api.Invalid(fmt.Errorf("%v may have a part of this desk's books from before the recovery: give its rows to 'noterelay reconcile' first", colleague))
+	}
 	return w.checkSameHeir(ctx, heir)
 }
 

@@ -43,6 +43,7 @@ type ReconcileOptions struct {
 	// Listings are from the payees' ListSurvivors.
 	Listings []api.Listing
 	// GiveUp goes on although some payees are unheard. Their notes stay undebited, and a repeat of those ids pays again.
+	// A desk then sweeps nothing and hands nothing over, until each unheard colleague has listed its rows or left.
 	GiveUp bool
 	// DryRun writes nothing.
 	DryRun bool
@@ -89,7 +90,7 @@ func (w *Writer) reconcile(ctx context.Context, o *ReconcileOptions, done *Recon
 		return err
 	}
 	s.survivors = onceEach(s.survivors)
-	done.Needed, done.After, done.Unheard = s.opens || len(s.survivors) > 0, s.from, s.unheard
+	done.Needed, done.After, done.Unheard = s.opens || len(s.survivors)+len(s.heard) > 0, s.from, s.unheard
 	switch {
 	case s.reach > s.head.Number+maxLostTransitions:
 		return api.Invalid(fmt.Errorf("a row names transition %d, and the chain ends at %d", s.reach, s.head.Number))
@@ -139,10 +140,22 @@ func (w *Writer) book(ctx context.Context, s *evidence, done *Reconciled) error 
 	if err := w.await(ctx, func() bool { return w.State().Number >= s.reach }); err != nil {
 		return err
 	}
-	if err := w.rebook(ctx, s.survivors, done); err != nil || !s.opens {
+	if err := w.rebook(ctx, s.survivors, done); err != nil || !s.opens && len(s.heard) == 0 {
 		return err
 	}
-	return w.commitEdit(ctx, func(d *booking.Draft) { d.EndReconciling(slip.Time(max(s.mark, uint64(s.Mark))), d.Number) })
+	return w.commitEdit(ctx, func(d *booking.Draft) {
+		for _, colleague := range s.heard {
+			d.Set(money.UnheardKey(colleague), nil)
+		}
+		for _, h := range s.unheard {
+			if d.Account.Index(h.Address) >= 0 && !h.Partial && !d.Teller {
+				d.GiveUpOn(h.Address, s.from)
+			}
+		}
+		if s.opens {
+			d.EndReconciling(slip.Time(max(s.mark, uint64(s.Mark))), d.Number)
+		}
+	})
 }
 
 func (w *Writer) commitEdit(ctx context.Context, edit func(*booking.Draft)) error {

@@ -33,6 +33,7 @@ type evidence struct {
 	opens     bool   // the chain has a recovery to answer for, and not only late rows
 	reach     uint64 // the last that anything is left of
 	unheard   []Holder
+	heard     []format.Address // colleagues that an earlier run gave up on, and whose rows have come
 	survivors []api.Survivor
 }
 
@@ -202,6 +203,11 @@ func (w *Writer) takeRows(ctx context.Context, s *evidence, listings []api.Listi
 	for i := range listings {
 		if err := listings[i].Check(w.Key.Address(), s.mark); err != nil {
 			return err
+		}
+		if record, err := w.Book.Register.Get(money.UnheardKey(listings[i].By)); err != nil {
+			return err
+		} else if money.IsHeard(record, listings[i].After) {
+			s.heard = append(s.heard, listings[i].By)
 		}
 		for _, row := range listings[i].Rows {
 			switch n := row.Number; {

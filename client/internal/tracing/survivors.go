@@ -1,6 +1,7 @@
 package tracing
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sort"
@@ -13,6 +14,7 @@ import (
 	"noterelay.example/noterelay/internal/format/movement"
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
 )
 
 // ListSurvivors lists the money that key has from a payer's transitions after a number, consumed or not. It writes nothing.
@@ -23,7 +25,7 @@ func ListSurvivors(
 	if err != nil {
 		return nil, err
 	}
-	l := &lister{Listing: api.Listing{By: key.Address(), Of: payer, After: after, Mark: mark}, has: map[listed]bool{}}
+	l := &lister{Listing: api.Listing{By: key.Address(), Of: payer, After: after, Mark: mark}, has: map[listed]bool{}, parcels: map[movement.Place]bool{}}
 	l.Rows = []api.Survivor{}
 	for note, err := range c.Inbox(ctx, key) { // a note moves from the mailbox into the chain, so this looks in that order
 		if err != nil {
@@ -43,6 +45,9 @@ func ListSurvivors(
 		if err != nil {
 			return nil, err
 		}
+		for _, parcel := range posting.Parcels {
+			l.addParcel(parcel)
+		}
 		for i := range posting.Movements {
 			l.addConsumed(&posting.Movements[i], account.IsTeller(l.By))
 		}
@@ -54,7 +59,8 @@ func ListSurvivors(
 
 type lister struct {
 	api.Listing
-	has map[listed]bool
+	has     map[listed]bool
+	parcels map[movement.Place]bool
 	// unplaced says that the chain has consumed a note without recording its stamp, and since then none that is known to be earlier than After.
 	unplaced bool
 }
@@ -67,7 +73,7 @@ type listed struct {
 func (l *lister) add(row api.Survivor) {
 	switch name := (listed{row.Ref, row.Return}); {
 	case row.Number <= l.After || l.has[name]:
-	case row.Ref == slip.Ref{} || row.Amount == 0:
+	case row.Ref == slip.Ref{} || row.Amount == 0 && row.Parcel == nil:
 		l.Partial = true
 	default:
 		if row.Return {
@@ -78,8 +84,19 @@ func (l *lister) add(row api.Survivor) {
 	}
 }
 
+func (l *lister) addParcel(p *money.Parcel) {
+	if p.From == l.Of {
+		l.parcels[movement.Place{Number: p.Number, Index: p.Index}] = true
+		l.add(api.RowOf(p, l.By))
+	}
+}
+
 func (l *lister) addWaiting(note *api.Incoming) {
 	if note.Direct() || note.Stamp.Partition != l.Of || !api.MovesMoney(note) || note.Kind == api.KindAdvice || note.Declines() {
+		return
+	}
+	if parcel := money.ParcelOf(cmp.Or(api.BookingOf(note).Opened, new(money.Note))); parcel != nil {
+		l.addParcel(parcel)
 		return
 	}
 	row := api.Survivor{
@@ -102,6 +119,9 @@ func (l *lister) addConsumed(m *movement.Movement, atTeller bool) {
 	}
 	if m.Place == nil || m.Place.Number <= l.After {
 		l.unplaced = m.Place == nil
+		return
+	}
+	if l.parcels[*m.Place] {
 		return
 	}
 	row := api.Survivor{Number: m.Place.Number, Ref: m.Ref, Asset: m.Asset, Amount: m.Amount}

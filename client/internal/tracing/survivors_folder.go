@@ -84,7 +84,7 @@ func lostEvents(ctx context.Context, r *folder.Records) (lost []*api.Event, err 
 	return append(lost, r.AllUnconfirmed()...), nil
 }
 
-// movesBooks reports a note whose money no row can tell of, so that only its payee knows whether it has survived.
+// movesBooks reports a note whose records a folder does not keep, so that only its payee can list it.
 func movesBooks(out api.Outgoing) bool {
 	return out.Kind == api.KindSweep || out.Kind == api.KindEstate
 }

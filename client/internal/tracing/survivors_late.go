@@ -41,6 +41,9 @@ func Unrecorded(ctx context.Context, c *remote.Conn, key format.Key, rows []api.
 		if rows := byNumber[posting.Number]; len(rows) > 0 && !posting.Incomplete {
 			paid := paidIn(c, key, posting.Movements, teller)
 			lost = append(lost, slices.DeleteFunc(rows, func(row api.Survivor) bool {
+				if row.Parcel != nil { // only a colleague has one, and its number was skipped
+					return posting.Sends
+				}
 				return paid[paidAs{ref: row.Ref}] || paid[paidAs{to: row.To, asset: row.Asset, amount: row.Amount}]
 			})...)
 		}

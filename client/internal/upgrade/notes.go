@@ -156,3 +156,12 @@ func HandOver(d *money.Draft, heir format.Address, keys []string) money.Verdict 
 	}
 	return verdict
 }
+
+// DropHanded takes the entries in a rebooked estate off the suspense list.
+func DropHanded(d *money.Draft, estate *slip.Estate) {
+	for _, record := range estate.Records {
+		if e, err := ReadEntry(d.Get(record.Key)); err == nil && strings.HasPrefix(record.Key, SuspensePrefix) {
+			remove(d, record.Key, e)
+		}
+	}
+}

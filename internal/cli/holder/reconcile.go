@@ -78,7 +78,7 @@ func listSurvivors(s *session.Session, of string, after uint64) error {
 		return err
 	}
 	if listing.Partial {
-		command.Progress(s.Cmd, "Other money may have come too, which cannot be rebooked: a sweep, a leaving desk's books, or a note that an earlier release consumed.")
+		command.Progress(s.Cmd, "Other money may have come too, which cannot be rebooked, since an earlier release or a TypeScript client consumed it.")
 	}
 	return command.WriteJSON(s.Cmd.OutOrStdout(), listing)
 }
@@ -128,8 +128,8 @@ func whomToAsk(payer client.Address, done *client.Reconciled) string {
 	for _, h := range done.Unheard {
 		switch {
 		case h.Partial:
-			fmt.Fprintf(&text, "\n  %v has answered, and may have more than its rows, such as swept debts or a leaving desk's books."+
-				"\n    Only --give-up goes on. This key then sends those again, so agree with that payee on what it has", h.Address)
+			fmt.Fprintf(&text, "\n  %v has answered, and may have more than its rows, which an earlier release or a TypeScript client consumed."+
+				"\n    Only --give-up goes on. This key may then send those again, so agree with that payee on what it has", h.Address)
 		case h.Number > 0:
 			fmt.Fprintf(&text, "\n  %v has a note of transition %d", h.Address, h.Number)
 		default:
@@ -150,13 +150,25 @@ func describeReconciled(done *client.Reconciled, dryRun bool) string {
 	}
 	list := func(what string, rows []client.Survivor) {
 		for _, row := range rows {
-			lines = append(lines, fmt.Sprintf("%s\t%d %s\t%v\t%v", what, row.Amount, command.Printable(row.Asset), row.To, row.Ref))
+			add := func(amount any, asset string) {
+				lines = append(lines, fmt.Sprintf("%s\t%v %s\t%v\t%v", what, amount, command.Printable(asset), row.To, row.Ref))
+			}
+			if row.Parcel == nil {
+				add(row.Amount, row.Asset)
+				continue
+			}
+			for _, held := range row.Parcel.Holdings() {
+				add(client.Amount(held.Amount), held.Asset)
+			}
 		}
 	}
 	list(rebooked, done.Rebooked)
 	list("awaited", done.Awaited)
 	for _, h := range done.Unheard {
 		lines = append(lines, fmt.Sprintf("unheard\t%v", h.Address))
+	}
+	if len(done.Unheard) > 0 {
+		lines = append(lines, "A desk sweeps no debts and hands nothing over until each unheard colleague's rows are given, or it has left.")
 	}
 	if done.SetAside != "" {
 		lines = append(lines, fmt.Sprintf("The state folder had lost transitions. Its history is now in %s.", command.Printable(done.SetAside)))

@@ -1,12 +1,15 @@
 package economy
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/money"
 )
@@ -29,7 +32,7 @@ type twin struct {
 func (e *economy) tendTwin(p *party, t *transition) {
 	r := &e.recoveries
 	switch w := r.twins[p]; {
-	case w != nil && (t.Draft == nil || slices.ContainsFunc(t.steps, func(s step) bool { return !canLose(p, s) })):
+	case w != nil && (t.Draft == nil || p.recovered || slices.ContainsFunc(t.steps, func(s step) bool { return !canLose(p, s) })):
 		delete(r.twins, p)
 	case w != nil:
 		w.lost = append(w.lost, t)
@@ -50,7 +53,7 @@ func (p *party) copy() party {
 // canLose reports a step whose money all comes to the same place when it is rebooked or taken again.
 func canLose(p *party, s step) bool {
 	if s.arrival == nil {
-		return s.batch != nil
+		return s.batch != nil || len(s.outputs) > 0 && len(parcelsOf(s)) == len(s.outputs)
 	}
 	note, paid := &s.arrival.note, len(survivorsOf(s)) > 0
 	switch note.Slip.(type) {
@@ -71,6 +74,44 @@ func survivorsOf(s step) (all []money.Survivor) {
 		}
 	}
 	return all
+}
+
+// parcelsOf returns the sweeps and estates of a step.
+func parcelsOf(s step) (all []held) {
+	for _, l := range s.outputs {
+		if p := money.ParcelOf(&money.Note{ID: sha256.Sum256(l.id[:]), Stamp: l.stamp, Slip: l.slip}); p != nil {
+			all = append(all, held{p, l.to.address})
+		}
+	}
+	return all
+}
+
+type held struct {
+	*money.Parcel
+	by format.Address
+}
+
+// rebookParcels gives each twice.
+func (e *economy) rebookParcels(w *twin) {
+	for _, t := range slices.Concat(w.lost, w.lost) {
+		for _, s := range t.steps {
+			for _, p := range parcelsOf(s) {
+				verdict := w.step(t, func(d *money.Draft) money.Verdict { return d.RebookParcel(p.Parcel, p.by) })
+				e.counts[fmt.Sprintf("%T rebooked: %v", p.Slip, verdict.Outcome)]++
+			}
+		}
+	}
+}
+
+// sweepAgain takes the debts that a lost sweep took, some of which were void or a bank's.
+func (w *twin) sweepAgain(t *transition, s step) {
+	if parcels := parcelsOf(s); len(parcels) == 0 {
+		return
+	} else if _, is := parcels[0].Slip.(*slip.Sweep); !is {
+		return
+	}
+	keys := slices.DeleteFunc(w.keysOf(ledger.OwedPrefix), func(key string) bool { value, edited := t.Edits[key]; return !edited || value != nil })
+	w.step(t, func(d *money.Draft) money.Verdict { return d.Sweep(keys) })
 }
 
 func (e *economy) recover(p *party, w *twin) {
@@ -95,8 +136,10 @@ func (e *economy) recover(p *party, w *twin) {
 		verdict := w.step(w.lost[len(w.lost)-1], func(d *money.Draft) money.Verdict { return d.Rebook(s) })
 		e.counts["survivor "+verdict.Outcome.String()]++
 	}
+	e.rebookParcels(w)
 	for _, t := range w.lost {
 		for _, s := range t.steps {
+			w.sweepAgain(t, s)
 			if s.arrival == nil || s.verdict.Outcome == money.Refused {
 				continue
 			}
@@ -126,7 +169,7 @@ func (w *twin) step(lost *transition, rule func(*money.Draft) money.Verdict) mon
 	verdict := rule(d)
 	for _, out := range d.Outputs {
 		switch out.Slip.(type) {
-		case *slip.Transfer, *slip.Return:
+		case *slip.Transfer, *slip.Return, *slip.Sweep:
 			fail("paid again after a recovery", "%v makes %T%+v, having lost %v", &w.party, out.Slip, out.Slip, w.lost)
 		}
 	}
@@ -137,7 +180,7 @@ func (w *twin) step(lost *transition, rule func(*money.Draft) money.Verdict) mon
 	return verdict
 }
 
-// A bookEntry names one of a member's amounts: its balance, a wallet's, or the sum of a channel's flows.
+// A bookEntry names one of a member's amounts: its balance, a wallet's, a record's sum, or the sum of a channel's flows.
 type bookEntry struct {
 	account string
 	channel money.Channel
@@ -154,6 +197,11 @@ func (p *party) books() map[bookEntry]int64 {
 		for asset, amount := range sumsOf(a.Balances) {
 			all[bookEntry{key, money.Channel{Asset: asset}}] = amount
 		}
+	}
+	for _, key := range p.keysOf(ledger.OwedPrefix, ledger.PaidOutPrefix, money.SuspenseTable) {
+		var sum ledger.Sum
+		_ = codec.Decode(p.register[key], &sum) // the oracle checks that
+		all[bookEntry{account: key}] = int64(sum.Lo)
 	}
 	for _, key := range p.keysOf(money.FlowTable) {
 		for _, f := range money.FlowsIn(p.treasury.Account, key, p.register[key]) {
