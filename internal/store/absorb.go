@@ -42,10 +42,12 @@ func (t *tables) stage(l *layer, m mark) (staged, error) {
 	if err != nil {
 		return staged{}, err
 	}
+	t.bodiless = t.bodiless.without(l)
+	m.Bodiless = t.bodiless
 	w := layerWriter{
 		keys:   stager{tables: t, dir: dir, name: "keys", fileBytes: t.tableBytes},
 		bodies: stager{tables: t, dir: dir, name: "bodies", fileBytes: 4 * t.tableBytes},
-		stored: stored, salt: m.Salt, next: body{round: m.Through}, sums: newLayer(),
+		stored: stored, bodiless: m.Bodiless, salt: m.Salt, next: body{round: m.Through}, sums: newLayer(),
 	}
 	value, err := binary.Append(nil, binary.BigEndian, m)
 	if err == nil {
@@ -67,6 +69,7 @@ func (t *tables) stage(l *layer, m mark) (staged, error) {
 type layerWriter struct {
 	keys, bodies stager
 	stored       *pebble.Iterator // over the tables as they are
+	bodiless     families
 	salt         salt
 	next         body
 	orphans      []body // whose keys are deleted or overwritten
@@ -80,7 +83,7 @@ func (w *layerWriter) write(kind byte, name, value []byte) error {
 	if kind == kindInsert && len(value) > bodyOver {
 		return w.insertBody(value)
 	}
-	if kind == kindInsert {
+	if kind == kindInsert || kind == kindPut && w.bodiless.has(familyOf(w.key)) {
 		return w.keys.set(w.key, value)
 	}
 	old, err := stepTo(w.stored, w.key)

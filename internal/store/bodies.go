@@ -79,3 +79,24 @@ func deleteBodies(w *stager, bodies []body) (err error) {
 	}
 	return errors.Join(err, w.finish())
 }
+
+// families is a set of the first bytes of the map's keys.
+type families [256 / 8]byte
+
+func (f *families) has(family byte) bool { return f[family/8]>>(family%8)&1 != 0 }
+
+func (f *families) remove(family byte) { f[family/8] &^= 1 << (family % 8) }
+
+func allFamilies() families { return families(bytes.Repeat([]byte{0xff}, len(families{}))) }
+
+// without returns the families in which a layer inserts no body.
+func (f families) without(l *layer) families {
+	var key []byte
+	for id := entryID(1); id <= l.entries; id++ {
+		if e := l.entry(id); e.kind == kindInsert && (e.lent || e.value.size > bodyOver) {
+			key = dataKey(key, l.keyOf(id))
+			f.remove(familyOf(key))
+		}
+	}
+	return f
+}

@@ -36,6 +36,10 @@ type mark struct {
 	Through uint64 // the tables hold the rounds up to this one,
 	Needs   uint64 // except for keys that the rounds up to this one delete
 	Writer  tag    // of the round Through
+
+	// No key of these has ever pointed to a body. So a checkpoint overwrites a wallet's
+	// record without reading the old one, which in a large store is in a block of its own.
+	Bodiless families
 }
 
 // tables is the Pebble database. It has no log of its own, and changes only by
@@ -48,6 +52,7 @@ type tables struct {
 	dir  string // the store's
 
 	tableBytes int
+	bodiless   families // as in the last mark that was staged
 }
 
 // orderedFS syncs a directory before Pebble puts a marker in it. A marker names the
@@ -112,8 +117,8 @@ func (t *tables) readMark() (m mark, err error) {
 	} else if err != nil {
 		return m, err
 	}
-	var noWriter [8]byte // formats 1 to 5 end before it
-	_, err = binary.Decode(slices.Concat(value, noWriter[:]), binary.BigEndian, &m)
+	var later [8 + len(families{})]byte // formats 1 to 5 end before the writer
+	_, err = binary.Decode(slices.Concat(value, later[:]), binary.BigEndian, &m)
 	if err != nil {
 		err = damaged("checkpoint: %w", err)
 	}
