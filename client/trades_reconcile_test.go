@@ -63,3 +63,29 @@ func TestADeskThatHasLostItsDealsIsDebitedOnce(t *testing.T) {
 	a.awaitHoldings(desk, maker, 0, deposit)
 	a.awaitHoldings(colleague, a.device(colleague), 1000, deposit)
 }
+
+func TestNoOfferOutlastsARecovery(t *testing.T) {
+	tr, ctx := newTreasury(newWorld(t), 2), t.Context()
+	desk, wallet := tr.desks[0], tr.paidWallet(100)
+	phone, maker := tr.device(wallet), tr.dealer(desk)
+	try.Value(phone.Offer(ctx, "o1", client.Offer{Asset: "USD", Amount: 50, For: "EUR", Want: 1, Life: time.Hour}))
+	try.Value(maker.Offer(ctx, "q1", euros))
+	link := tr.quoted(phone, desk, 1000)
+	for _, writer := range append(tr.tellerWriters, maker) {
+		try.OK(t, writer.Close())
+	}
+	tr.markRecovery()
+	tr.eventually("the mark", func() bool {
+		return try.Value(tr.client.Reconciliation(ctx, desk)).Due && try.Value(tr.client.Reconciliation(ctx, tr.home(wallet))).Due
+	})
+	tr.reconcile(desk)
+	for _, teller := range tr.tellers {
+		tr.runTeller(teller, client.WriterOptions{}) // which answers for it alone
+	}
+	expect(t, taken(phone.Take(ctx, "", client.Take{Offer: link, Amount: 10})), client.Refused)
+	tr.awaitHoldings(wallet, nil, 0, 100)
+	maker = tr.device(desk)
+	tr.awaitHoldings(desk, maker, 1000, deposit-100)
+	try.Value(maker.Offer(ctx, "q2", euros))
+	try.Value(phone.Take(ctx, "", client.Take{Offer: tr.quoted(phone, desk, 1000), Amount: 10}))
+}

@@ -326,6 +326,24 @@ func TestAnHeirGetsTheMoneyOfALeaversOffers(t *testing.T) {
 	expect(t, taken(phone.Take(ctx, "", client.Take{Offer: link, Amount: 50})), client.Refused, client.ErrNoOffer)
 }
 
+func TestADeskWithMoneyInOffersCannotJustLeave(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	try.Value(tr.device(tr.desks[0]).Offer(t.Context(), "all", client.Offer{Asset: "USD", Amount: deposit, For: "EUR", Want: 1, Life: time.Hour}))
+	tr.expectStranded(tr.desks[0], "offers")
+}
+
+func TestALookerClearsItsMailbox(t *testing.T) {
+	tr := newTreasury(newWorld(t), 1)
+	wallet := tr.paidWallet(1)
+	phone := tr.device(wallet)
+	for range 100 {
+		try.Value(phone.Offers(t.Context(), client.Hash{}, tr.desks[0].Address()))
+	}
+	if waiting := try.All(tr.client.Inbox(t.Context(), wallet)); len(waiting) > 50 {
+		t.Errorf("%d notes wait", len(waiting))
+	}
+}
+
 func TestARecoveredDeskGetsBackWhatAThiefHasOffered(t *testing.T) {
 	tr, ctx := newTreasury(newWorld(t), 1), t.Context()
 	desk := tr.desks[0]

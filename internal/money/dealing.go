@@ -135,12 +135,7 @@ func (d *Draft) Requote(changes ...Requote) Verdict {
 // Withdraw sends every teller an empty list, which also ends the offers that the desk knows nothing of, and forgets its own.
 func (d *Draft) Withdraw() Verdict {
 	return d.sendLists(func() (_ []slip.Offer, all bool) {
-		s := d.shelfOf(d.facts.Self)
-		for _, ref := range s.refs {
-			d.set(OfferKey(s.maker, ref), nil)
-		}
-		d.set(MakerKey(slip.WalletOf(s.maker)), nil)
-		d.set(ListKey(s.maker), nil)
+		d.forgetOffers()
 		return nil, true
 	})
 }

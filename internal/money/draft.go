@@ -72,7 +72,7 @@ type Draft struct {
 	noteTime slip.Time // of the note that is being booked, by its sender's clock
 
 	readReconciled, rebooks bool // see hasRebooked
-	holdsLegs               bool // the step under way is a part of reconciling
+	holdsLegs               bool // the step under way rebooks a trade
 }
 
 // Used is how much of its limits a draft has taken.

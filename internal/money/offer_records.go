@@ -23,8 +23,9 @@ const (
 type Standing struct {
 	slip.Offer
 	Maker    format.Address
-	Made     uint64 // at a teller, the desk's transition that sent it. It is 0 for a wallet's.
-	Released uint64 // at its desk, how much has come back
+	Made     uint64    // at a teller, the desk's transition that sent it. It is 0 for a wallet's.
+	At       slip.Time // at a teller, the time of its note
+	Released uint64    // at its desk, how much has come back
 }
 
 // Code implements codec.Value.
@@ -32,6 +33,7 @@ func (s *Standing) Code(c *codec.Coder) {
 	s.Offer.Code(c)
 	s.Maker.Code(c)
 	codec.Uint(c, &s.Made)
+	codec.Uint(c, &s.At)
 	codec.Uint(c, &s.Released)
 }
 

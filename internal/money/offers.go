@@ -17,6 +17,8 @@ func (d *Draft) whyEnded(o *Standing, list *stampedList) slip.Reason {
 	switch {
 	case d.facts.Account.HasLeft(o.Maker), o.Made > 0 && list.number > o.Made && !list.quote(o):
 		return slip.Cancelled
+	case MayBeLost(o.At, d.reconciled().Mark):
+		return slip.NetworkRecovered
 	case d.facts.Now > o.Until:
 		return slip.OfferExpired
 	}
@@ -28,16 +30,11 @@ func (d *Draft) listOf(desk format.Address) *stampedList {
 	return &list
 }
 
-// isFromBeforeRecovery reports a note whose cancel or refusal the network's last recovery may have lost.
-func (d *Draft) isFromBeforeRecovery() bool { return MayBeLost(d.noteTime, d.reconciled().Mark) }
-
 // open puts an offer's money, which is in hand, in the teller's books.
 func (d *Draft) open(o *Standing, most int) slip.Reason {
-	o.Until = min(o.Until, d.facts.Now+slip.MaxOfferLife)
+	o.At, o.Until = min(d.noteTime, d.facts.Now), min(o.Until, d.facts.Now+slip.MaxOfferLife)
 	quoted := *o
 	switch ended := d.whyEnded(&quoted, d.listOf(o.Maker)); {
-	case d.isFromBeforeRecovery():
-		return slip.NetworkRecovered
 	case ended != slip.None:
 		return ended
 	case !d.credit(o.Asset, amount{Lo: o.Amount}, ledger.MaxAssets):
@@ -125,7 +122,7 @@ func (d *Draft) returnOf(p slip.Payment, reason slip.Reason, trade slip.Trade) *
 	return &slip.Return{Treasury: d.facts.Treasury, By: p.Payer, Payment: p, Why: slip.Why{Reason: reason}, Trade: &trade}
 }
 
-// payDesk sends that. It is held while the mailbox is full, or the teller is being reconciled.
+// payDesk sends that. It is held while the mailbox is full, or the fill is being rebooked.
 func (d *Draft) payDesk(r *slip.Return) {
 	switch {
 	case !d.facts.inRoster(r.By): // only a thief's record says so
@@ -158,11 +155,12 @@ func (d *Draft) Expire(key string) Verdict {
 	})
 }
 
-// EndLeavers releases the offers of the desks that have left. A teller's writer calls it at its start, and with each new roster.
-func (d *Draft) EndLeavers() Verdict {
-	return d.step(paymentRoom, func() Verdict {
-		for _, desk := range d.facts.Account.Roster().Left {
-			d.releaseEnded(desk, slip.None)
+// Tidy releases the offers that have ended, of the maker that a key of the MakerTable names.
+// A teller's writer calls it for each desk that has left, at its start and with each new roster.
+func (d *Draft) Tidy(key string) Verdict {
+	return d.step(noteRoom, func() Verdict {
+		if s, found := load[shelf](d, key); found {
+			d.releaseEnded(s.maker, slip.None)
 		}
 		return Verdict{}
 	})

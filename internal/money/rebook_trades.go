@@ -120,16 +120,26 @@ func (d *Draft) exchange(wallet format.Address, pays string, paid uint64, gets s
 	return a
 }
 
-// EndOffers ends all the offers of the maker that a key of the MakerTable names, since a recovery may have lost their cancels.
-// It holds what goes to a desk, so that no listing has that before the teller is reconciled.
-func (d *Draft) EndOffers(key string) Verdict {
-	d.holdsLegs = true
-	defer func() { d.holdsLegs = false }()
-	return d.step(noteRoom, func() Verdict {
-		if s, found := load[shelf](d, key); found {
-			d.releaseEnded(s.maker, slip.NetworkRecovered)
+// A recovery may have lost any list or cancel, so no offer outlasts it. It has ended once the chain has the mark.
+
+// tidiedKey holds the mark whose offers a teller has released.
+const tidiedKey = ReconciledKey + "e"
+
+// HasOffersToTidy reports whether a teller may still have offers from before the last recovery. Its writer then calls Tidy for each maker, and EndTidying.
+func (d *Draft) HasOffersToTidy() bool { return d.sum(tidiedKey).Lo < uint64(d.reconciled().Mark) }
+
+// EndTidying records that.
+func (d *Draft) EndTidying() { d.setSum(tidiedKey, amount{Lo: uint64(d.reconciled().Mark)}) }
+
+// forgetOffers has a desk drop its records, which might never add up.
+func (d *Draft) forgetOffers() {
+	s := d.shelfOf(d.facts.Self)
+	for _, ref := range s.refs {
+		d.set(OfferKey(s.maker, ref), nil)
+	}
+	for _, key := range []string{MakerKey(slip.WalletOf(s.maker)), ListKey(s.maker)} {
+		if d.get(key) != nil {
+			d.set(key, nil)
 		}
-		d.set(key, nil) // which only a thief's record still needs
-		return Verdict{}
-	})
+	}
 }

@@ -59,6 +59,7 @@ func (d *Draft) EndReconciling(mark slip.Time, number uint64) {
 	r := d.reconciled()
 	r.Mark, r.Through, r.Open = mark, number, false
 	d.put(ReconciledKey, &r)
+	d.forgetOffers()
 }
 
 // AnswerFor answers for a recovery in which the chain has lost no payment, unless it has already.
@@ -66,6 +67,7 @@ func (d *Draft) AnswerFor(mark slip.Time) {
 	if r := d.reconciled(); !r.Open && r.Mark < mark {
 		r.Mark = mark
 		d.put(ReconciledKey, &r)
+		d.forgetOffers()
 	}
 }
 

@@ -35,6 +35,8 @@ func GistOf(note *Incoming) Gist {
 	switch s := note.inner.Opened.Slip.(type) {
 	case *slip.Denial:
 		says.Slip = s
+	case *slip.Offers: // whose prices only the call that asked has a use for
+		says.Slip = &slip.Offers{Ref: s.Ref}
 	case *slip.Advice:
 		if note.Advice == nil || len(note.Memo) > movement.MaxMemo {
 			return nil

@@ -53,6 +53,9 @@ func (w host) Draft() writer.Draft {
 	takesNotes := w.roomForNotes()
 	d := w.beginDraft(w.Core.Now, w.tip())
 	p := &folder.Pending{Event: d.Event, Signed: new(format.Transition), LowDisks: d.LowDisks, StatesPolicy: w.duties.policyDue}
+	if d.Teller { // first, since the mark ends offers
+		w.draftAnswer(d)
+	}
 	w.prefetch(d)
 	if takesNotes && !w.Leaving.final {
 		p.Received = slices.Grow(p.Received, min(w.maxConsumed(), w.intake.WaitingCount()))

@@ -17,7 +17,7 @@ const expiriesEvery = 250 * time.Millisecond
 type expiring struct {
 	lookAt  time.Time
 	due     bool
-	account *format.Account // whose leavers have no offers left; nil after a claim or a dropped transition
+	account *format.Account // as of which it has tidied; nil after a claim or a dropped transition
 }
 
 func (w *Writer) expiredBefore() string { return money.ExpiriesFrom(slip.At(w.Client.Now())) }
@@ -45,21 +45,41 @@ func (w *Writer) draftExpiries(d *booking.Draft) {
 		return
 	}
 	d.ListOutputs(false)
-	defer d.ListOutputs(true)
-	before := d.Change
-	defer func() { d.Needed = d.Needed || d.Change != before }()
-	if e.account != d.Account && d.Step(d.EndLeavers).Done() {
-		e.account = d.Account
-	}
-	if !e.due {
-		return
-	}
-	e.due = false
+	before, done := d.Change, (e.account == d.Account || w.draftTidying(d)) && (!e.due || w.draftExpired(d))
+	d.ListOutputs(true)
+	e.due, d.Needed = !done, d.Needed || d.Change != before
+}
+
+func (w *Writer) draftExpired(d *booking.Draft) (done bool) {
 	for key, err := range w.Book.Register.Keys(money.ExpiryTable, w.expiredBefore()) {
 		d.Failure = cmp.Or(d.Failure, err)
 		if err == nil && d.Get(key) != nil && !d.Step(func() money.Verdict { return d.Expire(key) }).Done() {
-			e.lookAt = time.Time{} // the next transition goes on
-			return
+			return false
 		}
 	}
+	return true
+}
+
+// draftTidying releases the offers of desks that have left, and those from before a recovery.
+func (w *Writer) draftTidying(d *booking.Draft) (done bool) {
+	tidy := func(key string) bool { return d.Step(func() money.Verdict { return d.Tidy(key) }).Done() }
+	for _, desk := range d.Account.Roster().Left {
+		if !tidy(money.MakerKey(slip.WalletOf(desk))) {
+			return false
+		}
+	}
+	if d.HasOffersToTidy() {
+		some := false
+		for key, err := range w.keysOf(money.MakerTable) {
+			some, d.Failure = true, cmp.Or(d.Failure, err)
+			if err != nil || !tidy(key) {
+				return false
+			}
+		}
+		if some { // or else there is no need for a transition
+			d.EndTidying()
+		}
+	}
+	w.duties.teller.expiring.account = d.Account
+	return true
 }

@@ -94,6 +94,11 @@ func (w *Writer) checkRegister(ctx context.Context, heir *format.Address) error 
 	if err := w.checkNoneHeld(); err != nil {
 		return err
 	}
+	if some, err := w.hasOffers(); err != nil {
+		return err
+	} else if some {
+		return members.Stranded("this desk has money in offers. Cancel them, or hand over to a desk that stays")
+	}
 	if err := w.checkNoSuspense(); err != nil {
 		return err
 	}

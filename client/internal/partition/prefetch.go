@@ -13,7 +13,7 @@ func (w *Writer) prefetch(d *booking.Draft) {
 	if !d.Teller {
 		return
 	}
-	var keys []string
+	keys := []string{money.ReconciledKey}
 	offers := map[string]bool{}
 	w.intake.Peek(min(w.maxConsumed(), format.MaxOutputs), func(note *api.Incoming) {
 		switch note.Kind {

@@ -139,11 +139,6 @@ func (w *Writer) book(ctx context.Context, s *evidence, done *Reconciled) error 
 	if err := w.rebook(ctx, s.survivors, done); err != nil || !s.opens && len(s.heard) == 0 {
 		return err
 	}
-	if s.opens {
-		if err := w.endOffers(ctx, s.survivors); err != nil {
-			return err
-		}
-	}
 	return w.commitEdit(ctx, func(d *booking.Draft) {
 		for _, colleague := range s.heard {
 			d.Set(money.UnheardKey(colleague), nil)

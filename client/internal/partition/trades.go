@@ -235,5 +235,10 @@ func (w *Writer) askForOffers(ctx context.Context, teller format.Address, kind a
 	if reply.Answer == nil {
 		return nil, reply.Err
 	}
-	return api.BookingOf(reply.Answer).Opened.Slip.(*slip.Offers).Offers, nil
+	offers := api.BookingOf(reply.Answer).Opened.Slip.(*slip.Offers).Offers
+	if w.mayOrder() && !w.Wallet.IsDesk() { // or one that only looks would fill its mailbox
+		w.Wallet.With(func(p *wallets.Purse) { p.See(reply.Answer) })
+		w.clearIfDue(ctx)
+	}
+	return offers, nil
 }

@@ -13,7 +13,6 @@ import (
 	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/client/internal/remote"
-	"noterelay.example/noterelay/client/internal/tracing"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/keyed"
@@ -62,7 +61,7 @@ func (w *Writer) awaitTake(ctx context.Context, t *Traded) {
 	case ending.Reason == slip.Filled:
 		t.Got = ending.Amount
 	default:
-		t.Outcome, t.Err = api.Refused, tracing.VerdictOf(t.Ref, ending.Reason).Err
+		t.Outcome, t.Err = api.Refused, api.RefusalError(t.NoteID, ending.Reason).Err
 	}
 }
 
@@ -242,7 +241,7 @@ func (w *Writer) withdrawOffers(ctx context.Context, unknown bool) error {
 	return w.commitLists(ctx, func(d *booking.Draft) money.Verdict { return d.Withdraw() })
 }
 
-// WithdrawThiefsOffers ends the offers of a desk's earlier keys. A desk that must be reconciled first does so then.
+// WithdrawThiefsOffers ends the offers of a desk's earlier keys. If the desk must be reconciled first, they end without it.
 func WithdrawThiefsOffers(ctx context.Context, c *remote.Conn, key format.Key) error {
 	account, err := c.AccountIfAny(ctx, key)
 	if err != nil || account == nil || len(account.Tellers.Addresses) == 0 || account.IsTeller(key.Address()) || account.HasLeft(key.Address()) {
@@ -258,27 +257,4 @@ func WithdrawThiefsOffers(ctx context.Context, c *remote.Conn, key format.Key) e
 		return nil
 	}
 	return err
-}
-
-// endOffers is the last of reconciling. A recovery may have lost any cancel, so no offer outlasts it.
-func (w *Writer) endOffers(ctx context.Context, survivors []api.Survivor) error {
-	if !w.isTeller() {
-		return w.withdrawOffers(ctx, remote.WasRecovered(w.Key) || slices.ContainsFunc(survivors, func(s api.Survivor) bool { return s.Trade != nil }))
-	}
-	for {
-		keys, err := w.FirstKeys(format.MaxOutputs, money.MakerTable)
-		if err != nil || len(keys) == 0 {
-			return err
-		}
-		_, err = w.CommitStep(ctx, func(d *booking.Draft) money.Verdict {
-			first := d.EndOffers(keys[0])
-			for i := 1; i < len(keys) && first.Done() && d.HasRoom(); i++ {
-				d.EndOffers(keys[i]) // what has no room stays for the next transition
-			}
-			return first
-		})
-		if err != nil {
-			return err
-		}
-	}
 }

@@ -82,6 +82,9 @@ func (w *Writer) orderDeal(ctx context.Context, id string, treasury format.Hash,
 	if result.Advice != nil {
 		w.storePurse()
 	}
+	if errors.Is(result.Err, slip.Expired) { // whose words for a payment name another life
+		result.Err = api.RefusalError(format.NoteID{}, slip.Expired).Err
+	}
 	return result
 }
 

@@ -123,7 +123,9 @@ func (e *economy) emptyAccount(p *party, t *treasury) {
 		return
 	}
 	for _, asset := range slices.Sorted(maps.Keys(a.balances())) {
-		e.try(&intent{p, teller, slip.Order{Ref: e.newRef(p), Payee: payee.address, Asset: asset, Amount: uint64(a.balances()[asset])}})
+		// It has no guard, since a stale one would rightly be refused, round after round.
+		order := &slip.Order{Ref: e.newRef(p), Deadline: e.timeAt(p) + slip.Time(orderLife.Milliseconds()), Payee: payee.address, Asset: asset, Amount: uint64(a.balances()[asset])}
+		e.post(&letter{from: p, to: teller, slip: order})
 	}
 }
 

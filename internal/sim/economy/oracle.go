@@ -102,8 +102,8 @@ func (o *oracle) committed(p *party, t *transition) {
 		} else if s.verdict.Outcome == money.Paid {
 			j.began()
 		}
-		for _, maker := range s.tidied {
-			j.endOffers(maker, false)
+		if s.tidied != nil {
+			j.endOffers(s.tidied, false)
 		}
 		j.checkLegs()
 	}

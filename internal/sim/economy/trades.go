@@ -229,11 +229,13 @@ func (e *economy) expire(teller *party) {
 		return
 	}
 	teller.roster = teller.treasury.Account
-	e.write(teller, step{tidied: e.where(func(p *party) bool { return teller.roster.HasLeft(p.address) })}, (*money.Draft).EndLeavers)
+	for _, desk := range teller.roster.Roster().Left {
+		e.write(teller, step{tidied: e.byAddress[desk]}, func(d *money.Draft) money.Verdict { return d.Tidy(money.MakerKey(slip.WalletOf(desk))) })
+	}
 	for _, key := range teller.keysOf(money.ExpiryTable) {
 		if key < money.ExpiriesFrom(e.timeAt(teller)) {
 			maker := e.where(func(p *party) bool { return key[len(money.ExpiriesFrom(0)):] == string(p.address[:len(slip.Wallet{})]) })
-			e.write(teller, step{tidied: maker}, func(d *money.Draft) money.Verdict { return d.Expire(key) })
+			e.write(teller, step{tidied: maker[0]}, func(d *money.Draft) money.Verdict { return d.Expire(key) })
 		}
 	}
 	for _, w := range e.oracle.shares {

@@ -28,7 +28,7 @@ type step struct {
 	vacated *party
 	deal    slip.Deal
 	requote *money.Requote // a zero one withdraws all
-	tidied  []*party       // the makers whose ended offers it releases
+	tidied  *party         // the maker whose ended offers it releases
 	release bool           // of what was held
 	verdict money.Verdict
 	outputs []*letter
