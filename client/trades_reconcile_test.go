@@ -89,3 +89,22 @@ func TestNoOfferOutlastsARecovery(t *testing.T) {
 	try.Value(maker.Offer(ctx, "q2", euros))
 	try.Value(phone.Take(ctx, "", client.Take{Offer: tr.quoted(phone, desk, 1000), Amount: 10}))
 }
+
+func TestATellerThatHasLostASaleOfAWalletsOfferBooksIt(t *testing.T) {
+	a, ctx := newHalvedAudited(t, 2, spared, spared, restored), t.Context()
+	desk, home, wallet := a.desks[1], a.tellers[0], a.keyOn(spared)
+	a.pay(a.desks[0], usd(wallet, 100))
+	a.awaitUSD(wallet, 100)
+	link := try.Value(a.device(wallet).Offer(ctx, "o1", client.Offer{Asset: "USD", Amount: 100, For: "EUR", Want: 80, Life: time.Hour})).Link
+	try.OK(t, a.dealer(desk).Close())
+	try.OK(t, a.tellerWriters[0].Close())
+	expect(t, taken(a.open(a.connect(hasty), desk, client.WriterOptions{}).Take(ctx, "t1", client.Take{Offer: link, Amount: 20})), client.InDoubt)
+	a.losingWithoutTellers(func() {
+		a.startTellers()
+		a.awaitWaiting(desk, 1)
+	})
+	a.reconcileAll(home, desk)
+	a.awaitHoldings(wallet, nil, 20, 75)
+	a.awaitHoldings(desk, a.device(desk), 980, deposit+25)
+	a.eventually("the teller's books", func() bool { return holdings(a.tellerWriters[0].State().Balances) == "20 EUR, 75 USD" })
+}

@@ -147,7 +147,9 @@ func (d *Draft) isUnproved(r *slip.Return) bool {
 func (d *Draft) undoPayment(r *slip.Return) Verdict {
 	f, payer, sum := d.facts, slip.WalletOf(r.Payer), amountOf(&r.Payment)
 	owner, settled := d.ownerOf(r)
-	d.undoRefund(r)
+	if r.Trade == nil { // or each leg would have the archive searched
+		d.undoRefund(r)
+	}
 	credited := true
 	switch {
 	case settled:

@@ -39,8 +39,10 @@ func (w *Writer) dealAsDesk(ctx context.Context, id string, t *trader, terms sli
 	for i, share := range shares {
 		batch[i] = api.Outgoing{ID: id, Kind: kind, Payment: api.Payment{To: share.Teller, Asset: o.Asset, Amount: share.Amount, Memo: memo}}
 	}
-	if err := w.Claim(ctx); err != nil { // or the writer might take the key for a wallet's
-		return notBegun(err)
+	if w.account.Load() == nil { // or the writer might take the key for a wallet's
+		if err := w.Claim(ctx); err != nil {
+			return notBegun(err)
+		}
 	}
 	results := make(chan api.Result, 1)
 	w.submit(batch, func(r api.Result) { results <- r })
