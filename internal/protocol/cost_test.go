@@ -89,7 +89,7 @@ func (r *rig) foresee(n *node, key *format.Address, body codec.Value) {
 	if r.blind {
 		return
 	}
-	n.store.Foresee(func(reader kv.Reader) { protocol.Foresee(&host.Foresight{Net: r.world.Net, Reader: reader}, key, body) })
+	n.store.Foresee(func(reader kv.Reader) { n.Foresee(&host.Foresight{Net: r.world.Net, Reader: reader}, key, body) })
 }
 
 func (r *rig) anyNode() *node { return r.nodes[r.world.Rand.IntN(len(r.nodes))] }

@@ -37,6 +37,13 @@ var errShort = errors.New("input ends early")
 // Append appends the encoding of v to buf.
 func Append(buf []byte, v Value) []byte { return Write(buf, v.Code) }
 
+// Append is the function Append, reusing c.
+func (c *Coder) Append(buf []byte, v Value) []byte {
+	*c = Coder{buf: buf}
+	v.Code(c)
+	return c.buf
+}
+
 // Write appends the fields that code lists to buf.
 func Write(buf []byte, code func(*Coder)) []byte {
 	c := Coder{buf: buf}

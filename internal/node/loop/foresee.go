@@ -4,7 +4,6 @@ import (
 	"runtime"
 
 	"noterelay.example/noterelay/internal/format/wire"
-	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/kv"
 )
@@ -22,7 +21,7 @@ func (l *Loop) foresee(read func(*host.Foresight)) {
 func (l *Loop) foreseeMail(e *wire.Envelope) {
 	l.foresee(func(f *host.Foresight) {
 		for i := range e.Messages {
-			protocol.Foresee(f, nil, e.Messages[i].Body)
+			l.core.Foresee(f, nil, e.Messages[i].Body)
 		}
 	})
 }
@@ -30,7 +29,7 @@ func (l *Loop) foreseeMail(e *wire.Envelope) {
 func (l *Loop) foreseeCalls(calls []wire.Call) {
 	l.foresee(func(f *host.Foresight) {
 		for i := range calls {
-			protocol.Foresee(f, calls[i].Key, calls[i].Body)
+			l.core.Foresee(f, calls[i].Key, calls[i].Body)
 		}
 	})
 }

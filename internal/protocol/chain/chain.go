@@ -77,6 +77,7 @@ type Chains struct {
 	loaded   map[format.Address]*chain
 	leaving  map[format.Address]bool // the desks that were leaving when their chains were last seen
 	resting  *resting
+	atHand   atHand
 	bindings *bindings
 	closed   map[format.Address]bool
 	dirty    []*chain
@@ -161,7 +162,8 @@ func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, feeds *feed.Feed
 		loaded: map[format.Address]*chain{}, closed: map[format.Address]bool{}, leaving: map[format.Address]bool{},
 		tokenBytes: map[format.TokenID]int{}, pulls: host.Window{Host: h, Size: 1024},
 	}
-	cs.resting, cs.bindings, cs.verdicts = newResting(h), newBindings(), newVerdicts()
+	cs.atHand = newAtHand(h)
+	cs.resting, cs.bindings, cs.verdicts = newResting(h, cs.atHand), newBindings(), newVerdicts()
 	cs.ticks = rota{h: h, every: tickEvery, take: (*chain).tick}
 	cs.rests = rota{h: h, every: unloadAfter, take: (*chain).stayLoaded}
 	for s := range h.Shards {
@@ -207,6 +209,7 @@ func (cs *Chains) get(s *host.Replica, name format.Address) *chain {
 		c.indexed = len(c.tail) > 0
 		c.moved()
 		cs.loaded[name] = c
+		cs.atHand.add(name)
 		cs.rests.join(c)
 	}
 	c.used = cs.h.Now
@@ -240,6 +243,7 @@ func (c *chain) stayLoaded() bool {
 func (c *chain) forget() {
 	c.gone = true
 	delete(c.loaded, c.name)
+	c.atHand.remove(c.name)
 }
 
 // changed queues the chain's record for the end of the round, and tells the feed.

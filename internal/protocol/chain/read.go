@@ -110,8 +110,18 @@ func (cs *Chains) Account(s *host.Replica, name format.Address) *format.Account 
 
 // Consumed returns a chain's Test. It is good until the chain next changes.
 func (cs *Chains) Consumed(s *host.Replica, name format.Address) Test {
-	if cs.Committed(name) == 0 {
+	state := cs.peek(name)
+	if state.committed() == 0 {
 		return func(format.NoteID) (consumed, known bool) { return false, true }
+	}
+	if cs.loaded[name] == nil && state.Merged == state.committed() { // a wallet that only looks has newer notes than it consumed, so its chain stays at rest
+		bound := state.bound()
+		return func(id format.NoteID) (consumed, known bool) {
+			if id.Compare(bound) > 0 {
+				return false, true
+			}
+			return cs.get(s, name).consumed(id)
+		}
 	}
 	c := cs.get(s, name)
 	c.spentSet() // read now, while a token may be paying
@@ -176,7 +186,7 @@ func (cs *Chains) OnTip(from host.Source, m *wire.Tip) {
 	if p.Missing(from.Shard)(from.Operator) { // a later answer would only move the goal
 		p.Add(from, m.Tail)
 	}
-	if cs.passed(p, cs.peek(name)) {
+	if cs.passed(p, cs.lastCertified(name)) {
 		cs.tips.Finish(m.Nonce)
 	} else if m.Tail.Number > 0 {
 		if c := cs.get(from.Shard, name); !slices.Contains(c.barriers, m.Nonce) {
@@ -186,9 +196,9 @@ func (cs *Chains) OnTip(from host.Source, m *wire.Tip) {
 }
 
 // passed reports whether the logs of a majority are each committed here, or outranked by what is.
-func (cs *Chains) passed(p *host.Poll[format.Ballot], s *state) bool {
+func (cs *Chains) passed(p *host.Poll[format.Ballot], certified *format.Ballot) bool {
 	open := func(tail format.Ballot) bool {
-		return tail.Number > s.committed() && tail.Term.Compare(s.Certificate.Term) >= 0
+		return tail.Number > certified.Number && tail.Term.Compare(certified.Term) >= 0
 	}
 	return len(slices.DeleteFunc(p.Replies(p.Shard), open)) >= cs.h.Net.Majority()
 }
@@ -199,7 +209,7 @@ func (c *chain) checkBarriers() {
 	for _, nonce := range barriers {
 		switch p := c.tips.Get(c.shard, nonce); {
 		case p == nil:
-		case c.passed(p, &c.state):
+		case c.passed(p, &c.Certificate.Ballot):
 			c.tips.Finish(nonce)
 		default:
 			c.barriers = append(c.barriers, nonce)

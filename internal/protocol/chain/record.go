@@ -93,14 +93,26 @@ func (cs *Chains) Summary(name format.Address) wire.Summary {
 	if c := cs.loaded[name]; c != nil {
 		return c.summary()
 	}
+	return cs.startOf(name).Summary
+}
+
+// lastCertified returns the ballot of a chain's certificate, valid until the next call. It costs as little as Summary.
+func (cs *Chains) lastCertified(name format.Address) *format.Ballot {
+	if c := cs.loaded[name]; c != nil {
+		return &c.Certificate.Ballot
+	}
+	return &cs.startOf(name).certified
+}
+
+// startOf is for a chain that is not loaded.
+func (cs *Chains) startOf(name format.Address) *recordStart {
 	data := cs.record(name)
 	if data == nil {
-		return emptySummary(name)
-	}
-	if _, err := codec.DecodePrefix(data, &cs.start); err != nil {
+		cs.start = recordStart{Summary: emptySummary(name)}
+	} else if _, err := codec.DecodePrefix(data, &cs.start); err != nil {
 		host.Damaged("the record of a chain: %v", err)
 	}
-	return cs.start.Summary
+	return &cs.start
 }
 
 func emptySummary(name format.Address) wire.Summary {

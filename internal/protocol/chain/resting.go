@@ -18,16 +18,18 @@ const (
 // They stay encoded, since decoded ones would double the garbage collector's work.
 type resting = simplelru.LRU[format.Address, []byte]
 
-func newResting(h *host.Host) *resting {
-	records, _ := simplelru.NewLRU[format.Address, []byte](h.Scale(restingRoom/restingBytes), nil) // fails only for a size below 1
+func newResting(h *host.Host, hints atHand) *resting {
+	onLeave := func(name format.Address, _ []byte) { hints.remove(name) }
+	records, _ := simplelru.NewLRU(h.Scale(restingRoom/restingBytes), onLeave) // fails only for a size below 1
 	return records
 }
 
 // rest takes a chain out of memory, but for its record, which must be saved.
 func (c *chain) rest() {
 	c.raiseTop(c.name, &c.state)
+	c.forget()
 	if c.Plain {
 		c.resting.Add(c.name, codec.Encode(&c.state))
+		c.atHand.add(c.name)
 	}
-	c.forget()
 }

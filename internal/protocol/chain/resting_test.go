@@ -11,7 +11,8 @@ import (
 func TestTheRestingRecordsFitTheNodesOwnMemory(t *testing.T) {
 	const machine = 128 << 30
 	for _, own := range []int{128 << 20, 1 << 30} {
-		records := newResting(&host.Host{Memory: machine, OwnMemory: own})
+		h := &host.Host{Memory: machine, OwnMemory: own}
+		records := newResting(h, newAtHand(h))
 		var wallet format.Address
 		for i := range uint32(100_000) {
 			binary.BigEndian.PutUint32(wallet[:], i)

@@ -26,8 +26,8 @@ func (m *unspent) Code(c *codec.Coder) {
 // TellUnspent tells the owner of a chain's term of the old notes on a page, all of which are known not to be consumed.
 // It would otherwise search its own archive for them, while the transition that consumes them held up the chain.
 func (cs *Chains) TellUnspent(s *host.Replica, name format.Address, page *wire.Page) {
-	c := cs.get(s, name)
-	if !cs.h.Others(c.Promise.Operator) || c.Cold.Horizon == 0 {
+	c := cs.loaded[name] // judging an old note has loaded it
+	if c == nil || !cs.h.Others(c.Promise.Operator) || c.Cold.Horizon == 0 {
 		return
 	}
 	var old []format.NoteID

@@ -36,6 +36,7 @@ type catalog struct {
 	fences *simplelru.LRU[kv.Place, []rowKey]
 	pages  [cachedPages]cachedPage
 	views  []view
+	viewed int    // rows that those have room for
 	hashed []byte // saves allocations
 }
 
@@ -216,9 +217,9 @@ func (c *catalog) digest(mailbox *format.Address, p format.Position, notes int, 
 // scanLaneRows visits the arrivals of a lane's runs that have no keys, with seqs in [from.Seq, to). It reports whether it came to the end.
 func (b *Boxes) scanLaneRows(s *shard, from format.Position, to uint64, visit func(arrival uint64) bool) bool {
 	g := laneGroup(s.id, from.Lane)
-	scan := sheetScan{Boxes: b, from: rowKey{g, from.Seq}, to: rowKey{g, to}, patience: patient, visit: func(r row) bool { return visit(r.arrival) }}
+	scan := sheetScan{Boxes: b, from: rowKey{g, from.Seq}, to: rowKey{g, to}, patience: patient}
 	for _, sh := range b.sheetsOf(s) {
-		if !scan.through(sh) {
+		if !scan.through(sh, func(r row) bool { return visit(r.arrival) }) {
 			return false
 		}
 	}

@@ -150,12 +150,12 @@ func (b *Boxes) fullestTallied(found []Depth) []Depth {
 		}
 	}
 	for _, c := range fullest { // only a run knows the address
-		sheetScan{Boxes: b, from: rowKey{c.group, 0}, to: rowKey{c.group, noEnd}, patience: patient, stopped: c.Notes == 0, visit: func(r row) bool {
+		sheetScan{Boxes: b, from: rowKey{c.group, 0}, to: rowKey{c.group, noEnd}, patience: patient, stopped: c.Notes == 0}.through(c.sheet, func(r row) bool {
 			number, slot := blockOf(r.arrival)
 			h := b.look(number).readParts(b.h.Disk, slot, kv.Head)
 			found = append(found, Depth{Mailbox: h.Mailbox()})
 			return false
-		}}.through(c.sheet)
+		})
 	}
 	return found
 }

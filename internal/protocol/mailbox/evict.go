@@ -26,13 +26,14 @@ func (b *Boxes) evictIndexed(s *shard) (done bool) {
 
 func (b *Boxes) evictRows(s *shard) (done bool) {
 	left := evictStep
-	scan := sheetScan{Boxes: b, from: rowKey{group: mailboxesOf(s.id)}, to: rowKey{group: laneGroup(s.id, format.Lane{})}, patience: patient, visit: func(r row) bool {
+	scan := sheetScan{Boxes: b, from: rowKey{group: mailboxesOf(s.id)}, to: rowKey{group: laneGroup(s.id, format.Lane{})}, patience: patient}
+	release := func(r row) bool {
 		b.release(Ref{Arrival: r.arrival, Notes: uint64(r.notes), Bytes: uint64(r.bytes)}, func() group { return r.group })
 		left--
 		return left > 0
-	}}
+	}
 	for _, sh := range b.sheetsOf(s) {
-		if !scan.through(sh) {
+		if !scan.through(sh, release) {
 			return false
 		}
 	}

@@ -65,10 +65,12 @@ func (b *Boxes) giveKeys(mailbox format.Address, r Ref, value codec.Value) {
 }
 
 // keyed returns the usage of a mailbox's runs that have keys. They arrived before all others.
-func (b *Boxes) keyed(s *shard, mailbox format.Address) (u Usage) {
-	if s.hasKeys {
-		b.h.Disk.Load(host.TableMailbox.Key(s.id).Name(mailbox), &u)
+func (b *Boxes) keyed(s *shard, mailbox format.Address) Usage {
+	if !s.hasKeys {
+		return Usage{}
 	}
+	var u Usage
+	b.h.Disk.Load(host.TableMailbox.Key(s.id).Name(mailbox), &u)
 	return u
 }
 
@@ -93,23 +95,35 @@ func (b *Boxes) follow(arrival uint64, value []byte) Stored {
 		return b.read(arrival)
 	}
 	r := Stored{Arrival: arrival}
-	host.MustDecode(slices.Clone(value), &r.Run)
+	host.MustDecode(value, &r.Run)
 	return r
 }
 
-// scanRunKeys visits the keys of a mailbox's runs that arrived in [from, to).
-func (b *Boxes) scanRunKeys(s *shard, mailbox format.Address, from, to uint64, visit func(arrival uint64, value []byte) bool) {
+// A runKey is the key of a run in its mailbox.
+type runKey struct {
+	arrival uint64
+	value   []byte
+}
+
+// runKeys returns the first few keys of a mailbox's runs that arrived in [from, to).
+func (b *Boxes) runKeys(s *shard, mailbox format.Address, from, to uint64) []runKey {
+	const few = 16
 	u := b.keyed(s, mailbox)
 	from, to = max(from, u.Front), min(to, u.End)
 	if from >= to {
-		return
+		return nil
 	}
+	var keys []runKey
 	prefix := b.key(host.TableRun, mailbox)
 	if from+1 < to {
-		b.h.Disk.Scan(prefix.Uint(from), prefix.Uint(to), func(key, value []byte) bool { return visit(host.LastUint(key), value) })
+		b.h.Disk.Scan(prefix.Uint(from), prefix.Uint(to), func(key, value []byte) bool {
+			keys = append(keys, runKey{host.LastUint(key), slices.Clone(value)})
+			return len(keys) < few
+		})
 	} else if value := b.h.Disk.Get(prefix.Uint(from)); value != nil { // as in most wallets, and a lookup costs far less than a scan
-		visit(from, value)
+		keys = append(keys, runKey{from, value})
 	}
+	return keys
 }
 
 func (b *Boxes) removeKeyed(s *shard, mailbox format.Address, refs []Ref, front uint64) {
@@ -130,6 +144,6 @@ func (b *Boxes) removeKeyed(s *shard, mailbox format.Address, refs []Ref, front 
 	if key := b.key(host.TableMailbox, mailbox); u.Notes == 0 {
 		b.h.Disk.Delete(key)
 	} else {
-		b.h.Disk.Save(key, &u)
+		b.h.Disk.Save(key, new(u))
 	}
 }

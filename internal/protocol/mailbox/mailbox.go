@@ -339,14 +339,14 @@ func (b *Boxes) scan(mailbox format.Address, from, to uint64, p patience, visit 
 
 // scanArrivals also gives the value of a run's key, if it has one.
 func (b *Boxes) scanArrivals(s *shard, mailbox format.Address, from, to uint64, visit func(arrival uint64, keyed []byte) bool) {
-	more := true
-	b.scanRunKeys(s, mailbox, from, to, func(arrival uint64, value []byte) bool {
-		more = visit(arrival, value)
-		return more
-	})
-	if more {
-		b.scanMailboxRows(s, &mailbox, from, to, func(arrival uint64) bool { return visit(arrival, nil) })
+	for keys := b.runKeys(s, mailbox, from, to); len(keys) > 0; keys = b.runKeys(s, mailbox, keys[len(keys)-1].arrival+1, to) {
+		for _, k := range keys {
+			if !visit(k.arrival, k.value) {
+				return
+			}
+		}
 	}
+	b.scanMailboxRows(s, &mailbox, from, to, func(arrival uint64) bool { return visit(arrival, nil) })
 }
 
 // Remove deletes runs that are held and wholly consumed. No run that stays arrived before front.

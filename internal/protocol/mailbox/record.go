@@ -1,6 +1,8 @@
 package mailbox
 
 import (
+	"sync"
+
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/protocol/host"
@@ -50,20 +52,41 @@ func (b body) Code(c *codec.Coder) {
 	}
 }
 
+// A recordCoder saves the allocations of coding one record.
+type recordCoder struct {
+	coder codec.Coder
+	head  head
+	body  body
+}
+
+var recordCoders = sync.Pool{New: func() any { return new(recordCoder) }}
+
+func (r *recordCoder) release() {
+	*r = recordCoder{}
+	recordCoders.Put(r)
+}
+
 // recorder encodes runs, by their slots, for a segment.
 func recorder(runs []format.Run) kv.Recorder {
 	return func(buf []byte, slot int, part kv.Part) []byte {
+		r := recordCoders.Get().(*recordCoder)
+		defer r.release()
 		if part == kv.Head {
-			return codec.Append(buf, new(headOf(&runs[slot])))
+			r.head = headOf(&runs[slot])
+			return r.coder.Append(buf, &r.head)
 		}
-		return codec.Write(buf, body(runs[slot].Notes).Code)
+		r.body = runs[slot].Notes
+		return r.coder.Append(buf, &r.body)
 	}
 }
 
-func decodeRecord(record kv.Record, last kv.Part) (h head) {
-	host.MustDecode(record[kv.Head], &h)
+func decodeRecord(record kv.Record, last kv.Part) head {
+	r := recordCoders.Get().(*recordCoder)
+	defer r.release()
+	host.MustDecode(record[kv.Head], &r.head)
 	if last == kv.Body {
-		host.MustDecode(record[kv.Body], body(h.Notes))
+		r.body = r.head.Notes
+		host.MustDecode(record[kv.Body], &r.body)
 	}
-	return h
+	return r.head
 }

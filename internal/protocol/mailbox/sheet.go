@@ -152,41 +152,40 @@ type sheetScan struct {
 	*Boxes
 	from, to rowKey
 	patience patience
-	visit    func(row) bool
 	stopped  bool // by a visit, or because it gave up
 }
 
-// through reports whether it came to the end of its range.
-func (s sheetScan) through(sh *sheet) bool {
+// through reports whether it came to the end of its range. The visit is no field, since it would then be allocated.
+func (s sheetScan) through(sh *sheet, visit func(row) bool) bool {
 	i := sort.Search(len(sh.blocks), func(i int) bool { return s.from.less(&sh.blocks[i].first) })
 	for i = max(i-1, 0); !s.stopped && i < len(sh.blocks) && sh.blocks[i].first.less(&s.to); i++ {
 		if k := &sh.blocks[i]; k.dead.Len() < int(k.pages) {
-			s.scanBlock(k)
+			s.scanBlock(k, visit)
 		}
 	}
 	return !s.stopped
 }
 
-func (s *sheetScan) scanBlock(k *sheetBlock) {
+func (s *sheetScan) scanBlock(k *sheetBlock, visit func(row) bool) {
 	fences := s.fences(k, s.patience)
 	s.stopped = fences == nil
 	i := sort.Search(len(fences), func(i int) bool { return s.from.less(&fences[i]) })
 	for i = max(i-1, 0); !s.stopped && i < len(fences) && fences[i].less(&s.to); i++ {
 		if !k.dead.Has(i + 1) {
-			s.scanPage(k, i+1)
+			s.scanPage(k, i+1, visit)
 		}
 	}
 }
 
 // scanPage remembers a page that is all dead, so a desk that drains its backlog steps over each only once.
-func (s *sheetScan) scanPage(k *sheetBlock, slot int) {
+func (s *sheetScan) scanPage(k *sheetBlock, slot int, visit func(row) bool) {
 	rows := s.page(k.place, slot, s.patience)
 	s.stopped = rows == nil
 	i := sort.Search(len(rows), func(i int) bool { return !rows[i].less(&s.from) })
 	dead := 0
 	for ; !s.stopped && i < len(rows) && rows[i].less(&s.to); i++ {
 		if s.lives(rows[i].arrival) {
-			s.stopped = !s.visit(rows[i])
+			s.stopped = !visit(rows[i])
 			rows = s.page(k.place, slot, patient) // the visit may have read others
 		} else {
 			dead++

@@ -7,8 +7,11 @@ import (
 	"noterelay.example/noterelay/internal/format"
 )
 
-// cachedViews is enough for the mailboxes whose fetches or transitions are under way.
-const cachedViews = 512
+// cachedViews is enough that few share a place, among the mailboxes whose fetches or transitions are under way.
+const cachedViews = 4096
+
+// viewedRows is how many rows all views may have room for, at 48 bytes each.
+const viewedRows = 64 * cachedViews
 
 // A view is what the sheets say of one mailbox. Making it reads a page of each, so only a mailbox that is read has one.
 type view struct {
@@ -28,22 +31,25 @@ func (b *Boxes) view(s *shard, mailbox *format.Address, p patience) *view {
 	if len(sheets) == 0 {
 		return noView
 	}
-	if c.views == nil {
-		c.views = make([]view, cachedViews)
+	if c.views == nil || c.viewed > b.h.Scale(viewedRows) {
+		c.views, c.viewed = make([]view, b.h.Scale(cachedViews)), 0
 	}
-	v := &c.views[maphash.Bytes(hashSeed, mailbox[:])%cachedViews]
+	v := &c.views[maphash.Bytes(hashSeed, mailbox[:])%uint64(len(c.views))]
 	if len(v.sheets) == len(sheets) && v.mailbox == *mailbox {
 		return v
 	}
 	*v = view{mailbox: *mailbox, group: b.groupOf(mailbox), tallies: v.tallies[:0], rows: v.rows[:0]}
-	whole, scan := true, sheetScan{Boxes: b, from: rowKey{v.group, 0}, to: rowKey{v.group, noEnd}, patience: p, visit: func(r row) bool {
+	whole, scan := true, sheetScan{Boxes: b, from: rowKey{v.group, 0}, to: rowKey{v.group, noEnd}, patience: p}
+	keep := func(r row) bool {
+		c.viewed -= cap(v.rows)
 		v.rows = append(v.rows, r)
+		c.viewed += cap(v.rows)
 		return true
-	}}
+	}
 	for _, sh := range sheets { // each of them even if one is not in memory, so that the disk reads all at once
 		t := sh.tally(v.group)
 		v.tallies = append(v.tallies, t)
-		whole = (t != nil || sh.filter.excludes(v.group) || scan.through(sh)) && whole
+		whole = (t != nil || sh.filter.excludes(v.group) || scan.through(sh, keep)) && whole
 	}
 	if !whole {
 		return nil
@@ -82,9 +88,10 @@ func (b *Boxes) scanMailboxRows(s *shard, mailbox *format.Address, from, to uint
 
 func (b *Boxes) scanView(v *view, from, to uint64, visit func(arrival uint64) bool) bool {
 	rows := v.rows
-	scan := sheetScan{Boxes: b, from: rowKey{v.group, from}, to: rowKey{v.group, to}, patience: patient, visit: func(r row) bool { return visit(r.arrival) }}
+	scan := sheetScan{Boxes: b, from: rowKey{v.group, from}, to: rowKey{v.group, to}, patience: patient}
+	visitRow := func(r row) bool { return visit(r.arrival) }
 	for i, sh := range v.sheets {
-		if t := v.tallies[i]; t != nil && t.Notes > 0 && from < t.End && t.Front < to && !scan.through(sh) {
+		if t := v.tallies[i]; t != nil && t.Notes > 0 && from < t.End && t.Front < to && !scan.through(sh, visitRow) {
 			return false
 		}
 		for ; len(rows) > 0 && rows[0].arrival < sh.to; rows = rows[1:] {
