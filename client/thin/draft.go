@@ -42,7 +42,7 @@ func (w host) Due() time.Duration {
 	case len(in.queue) >= w.chain.treasury.maxNotes(), in.weight >= booking.IntakeWeight:
 		return 0
 	}
-	return partition.ConsumeEvery - w.core.Now.Sub(w.lastMade)
+	return partition.ConsumeEvery(w.core) - w.core.Now.Sub(w.lastMade)
 }
 
 func (w host) Draft() writer.Draft {

@@ -161,7 +161,7 @@ func (w *Writer) readPass(ctx, pass context.Context, box *mailbox.Reader, follow
 			held = in.held()
 		})
 		if follow && !box.Behind && box.Whole {
-			pause.For(ctx, partition.PollEvery(w.chain.teller, held)-time.Since(began))
+			pause.For(ctx, partition.PollEvery(w.chain.teller, held, box.Gather())-time.Since(began))
 		}
 	}
 	return w.await(ctx, func() bool { return len(in.queue)+len(w.core.Pipeline()) == 0 })

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/internal/clientcore/pool"
 	"noterelay.example/noterelay/internal/clientcore/retry"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -53,14 +54,14 @@ func (r *Reader) Next(ctx context.Context, wait bool, floor uint64) (page *wire.
 }
 
 func (r *Reader) fetch(ctx context.Context, wait bool, floor uint64) (*wire.Page, error) {
-	pool := r.pool
+	through := r.pool
 	if r.drain != nil {
-		pool = r.drain
+		through = r.drain
 	}
 	fetch := &wire.Fetch{Cursor: r.cursor, Wait: wait, MaxBytes: uint32(r.size.Bytes())}
 	began := time.Now()
 	call := link.Call{Body: fetch, Key: &r.key, Prefer: &r.Operator, Setback: &r.setback}
-	page, operator, err := link.Do(ctx, pool, call, func(page *wire.Page) error { return r.check(page, floor) })
+	page, operator, err := link.Do(ctx, through, call, func(page *wire.Page) error { return r.check(page, floor) })
 	if err != nil {
 		return nil, err
 	}
@@ -76,6 +77,12 @@ func (r *Reader) fetch(ctx context.Context, wait bool, floor uint64) (*wire.Page
 		r.drain = r.pool.Aside(r.pool.Operators...)
 	}
 	return page, nil
+}
+
+// Gather returns how long the operator of the last page would have work gather.
+func (r *Reader) Gather() (asked time.Duration) {
+	r.pool.With(func(p *pool.Pool) { asked = p.Gather(r.Operator) })
+	return asked
 }
 
 // HasAny reports whether a note waits.

@@ -15,8 +15,10 @@ import (
 	"noterelay.example/noterelay/internal/money"
 )
 
-// ConsumeEvery spaces out the transitions that only consume, since nobody waits for those.
-const ConsumeEvery = 80 * time.Millisecond
+// ConsumeEvery spaces out a desk's transitions that only consume.
+func ConsumeEvery(core *writer.Machine) time.Duration {
+	return writer.Eased(80*time.Millisecond, core.Gather())
+}
 
 // Due implements writer.Host.
 func (w host) Due() time.Duration {
@@ -26,7 +28,7 @@ func (w host) Due() time.Duration {
 	case w.mustWrite(now), waiting && w.roomForNotes() && (urgent || w.isTeller()):
 		return 0
 	case waiting && w.roomForNotes():
-		return min(wait, ConsumeEvery-now.Sub(w.lastMade))
+		return min(wait, ConsumeEvery(w.Core)-now.Sub(w.lastMade))
 	}
 	return wait
 }

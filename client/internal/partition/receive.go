@@ -20,7 +20,7 @@ import (
 )
 
 // pollEvery spaces out the polls of a busy mailbox, so that pages fill.
-const pollEvery = 50 * time.Millisecond
+const pollEvery = 30 * time.Millisecond
 
 // postponeFor is how long a note that cannot be judged yet waits for its next try, which reads the mailbox from the front.
 const postponeFor = 10 * time.Second
@@ -226,7 +226,7 @@ func (w *Writer) fetch(ctx, pass context.Context, box *mailbox.Reader, follow bo
 			return nil
 		}
 		if follow && !box.Behind && box.Whole {
-			pause.For(ctx, w.pollEvery()-time.Since(began))
+			pause.For(ctx, PollEvery(w.isTeller(), held(&w.intake), box.Gather())-time.Since(began))
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"noterelay.example/noterelay/client/internal/folder"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/clientcore/standby"
+	"noterelay.example/noterelay/internal/clientcore/writer"
 )
 
 // What a teller's writer does unlike a desk's. Wallets wait for it, a standby watches it, and all that it knows is in its chain.
@@ -37,14 +38,13 @@ type tellerDuties struct {
 	flushDue  atomic.Bool
 }
 
-func (w *Writer) pollEvery() time.Duration { return PollEvery(w.isTeller(), held(&w.intake)) }
-
-// PollEvery returns the time between the polls of a follower that has so many notes fetched and not committed.
-func PollEvery(teller bool, held int) time.Duration {
+// PollEvery returns the time between the polls of a follower that has so many notes fetched and not committed,
+// at an operator that asks for work to gather so long.
+func PollEvery(teller bool, held int, gather time.Duration) time.Duration {
 	if teller {
-		return min(tellerPollEvery+time.Duration(held)*tellerPollPerNote, busyTellerPoll)
+		return writer.Eased(min(tellerPollEvery+time.Duration(held)*tellerPollPerNote, busyTellerPoll), gather)
 	}
-	return pollEvery
+	return writer.Eased(pollEvery, gather)
 }
 
 // strangers returns the pace of the answers to keys that were never credited. Like returns, they get only a part of the token's rate.

@@ -10,6 +10,19 @@ const (
 	fixedCost = 20
 )
 
+// fullGather is what a node asks for once half of its cores are in use.
+const fullGather = 20 * time.Millisecond
+
+// Eased returns how long notes should gather for a transition, if that is d at an operator that asks for the most.
+// Only busy nodes gain by the wait, and shorter waits make them busier. So it falls steeply, and the two find their balance.
+func Eased(d, asked time.Duration) time.Duration {
+	share := float64(min(max(asked, leastSpacing), fullGather)) / float64(fullGather)
+	return time.Duration(float64(d) * share * share)
+}
+
+// Gather returns how long the writer's operator last asked it to let work gather, or kept it waiting.
+func (m *Machine) Gather() time.Duration { return leastSpacing + m.route.waits }
+
 // spacing returns how long after the last transition the queued payments may go. The first after a pause never waits.
 //
 // The wait is in proportion to what the transition would cost: to the time that work now spends in

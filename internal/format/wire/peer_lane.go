@@ -116,6 +116,14 @@ func (m *Held) Check(net *format.Network) error {
 	return m.Attestation.Verify(net, format.HeldStatement(net, m.Root))
 }
 
+// Stored tells a node that listens that the sender has an Append's entries on disk.
+type Stored struct {
+	Batch format.Hash // of those entries, and of the epochs that the sender knows in their shards
+}
+
+// Code implements codec.Value.
+func (m *Stored) Code(c *codec.Coder) { m.Batch.Code(c) }
+
 // Lengths says how much of some of a shard's lanes the sender holds, in the order of their names.
 // An answer has those that the Survey named, and all in which its sender may be behind.
 type Lengths struct {

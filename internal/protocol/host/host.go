@@ -84,6 +84,7 @@ type Host struct {
 	timers          timerHeap
 	jobs            []func() int
 	pages           pages
+	listening       listening
 	round           round
 	repairs, rounds meter
 	nonce           uint64

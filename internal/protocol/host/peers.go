@@ -25,6 +25,7 @@ type peer struct {
 	lagging   bool          // it is fetching much that it missed
 	fresh     bool          // it has missed no write since this node began new lanes
 	leftOut   time.Duration // when it was last not sent a write
+	listening bool          // it wants to be told of the batches that this node stores
 	stopping  bool          // it has begun a clean stop
 	knowsMore bool          // it may hold revocations that this node lacks
 	clock     uint64        // its latest, to echo
@@ -51,7 +52,7 @@ func (h *Host) clock() uint64 { return h.Session>>2 + uint64(h.Now) }
 func (h *Host) address(l Letter) {
 	e := l.Envelope
 	e.Session, e.Boot, e.Stamp = h.Session, h.boot, h.record.Stamp
-	e.Full, e.Lagging, e.Stopping = h.Full, h.LacksRuns(), h.Stopping
+	e.Full, e.Lagging, e.Listening, e.Stopping = h.Full, h.LacksRuns(), h.Listening(), h.Stopping
 	e.Clock, e.Echo, e.Unready = h.clock(), h.peer(l.To).clock, h.unready()
 	e.Time, e.Mark = h.wallTime(), h.mark
 	e.Credit = h.grant(h.peer(l.To))
@@ -83,6 +84,7 @@ func (h *Host) Hear(from wire.NodeID, e *wire.Envelope) bool {
 	if e.Session != p.session || e.Clock >= p.clock {
 		p.session, p.stamp, p.clock = e.Session, e.Stamp, e.Clock
 		p.full, p.lagging, p.stopping = e.Full, e.Lagging || p.leftOut > p.echoed, e.Stopping
+		p.listening = e.Listening
 		p.unready = append(p.unready[:0], e.Unready...) // a copy, which lets the frame go
 		h.keepStamp(from, p, e)
 	}

@@ -21,7 +21,7 @@ func (p *pace) outpaced(now, majority time.Duration) bool {
 
 // Drained reports whether none of a shard's nodes is Behind a time, but for stragglers that the majority does not need.
 func (h *Host) Drained(s *Replica, sent time.Duration) bool {
-	majority, drained := h.paceOf(s), true
+	majority, drained := h.Pace(s), true
 	for operator := range h.Operators() {
 		home := h.Home(operator, s.ID)
 		if h.Behind(home, sent) && !h.peer(home).outpaced(h.Now, majority) {
@@ -31,9 +31,9 @@ func (h *Host) Drained(s *Replica, sent time.Duration) bool {
 	return drained
 }
 
-// paceOf returns how long a majority of a shard's live voters takes to answer, or all of them if they are fewer.
+// Pace returns how long a majority of a shard's live voters takes to answer, or all of them if they are fewer.
 // Unlike RoundTrip, it is known to a node that makes no writes.
-func (h *Host) paceOf(s *Replica) time.Duration {
+func (h *Host) Pace(s *Replica) time.Duration {
 	times := []time.Duration{0} // its own
 	for operator := range h.Operators() {
 		home := h.Home(operator, s.ID)

@@ -17,7 +17,9 @@ import (
 type Lanes struct {
 	// OnRewrite is told of the notes that get another entry, although nobody has sent them again.
 	OnRewrite func([]format.Note)
-	Space     Space
+	// OnMissed is told when a majority has stored a batch that this node lacks.
+	OnMissed func()
+	Space    Space
 	// PastQuota says whether a note is taken even if its mailbox is full.
 	PastQuota func(*host.Replica, format.TokenID, *format.Note) bool
 	// Ending says which notes a desk has consumed, if it may be leaving or has left. Otherwise it returns nil.
@@ -46,6 +48,7 @@ type Lanes struct {
 	earlyBytes int
 	leftOut    wire.ShardSet // since the disk became full
 	places     places
+	news       news
 	surveys    host.Polls[[]format.Position]
 	surveying  []*shardLanes // that are read in this round
 }
@@ -72,6 +75,8 @@ type lane struct {
 	stable uint64 // every entry up to here is known to be on a majority
 	dirty  bool
 
+	waiters []*waiter // for stable to rise
+
 	wanted uint64      // a length that a peer holds
 	source wire.NodeID // that peer
 	slot   host.Slot
@@ -88,6 +93,8 @@ func New(h *host.Host, boxes *mailbox.Boxes) *Lanes {
 	l := &Lanes{
 		h: h, boxes: boxes, shards: make([]*shardLanes, h.Net.Shards), batches: map[uint64]*batch{},
 		OnRewrite: func([]format.Note) {},
+		OnMissed:  func() {},
+		news:      news{of: map[format.Hash]*holding{}},
 		salts:     map[wire.NodeID]uint64{},
 		receiving: map[host.Caller]receiver{},
 		pagedAt:   make([]time.Duration, h.Operators()),

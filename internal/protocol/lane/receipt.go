@@ -168,6 +168,7 @@ func (l *Lanes) confirm(c *confirmation) bool {
 	}
 	l.h.Attest(&m.Attestation, nil, format.HeldStatement(l.h.Net, c.root))
 	l.h.SendNode(c.from, m)
+	l.tell(c)
 	return true
 }
 

@@ -39,11 +39,29 @@ type await struct {
 }
 
 // NewAwaits returns the awaits of a node.
-func NewAwaits(rs *Reads) *Awaits { return &Awaits{Reads: rs, open: map[format.Address][]*await{}} }
+func NewAwaits(rs *Reads) *Awaits {
+	as := &Awaits{Reads: rs, open: map[format.Address][]*await{}}
+	rs.onForsake = as.decline
+	return as
+}
+
+// decline ends the calls that have found nothing in a shard.
+func (as *Awaits) decline(s *host.Replica, problem *wire.Problem) {
+	for _, mailbox := range inShard(as.h, s, as.open) {
+		for _, a := range as.open[mailbox] {
+			if !a.found {
+				a.ended = true
+				as.h.ReplyNow(a.caller, problem)
+			}
+		}
+		as.drop(mailbox, nil)
+	}
+}
 
 // Await replies with the outputs that bear a ticket, once there is one.
 func (as *Awaits) Await(s *host.Replica, caller host.Caller, token format.TokenID, m *wire.Await) {
 	as.turn(as.boxes.Arrived())
+	as.h.Listen()
 	a := &await{Await: *m, shard: s, caller: caller, unseen: as.recent}
 	if !as.boxes.HasSince(a.Mailbox, a.unseen) { // as for most
 		as.park(a)
@@ -105,13 +123,18 @@ func (as *Awaits) giveOnceStable(a *await, found format.Run, since time.Duration
 		give()
 		return
 	}
-	as.lanes.Barrier(a.shard, func(ok bool) {
+	then := func(ok bool) {
 		if !ok || settled() {
 			give()
 		} else {
 			as.h.After(max(stableAfter, (as.h.Now-since)/2), func() { as.giveOnceStable(a, found, since) })
 		}
-	})
+	}
+	if since == as.h.Now {
+		as.lanes.AwaitStable(a.shard, found.Position, then)
+	} else {
+		as.lanes.Barrier(a.shard, then)
+	}
 }
 
 func (as *Awaits) park(a *await) {
@@ -121,8 +144,9 @@ func (as *Awaits) park(a *await) {
 	if open := as.open[a.Mailbox]; len(open) < maxAwaiting {
 		as.open[a.Mailbox] = append(open, a)
 	}
+	as.watch(a.shard, wire.AwaitFor)
 	as.h.After(wire.AwaitFor, func() {
-		if !a.found {
+		if !a.found && !a.ended {
 			as.h.ReplyNow(a.caller, &wire.Page{})
 		}
 		as.drop(a.Mailbox, a)

@@ -76,7 +76,7 @@ func TestAFollowerGetsEveryLateNoteAndNoSpentOne(t *testing.T) {
 			slowArchives(time.Second, n...)
 			p.sendAgain(n[1], p.notes[0])
 			var cursor wire.Cursor
-			waiting := map[format.NoteID]bool{}
+			waiting, consumedBy := map[format.NoteID]bool{}, map[format.NoteID]uint64{}
 			for round := 0; round < 40 || len(waiting) > 0; round++ {
 				p.want(round < 400, "every note is given")
 				if round < 40 {
@@ -89,9 +89,18 @@ func TestAFollowerGetsEveryLateNoteAndNoSpentOne(t *testing.T) {
 				fetch := &wire.Fetch{Cursor: cursor, Wait: p.Chance(0.9), MaxBytes: uint32(p.Rand.IntN(2))}
 				page := scene.Reply[*wire.Page](p.Scene, p.owner.Call(n[2], fetch))
 				cursor = page.Cursor
-				p.Commit(n[0], p.owner, p.owner.Next(page.Runs))
-				for _, note := range notesOf(page.Runs) {
+				var runs []format.Run
+				for _, run := range page.Runs { // a page knows the chain only up to its number
+					run.Notes = slices.DeleteFunc(slices.Clone(run.Notes), func(note format.Note) bool { return consumedBy[note.ID] > page.Number })
+					if len(run.Notes) > 0 {
+						runs = append(runs, run)
+					}
+				}
+				next := p.owner.Next(runs)
+				p.Commit(n[0], p.owner, next)
+				for _, note := range notesOf(runs) {
 					delete(waiting, note.ID)
+					consumedBy[note.ID] = next.Number
 				}
 			}
 		})
