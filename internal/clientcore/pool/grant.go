@@ -29,6 +29,9 @@ func (c *Conn) takeGrant(grant *wire.Grant) {
 		return
 	}
 	o.grant, c.granted = *grant, true
+	if grant.Delay() < retry.Noticeable {
+		o.outdoneBy = 0
+	}
 	if p.since(o.movedTo) < settleFor {
 		o.ownDelay = max(o.ownDelay, grant.Delay())
 	}
@@ -64,14 +67,35 @@ func (o *operator) compare() {
 }
 
 // outdone reports whether a connected operator has told of far shorter waits than this one did.
+//
+// An idle connection's grant may be from before a stall that all operators share, and one that is catching up has no waits because it serves nobody.
+// So an operator that looks better is pinged first, and only its answer counts.
 func (o *operator) outdone() bool {
 	delay := o.grant.Delay()
 	if o.pool.since(o.movedTo) < moveMemory && !retry.Outdone(delay, o.ownDelay) {
 		return false
 	}
 	return delay >= retry.Noticeable && o.conn != nil && slices.ContainsFunc(o.pool.operators, func(other *operator) bool {
-		return other.conn != nil && other.conn.granted && !other.conn.mute && !other.isShunned() && retry.Outdone(delay, other.grant.Delay())
+		looksBetter := other.conn != nil && other.conn.granted && !other.conn.mute && !other.isShunned() && retry.Outdone(delay, other.grant.Delay())
+		if looksBetter && !o.outdoneBy.has(other.number) {
+			other.conn.alive(0)
+		}
+		return looksBetter && o.outdoneBy.has(other.number)
 	})
+}
+
+// takePong compares the grant that came with a pong with the other operators' latest.
+func (o *operator) takePong(pong *wire.Pong) {
+	o.doubted = !pong.Voting
+	if !pong.Voting {
+		o.shun(time.Second)
+	}
+	for _, other := range o.pool.operators {
+		other.outdoneBy &^= 1 << o.number
+		if pong.Voting && retry.Outdone(other.grant.Delay(), o.grant.Delay()) {
+			other.outdoneBy |= 1 << o.number
+		}
+	}
 }
 
 // busy reports whether the operator has a queue for a class, or has lately refused one of it.

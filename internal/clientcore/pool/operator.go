@@ -32,14 +32,16 @@ type operator struct {
 	downSince time.Time // the first of them
 	followed  time.Time // when it last redirected the client
 
-	pace     retry.Pace
-	gates    [classes]gate
-	grant    wire.Grant    // the last; its windows are those of conn
-	shunned  time.Time     // until when it is only a last resort
-	unable   time.Time     // when it last said that it cannot serve; zero once it has saved a write, or is shunned anew
-	movedTo  time.Time     // when a writer last came here from an operator that this one outdid
-	ownDelay time.Duration // the longest that this one told just after that
-	raced    time.Time     // when it was last made a rival
+	pace      retry.Pace
+	gates     [classes]gate
+	grant     wire.Grant    // the last; its windows are those of conn
+	shunned   time.Time     // until when it is only a last resort
+	unable    time.Time     // when it last said that it cannot serve; zero once it has saved a write, or is shunned anew
+	movedTo   time.Time     // when a writer last came here from an operator that this one outdid
+	ownDelay  time.Duration // the longest that this one told just after that
+	outdoneBy set           // the operators whose last pong told of far shorter waits
+	doubted   bool          // it was away or could not serve, and has not said otherwise since
+	raced     time.Time     // when it was last made a rival
 }
 
 func newOperator(p *Pool, number int) *operator {
@@ -121,12 +123,19 @@ func (o *operator) shun(d time.Duration) {
 
 // cameBack gives an operator that was away time to catch up, and has its clients return a few at a time.
 func (o *operator) cameBack(away time.Duration) {
+	o.doubted = o.doubted || away >= time.Second
 	spread := o.pool.random.Int64N(int64(min(away, returnSpread)) + 1)
 	o.shun(min(away, time.Second) + time.Duration(spread))
 }
 
-// welcome reports whether new requests should go here.
-func (o *operator) welcome() bool { return !o.isShunned() && !o.outdone() }
+// welcome reports whether new requests should go here. It is a ping that finds out whether a doubted operator has caught up.
+func (o *operator) welcome() bool {
+	if o.doubted && o.conn != nil && !o.isShunned() {
+		o.conn.alive(0)
+		return false
+	}
+	return !o.isShunned() && !o.outdone()
+}
 
 func (o *operator) isShunned() bool { return o.pool.Now.Before(o.shunned) }
 

@@ -34,6 +34,7 @@ type rig struct {
 	declining time.Duration         // that a Problem takes
 	pastProxy time.Duration         // that each reply takes, on a line whose first hop accepts connections at once
 	frozen    set
+	lagging   set                                              // whose pongs say that they do not serve
 	off       set                                              // whose machines answer nothing
 	reply     func(operator int, body codec.Value) codec.Value // nil for no answer
 	grant     func(operator int) *wire.Grant                   // sent ahead of replies, if set
@@ -100,7 +101,7 @@ func (r *rig) serve(c *Conn) {
 	requests := r.sockets[c].requests
 	r.sockets[c].requests = nil
 	for _, request := range requests {
-		var body codec.Value = &wire.Pong{Voting: true}
+		var body codec.Value = &wire.Pong{Voting: !r.lagging.has(c.Operator)}
 		if _, ping := request.Body.(*wire.Ping); !ping {
 			body = r.reply(c.Operator, request.Body)
 		}

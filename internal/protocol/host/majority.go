@@ -153,7 +153,8 @@ func (h *Host) Prompt(s *Replica) (nodes []wire.NodeID) {
 }
 
 // Quickest is the Broadcast filter for the fewest other operators that make a majority
-// with this one, and answer soonest. While too few have answered lately, it is for all the others.
+// with this one, and answer soonest. One that lags comes last: it is quick because it has little to tell.
+// While too few have answered lately, it is for all the others.
 func (h *Host) Quickest(s *Replica) func(operator uint8) bool {
 	var chosen uint64
 	for range h.Net.Majority() - 1 {
@@ -161,7 +162,13 @@ func (h *Host) Quickest(s *Replica) func(operator uint8) bool {
 		for operator := range h.Operators() {
 			p := h.peer(h.Home(operator, s.ID))
 			delay := max(p.delay, p.lateness(h.Now))
-			if h.Others(operator) && chosen>>operator&1 == 0 && delay < bestDelay && h.alive(p) && !p.unready.Has(s.ID) && !p.full {
+			if !h.Others(operator) || chosen>>operator&1 == 1 || delay >= silentAfter || !h.alive(p) || p.unready.Has(s.ID) || p.full {
+				continue
+			}
+			if p.lagging {
+				delay += silentAfter
+			}
+			if best < 0 || delay < bestDelay {
 				best, bestDelay = int(operator), delay
 			}
 		}
@@ -171,6 +178,14 @@ func (h *Host) Quickest(s *Replica) func(operator uint8) bool {
 		chosen |= 1 << best
 	}
 	return func(operator uint8) bool { return chosen>>operator&1 == 1 }
+}
+
+// Informed is the Broadcast filter for the other operators that do not lag, or for all the others if the majority needs one that does.
+func (h *Host) Informed(s *Replica) func(operator uint8) bool {
+	if !h.makeMajority(s, h.level) {
+		return h.Others
+	}
+	return func(operator uint8) bool { return h.Others(operator) && !h.peer(h.Home(operator, s.ID)).lagging }
 }
 
 // A gate is a write that waits for a majority.

@@ -41,12 +41,12 @@ func (l *Lanes) startSurveys() {
 	shards := l.surveying
 	l.surveying = nil
 	for _, sl := range shards {
-		readers, first := sl.gathering, l.h.Others
-		if !sl.wide {
-			first = l.h.Quickest(sl.Replica)
+		readers, whom := sl.gathering, l.h.Quickest
+		if sl.wide {
+			whom = l.h.Informed
 		}
 		sl.gathering, sl.wide = nil, false
-		l.survey(sl, first, func(m *wire.Survey) codec.Value { return m }, func(ok bool) {
+		l.survey(sl, whom(sl.Replica), func(m *wire.Survey) codec.Value { return m }, func(ok bool) {
 			for _, done := range readers {
 				done(ok)
 			}
