@@ -24,7 +24,7 @@ var notes = []breakage{
 		edit{"protocol/lane/lane.go", "return p.Seq <= ln.stable", "return true"}),
 	broken("the news of two holders is enough", "TestAFollowerGetsNoNoteThatOnlyTwoHold", "note lost",
 		edit{"protocol/lane/news.go", "bits.OnesCount64(k.holders) >=", "bits.OnesCount64(k.holders)+1 >="}),
-	broken("the news of an old life counts", "TestTheNewsOfALostDiskDoesNotCount", "note lost",
+	broken("the news of an old life counts", "TestTheNewsOfALostDiskDoesNotCount", "the follower waits",
 		edit{"protocol/lane/news.go", "epochs := s.Epochs()", "epochs := s.Epochs()[:0]"}),
 	broken("a cursor is good at any operator", "TestNoNoteIsSkippedBetweenPages", "note skipped",
 		edit{"protocol/read/read.go", "return rs.h.Session + uint64(s.Mine())", "return 1"}),
