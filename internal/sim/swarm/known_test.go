@@ -11,8 +11,7 @@ import (
 // by just this much, and passes every other check. Any change to the protocol's timing draws all seeds anew, and so changes both lists.
 var (
 	knownMisses = map[string]string{
-		"one-slow-node/1 aim":  "the worst p99: 241.007231ms, which is over 31.079734ms",
-		"one-slow-node/1 goal": "the worst p99: 241.007231ms, which is over 31.079734ms",
+		"one-slow-node/1 aim":  "the worst p99: 58.730157ms, which is over 30.498264ms",
 		"one-slow-node/2 aim":  "the worst p99: 60.523685ms, which is over 31.225216ms",
 		"one-slow-node/3 aim":  "the worst p99: 47.140579ms, which is over 30.09252ms",
 		"one-slow-node/4 aim":  "the worst p99: 58.642589ms, which is over 29.695088ms",
@@ -20,7 +19,7 @@ var (
 		"one-slow-node/6 goal": "the worst p99: 958.437656ms, which is over 29.668786ms",
 		"one-slow-node/7 aim":  "the worst p99: 60.011214ms, which is over 30.369748ms",
 		"one-slow-node/8 aim":  "the worst p99: 59.542582ms, which is over 30.664188ms",
-		"two-ailing/1 aim":     "the worst p99: 416.426936ms, which is over 300ms",
+		"two-ailing/1 aim":     "the worst p99: 438.261778ms, which is over 300ms",
 		"two-ailing/2 aim":     "the worst p99: 394.648691ms, which is over 300ms",
 		"two-ailing/4 aim":     "the worst p99: 302.416422ms, which is over 300ms",
 		"two-ailing/5 aim":     "the worst p99: 747.756238ms, which is over 300ms",
@@ -28,7 +27,7 @@ var (
 		"two-ailing/7 aim":     "the worst p99: 629.214656ms, which is over 300ms",
 		"two-ailing/8 aim":     "the worst p99: 721.155743ms, which is over 300ms",
 	}
-	unrecoveredSeeds = []uint64{56360}
+	unrecoveredSeeds = []uint64{}
 )
 
 // judge fails a test for a miss that is not the known one, and for a known one that does not show.
