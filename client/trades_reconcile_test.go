@@ -15,7 +15,7 @@ func TestATellerThatHasLostItsFillsPaysEachLegOnce(t *testing.T) {
 			desk, colleague, home, wallet := a.desks[0], a.desks[1], a.tellers[0], a.keyOn(spared)
 			a.pay(desk, usd(wallet, 300))
 			a.awaitUSD(wallet, 300)
-			maker, phone, taker := a.dealer(desk), a.device(wallet), a.device(colleague)
+			maker, phone := a.dealer(desk), a.device(wallet)
 			try.Value(maker.Offer(ctx, "q1", euros))
 			take := client.Take{Offer: a.quoted(phone, desk, 1000), Amount: 100}
 			// The desk's take must outlast the recovery, so it is sent while the teller is away.
@@ -30,7 +30,7 @@ func TestATellerThatHasLostItsFillsPaysEachLegOnce(t *testing.T) {
 				a.awaitWaiting(desk, 1)
 			})
 			a.reconcileAll(home, desk, colleague)
-			phone, taker = a.device(wallet), a.device(colleague)
+			phone, taker := a.device(wallet), a.device(colleague)
 			for _, again := range []*client.Writer{phone, taker} {
 				if traded := try.Value(again.Take(ctx, "t1", take)); traded.Got != 80 {
 					t.Errorf("a repeat comes to %+v", traded)

@@ -345,12 +345,15 @@ func TestALookerClearsItsMailbox(t *testing.T) {
 }
 
 func TestARecoveredDeskGetsBackWhatAThiefHasOffered(t *testing.T) {
-	tr, ctx := newTreasury(newWorld(t), 1), t.Context()
+	tr, ctx := newTreasury(newWorld(t), 2), t.Context()
 	desk := tr.desks[0]
 	recovery := tr.protect(desk)
 	try.Value(tr.dealer(desk).Offer(ctx, "for a cent", client.Offer{Asset: "EUR", Amount: 1000, For: "USD", Want: 1, Life: time.Hour}))
 	key := try.Value(tr.client.Recover(ctx, recovery))
-	tr.awaitHoldings(key, tr.open(tr.client, key, client.WriterOptions{Credit: new(client.Policy)}), 1000, deposit)
+	writer := tr.open(tr.client, key, client.WriterOptions{Credit: new(client.Policy)})
+	tr.awaitHoldings(key, writer, 1000, deposit)
+	try.Value(tr.dealer(tr.desks[1]).Offer(ctx, "q1", euros))
+	try.Value(writer.Take(ctx, "t1", client.Take{Offer: tr.quoted(writer, tr.desks[1], 1000), Amount: 5}))
 }
 
 func TestTheCloseCountsWhatIsOffered(t *testing.T) {

@@ -27,6 +27,7 @@ import (
 var (
 	accounts  = flag.Int("accounts", 250_000, "that the benchmark's teller keeps")
 	orderRate = flag.Int("rate", 1900, "orders a second")
+	takes     = flag.Bool("takes", false, "have each order take the shop's one offer")
 	operators = flag.Int("operators", 5, "in the benchmark's process")
 )
 
@@ -41,6 +42,7 @@ type branch struct {
 	account   *client.Account
 	wallets   []client.Key
 	sold      uint64
+	offer     *client.OfferLink // that the orders take, if any
 
 	lastCommit, longestGap atomic.Int64
 }
@@ -56,6 +58,8 @@ func newBranch(b *testing.B) (*branch, *teller.Host) {
 
 	deposit := try.Value(client.Seal(s.Network, bank, client.Payment{To: s.desk.Address(), Asset: "USD", Amount: 1 << 60}))
 	try.OK(b, s.client.SendNotes(b.Context(), deposit)[0].Err)
+	deposit = try.Value(client.Seal(s.Network, bank, client.Payment{To: s.desk.Address(), Asset: "EUR", Amount: 1 << 60}))
+	try.OK(b, s.client.SendNotes(b.Context(), deposit)[0].Err)
 	payroll := try.Value(s.client.OpenWriter(b.Context(), s.desk, client.WriterOptions{Account: s.account, Recovery: bank.Address(), Credit: new(client.Policy)}))
 	try.OK(b, payroll.Receive(b.Context()))
 	open := make(chan struct{}, 8192)
@@ -64,6 +68,9 @@ func newBranch(b *testing.B) (*branch, *teller.Host) {
 		open <- struct{}{}
 		payroll.PayAsync("", client.Payment{To: s.wallets[i].Address(), Asset: "USD", Amount: wages}, func(client.Result) { <-open })
 	})
+	if *takes {
+		s.offer = try.Value(payroll.Offer(b.Context(), "", client.Offer{Asset: "EUR", Amount: 1 << 50, For: "USD", Want: 1 << 50, Life: time.Hour})).Link
+	}
 	s.awaitBooks()
 	try.OK(b, payroll.Close())
 	return s, first
@@ -106,9 +113,13 @@ func (s *branch) orders(count int) []client.Note {
 		now, wallet := time.Now(), s.wallets[rand.N(1+rand.N(len(s.wallets)))]
 		order := &slip.Order{Ref: keyed.NewSource(client.Hash{}, now).Ref, Deadline: slip.At(now.Add(time.Hour)), Payee: s.desk.Address(), Asset: "USD", Amount: 1}
 		order.Enclosure = make([]byte, 256) // which a teller does not open
+		var says slip.Slip = order
+		if s.offer != nil {
+			says = &slip.Take{Ref: order.Ref, Deadline: order.Deadline, Maker: order.Payee, Offer: s.offer.Ref, Asset: "USD", Amount: 1, For: "EUR", Least: 1}
+		}
 		for len(tries[i]) == 0 || len(tries[i]) == 1 && i%100 == 0 {
 			note := format.NewNote(s.key.Address(), now, nil)
-			if err := seal.NewSealer(s.Network, wallet).Direct(&note, order); err != nil {
+			if err := seal.NewSealer(s.Network, wallet).Direct(&note, says); err != nil {
 				s.b.Error(err)
 			}
 			tries[i] = append(tries[i], note)
