@@ -40,7 +40,7 @@ func (c *Client) Recover(ctx context.Context, recovery RecoveryKey) (Key, error)
 	if err != nil {
 		return key, err
 	}
-	return key, partition.WithdrawThiefsOffers(ctx, c.conn, key)
+	return key, partition.DisownOffers(ctx, c.conn, key)
 }
 
 // ErrStranded reports a desk whose leaving could lose money for good. Nothing has changed.

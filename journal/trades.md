@@ -22,6 +22,9 @@ This entry has what changed when it was built, and why. docs/internals/tellers.m
 | `reconcile` ends all offers, and forgets the lists. | An offer has ended once the chain has a later mark. Lists stay. | **This was unsafe.** A teller may answer for a recovery alone, without `reconcile`, and may still have lost a wallet's cancel. I first built the design's way, and found this in review. Stamps cannot repeat, since a desk skips the numbers that a teller has seen. |
 | A desk's leg is a return with the reason `Traded`. | Any return about a trade has the tail, and the library calls fills and releases kinds of their own. | A refused take and a release must be told from a payment that came back. A program that treats each return as a refund would have misread fills. An outsider's return with a tail is dropped. |
 
+`desk recover` first sent its empty lists itself, and failed if they had no room. The test of a recovery on full disks showed that, and a thief could have caused it.
+Now each draft of the new key sends them until that has worked, and the recovery only commits one such draft.
+
 A list for a full mailbox is skipped, and not held. A held one would get its stamp when it left, and outrank a newer one.
 
 ## After a recovery

@@ -1,7 +1,9 @@
 package money
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
@@ -132,10 +134,34 @@ func (d *Draft) Requote(changes ...Requote) Verdict {
 	})
 }
 
-// Withdraw sends every teller an empty list, which also ends the offers that the desk knows nothing of, and forgets its own.
+// Withdraw has a desk that leaves send every teller an empty list, and forget its offers.
 func (d *Draft) Withdraw() Verdict {
 	return d.sendLists(func() (_ []slip.Offer, all bool) {
 		d.forgetOffers()
+		return nil, true
+	})
+}
+
+// disownedKey holds a tag of the last key that has forgotten the earlier keys' offers, and then 1 if every teller has had its list.
+const disownedKey = ListTable
+
+// Disown ends the offers of a recovered desk's earlier keys, and is Paid if it has sent the lists for that.
+// The new key's writers begin each draft with it. So lists that have no room go later, and hold up nothing.
+func (d *Draft) Disown() Verdict {
+	f, tag := d.facts, sha256.Sum256(d.facts.SignerKey[:])
+	record := d.get(disownedKey)
+	if !f.hasTellers() || f.isTeller() || bytes.Equal(record, append(tag[:8:8], 1)) {
+		return Verdict{}
+	}
+	if !bytes.HasPrefix(record, tag[:8]) {
+		d.forgetOffers()
+		d.set(disownedKey, tag[:8])
+	}
+	if f.LowDisks || slices.ContainsFunc(f.Account.Tellers.Addresses, f.Full) {
+		return Verdict{}
+	}
+	return d.sendLists(func() (_ []slip.Offer, all bool) {
+		d.set(disownedKey, append(tag[:8:8], 1))
 		return nil, true
 	})
 }

@@ -157,6 +157,7 @@ func (w *Writer) beginDraft(now time.Time, tip *api.Event) *booking.Draft {
 	w.duties.conversion.draftStep(d)
 	w.draftLeaving(d)
 	w.draftShares(d)
+	w.draftDisowning(d)
 	w.draftErrands(now, d)
 	if !w.reconciling { // a lost transition may have sent them
 		w.beginReturns(now, d)

@@ -74,7 +74,7 @@ func (w *Writer) handOver(ctx context.Context, heir format.Address) error {
 	} else if err != nil {
 		return unfinished(err)
 	}
-	err := w.withdrawOffers(ctx, false) // whose money goes to the heir once the desk has left
+	err := w.withdrawOffers(ctx) // whose money goes to the heir once the desk has left
 	if err == nil {
 		err = w.handBalances(ctx, heir)
 	}

@@ -233,27 +233,33 @@ func (w *Writer) hasOffers() (bool, error) {
 	return record != nil, err
 }
 
-// withdrawOffers ends all of a desk's offers, and does not wait for their money. With unknown, it may have some that it has no record of.
-func (w *Writer) withdrawOffers(ctx context.Context, unknown bool) error {
-	account := w.account.Load()
-	some, err := w.hasOffers()
-	if err != nil || !some && !unknown || account == nil || len(account.Tellers.Addresses) == 0 || w.isTeller() || w.isFinal() {
+// withdrawOffers ends all of a desk's offers, and does not wait for their money.
+func (w *Writer) withdrawOffers(ctx context.Context) error {
+	if some, err := w.hasOffers(); err != nil || !some {
 		return err
 	}
 	return w.commitLists(ctx, func(d *booking.Draft) money.Verdict { return d.Withdraw() })
 }
 
-// WithdrawThiefsOffers ends the offers of a desk's earlier keys. If the desk must be reconciled first, they end without it.
-func WithdrawThiefsOffers(ctx context.Context, c *remote.Conn, key format.Key) error {
+// draftDisowning comes before a draft's offers and lists.
+func (w *Writer) draftDisowning(d *booking.Draft) {
+	if d.Facts.Recovered && !d.Opaque && !w.reconciling && !w.Leaving.final {
+		d.Disown()
+	}
+}
+
+// DisownOffers has a desk's new key commit a transition, which ends the earlier keys' offers. If the operators have no room for
+// its lists, a later writer sends them. If the desk must be reconciled first, the offers have ended already.
+func DisownOffers(ctx context.Context, c *remote.Conn, key format.Key) error {
 	account, err := c.AccountIfAny(ctx, key)
 	if err != nil || account == nil || len(account.Tellers.Addresses) == 0 || account.IsTeller(key.Address()) || account.HasLeft(key.Address()) {
 		return err
 	}
 	err = withScratchWriter(ctx, c, key, func(w *Writer) error {
-		if err := w.Claim(ctx); err != nil {
+		if err := w.Claim(ctx); err != nil || w.isFinal() {
 			return err
 		}
-		return w.withdrawOffers(ctx, true)
+		return w.commitEdit(ctx, func(*booking.Draft) {})
 	})
 	if errors.Is(err, api.ErrUnreconciled) {
 		return nil

@@ -56,12 +56,22 @@ func (e *economy) soon(p *party) slip.Time { return e.timeAt(p) + slip.Time(2000
 func (e *economy) fund(p *party, t *treasury, asset string) {
 	desks := e.staying(t)
 	switch {
-	case p.treasury == t && p.balances.Of(asset).Cmp64(60) < 0:
+	case p.treasury == t && p.balances.Of(asset).Cmp64(200) < 0:
 		e.depositAt(p, asset, 500)
+		e.hurry(p)
 	case p.treasury == nil && len(desks) > 0 && e.oracle.account(e.homeOf(t, p.address), p.address).balances()[asset] < 60:
 		if desk, batch := pick(e, desks), []money.Payment{{To: p.address, Ref: e.newRef(p), Asset: asset, Amount: 150}}; !desk.rests {
+			e.fund(desk, t, asset)
 			e.write(desk, step{batch: batch}, func(d *money.Draft) money.Verdict { return d.Pay(batch...) })
+			e.hurry(e.homeOf(t, p.address))
 		}
+	}
+}
+
+// hurry mostly has a party receive at once.
+func (e *economy) hurry(p *party) {
+	if e.receives(p) && e.chance(0.7) {
+		e.receive(p)
 	}
 }
 
@@ -100,6 +110,16 @@ func (e *economy) takeOffer() {
 		return
 	}
 	taker := e.someTrader(made.treasury)
+	if open := e.oracle.shares; len(open) > 0 && e.chance(0.8) { // few would find an offer by chance
+		s := pick(e, open)
+		made, o = deal{by: s.maker, treasury: s.teller.treasury}, &s.Offer
+		for range 8 {
+			taker = e.someTrader(made.treasury)
+			if s.stamp == nil && taker.treasury != nil || s.stamp != nil && s.teller.keeps(taker.address) {
+				break
+			}
+		}
+	}
 	if o.Taker != (format.Address{}) && e.chance(0.6) {
 		taker = e.byAddress[o.Taker]
 	}
@@ -116,6 +136,7 @@ func (e *economy) takeOffer() {
 		t.Asset = t.For
 	}
 	e.send(deal{t, taker, made.treasury})
+	e.hurry(e.byAddress[money.PlaceOf(made.treasury.Tellers.Addresses, t.Maker, taker.address, made.by.treasury != nil)])
 }
 
 // send has a desk commit a deal, or a wallet try it.
@@ -215,11 +236,7 @@ func (e *economy) forgeDeal() {
 	e.commit(from, &transition{outputs: []*letter{l}})
 }
 
-func (e *economy) tellerReceives() {
-	if teller := pick(e, e.where((*party).isTeller)); e.receives(teller) {
-		e.receive(teller)
-	}
-}
+func (e *economy) tellerReceives() { e.hurry(pick(e, e.where((*party).isTeller))) }
 
 func (e *economy) someExpire() { e.expire(pick(e, e.where((*party).isTeller))) }
 
