@@ -82,7 +82,7 @@ func TestOpaqueClosedLoop(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if saved, _ := filepath.Glob(filepath.Join(profiles, "*.pprof")); len(saved) != 8 {
+	if saved, _ := filepath.Glob(filepath.Join(profiles, "*.pprof")); len(saved) != 9 {
 		t.Errorf("three nodes and the load gave the profiles %v", saved)
 	}
 	if *result.Violations != 0 || len(result.Failures) != 0 || result.Acked == 0 || result.Acked != result.Offered {

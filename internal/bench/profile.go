@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/pprof"
 	"time"
 
@@ -27,6 +28,10 @@ func (r *run) profileSelf(clock func()) error {
 		clock()
 		return nil
 	}
+	var before bytes.Buffer
+	if r.options.Profiles != "" {
+		_ = pprof.WriteHeapProfile(&before) // a buffer takes everything
+	}
 	err := pprof.StartCPUProfile(&cpu)
 	clock()
 	if err != nil {
@@ -38,7 +43,11 @@ func (r *run) profileSelf(clock func()) error {
 		return err
 	}
 	prefix := filepath.Join(r.options.Profiles, "load")
-	return errors.Join(pprof.WriteHeapProfile(&heap), os.WriteFile(prefix+".cpu.pprof", cpu.Bytes(), 0o644), os.WriteFile(prefix+".heap.pprof", heap.Bytes(), 0o644))
+	runtime.GC() // a heap profile ends at the last collection, which may be from before the clock
+	return errors.Join(
+		pprof.WriteHeapProfile(&heap), os.WriteFile(prefix+".cpu.pprof", cpu.Bytes(), 0o644),
+		os.WriteFile(prefix+".heap.pprof", heap.Bytes(), 0o644), os.WriteFile(prefix+".before.heap.pprof", before.Bytes(), 0o644),
+	)
 }
 
 func tellersShare(cpuProfile []byte) (used time.Duration, _ error) {
