@@ -46,10 +46,11 @@ func (p *pipe) Accept() (net.Conn, error) {
 	}
 }
 
-type freeSignatures struct{ format.Scheme }
+type freeSignatures struct{}
 
 func (freeSignatures) Sign(format.Key, format.Hash) format.Signature             { return format.Signature{} }
 func (freeSignatures) Verify(format.Address, format.Hash, format.Signature) bool { return true }
+func (freeSignatures) VerifyAll([]format.Signed) bool                            { return true }
 
 // A model says how long an answer takes, for a request that arrives at this time.
 type model func(at time.Duration, operator int, write bool) time.Duration

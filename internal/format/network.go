@@ -33,7 +33,7 @@ type Network struct {
 	Scheme
 
 	seats  *seats
-	rounds *roundCache
+	rounds *lateCache[roundCache]
 }
 
 // NewNetwork checks a network's description and derives its id.
@@ -51,7 +51,7 @@ func NewNetwork(name string, shards int, operators []Operator) (*Network, error)
 		}
 		keys = append(keys, op.Key)
 	}
-	n := &Network{Name: name, Shards: shards, Operators: operators, Gateways: map[Address][]string{}, Scheme: newZIP215(), seats: foundSeats(operators), rounds: new(roundCache)}
+	n := &Network{Name: name, Shards: shards, Operators: operators, Gateways: map[Address][]string{}, Scheme: newZIP215(), seats: foundSeats(operators), rounds: new(lateCache[roundCache])}
 	count := uint32(shards)
 	n.ID = n.Digest("network", func(c *codec.Coder) {
 		c.Text(&name, len(name))

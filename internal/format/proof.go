@@ -54,7 +54,7 @@ func SignRound(net *Network, key Key, leaves []Hash, attestations []*Attestation
 	tree := NewTree(leaves)
 	root := tree.Root()
 	signature := net.Sign(key, net.Digest("round", root.Code))
-	net.rounds.add(signedRound{key.Address(), root, signature}) // it comes back in peers' certificates
+	net.roundCache().add(signedRound{key.Address(), root, signature}) // it comes back in peers' certificates
 	for i, a := range attestations {
 		a.Path, a.Signature = tree.Path(i), signature
 	}
@@ -83,7 +83,7 @@ func (a *Attestation) signedIn(net *Network, r *roster, statement Hash) (span, e
 	if err != nil {
 		return span{}, err
 	}
-	n := net.rounds.signer(net, r.tenures[a.Operator], root, a.Signature)
+	n := net.roundCache().signer(net, r.tenures[a.Operator], root, a.Signature)
 	if n < 0 {
 		return span{}, fmt.Errorf("operator %d's %w", a.Operator, ErrUnknownSigner)
 	}
@@ -104,6 +104,10 @@ type roundPlace struct {
 	sync.Mutex
 	good  signedRound
 	taken bool
+}
+
+func (n *Network) roundCache() *roundCache {
+	return n.rounds.use(func() *roundCache { return new(roundCache) })
 }
 
 func (c *roundCache) lock(signature Signature) *roundPlace {
@@ -155,11 +159,16 @@ func (p Proof) Verify(net *Network, statement Hash) error {
 	if len(p) < net.Majority() {
 		return fmt.Errorf("a proof needs %d operators, and has %d", net.Majority(), len(p))
 	}
-	roster, together := net.roster(), always
-	for i := range p {
-		if i > 0 && p[i].Operator <= p[i-1].Operator {
+	for i := 1; i < len(p); i++ {
+		if p[i].Operator <= p[i-1].Operator {
 			return errors.New("a proof repeats an operator, or is out of order")
 		}
+	}
+	roster, together := net.roster(), always
+	if net.roundCache() == nil && p.isByPresentKeys(net, roster, statement) {
+		return nil
+	}
+	for i := range p {
 		held, err := p[i].signedIn(net, roster, statement)
 		if err != nil {
 			return err
@@ -170,6 +179,21 @@ func (p Proof) Verify(net *Network, statement Hash) error {
 		return errors.New("a proof's keys never held their seats at the same time")
 	}
 	return nil
+}
+
+// isByPresentKeys checks the signatures together, which saves a third where no round and no signer is familiar.
+func (p Proof) isByPresentKeys(net *Network, r *roster, statement Hash) bool {
+	all := make([]Signed, len(p))
+	for i := range p {
+		a := &p[i]
+		root, err := a.Path.Root(a.Leaf(net, statement))
+		if err != nil || int(a.Operator) >= len(r.tenures) {
+			return false
+		}
+		held := r.tenures[a.Operator]
+		all[i] = Signed{held[len(held)-1].Key, net.Digest("round", root.Code), a.Signature}
+	}
+	return net.VerifyAll(all)
 }
 
 // verifyVotes also checks that no signer knew another to have started a new life.

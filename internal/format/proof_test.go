@@ -25,9 +25,10 @@ func provables() map[string]provable {
 	id, ballot, root := home.note(bob, nil).ID, home.stretch(1).Certificate.Ballot, home.root()
 	batch := NewTree([]NoteID{{1}, id, {2}})
 	return map[string]provable{
-		"receipt":     {HeldStatement(home.Network, batch.Root()), func(p Proof) error { return (&Receipt{batch.Path(1), p}).Verify(home.Network, id) }},
-		"certificate": {ballot.Statement(home.Network), func(p Proof) error { return (&Certificate{ballot, p}).Verify(home.Network) }},
-		"root":        {root.Statement(home.Network), func(p Proof) error { return (&Root{root.Account, root.Leaves, p}).Verify(home.Network, &treasury) }},
+		"a program's first receipt": {HeldStatement(home.Network, batch.Root()), func(p Proof) error { return (&Receipt{batch.Path(1), p}).Verify(home.Afresh(), id) }},
+		"receipt":                   {HeldStatement(home.Network, batch.Root()), func(p Proof) error { return (&Receipt{batch.Path(1), p}).Verify(home.Network, id) }},
+		"certificate":               {ballot.Statement(home.Network), func(p Proof) error { return (&Certificate{ballot, p}).Verify(home.Network) }},
+		"root":                      {root.Statement(home.Network), func(p Proof) error { return (&Root{root.Account, root.Leaves, p}).Verify(home.Network, &treasury) }},
 	}
 }
 
@@ -170,6 +171,7 @@ func everyByteCounts[T any, P codec.Pointer[T]](t *testing.T, v P, verify func(P
 
 func TestNothingSignedSurvivesAChangedByteOrAnotherNetwork(t *testing.T) {
 	everyByteCounts(t, home.stretch(2), func(s *Stretch, net *Network) error { return s.Verify(net, alice.Address()) })
+	everyByteCounts(t, home.stretch(1), func(s *Stretch, net *Network) error { return s.Verify(net.Afresh(), alice.Address()) })
 	everyByteCounts(t, home.root(), func(r *Root, net *Network) error { return r.Verify(net, &treasury) })
 
 	note := home.note(bob, home.transition().Stamp(0))

@@ -20,8 +20,10 @@ const (
 
 // zip215 is Ed25519 under ZIP 215's rule, so that all verifiers agree on crafted signatures.
 type zip215 struct {
-	signers *lru.TwoQueueCache[Address, *signer]
+	signers *lateCache[signerCache]
 }
+
+type signerCache = lru.TwoQueueCache[Address, *signer]
 
 // A signer is a key that was seen lately. Nearly all signatures are by a few operators
 // and desks, and a table of the key's multiples halves the cost of checking them.
@@ -32,9 +34,11 @@ type signer struct {
 
 var zip215Rule = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 
-func newZIP215() zip215 {
+func newZIP215() zip215 { return zip215{new(lateCache[signerCache])} }
+
+func newSignerCache() *signerCache {
 	signers, _ := lru.New2Q[Address, *signer](knownSigners) // fails only for a size below 1
-	return zip215{signers}
+	return signers
 }
 
 func (zip215) Sign(k Key, digest Hash) Signature {
@@ -42,7 +46,11 @@ func (zip215) Sign(k Key, digest Hash) Signature {
 }
 
 func (z zip215) Verify(a Address, digest Hash, s Signature) bool {
-	known, found := z.signers.Get(a)
+	signers := z.signers.use(newSignerCache)
+	if signers == nil {
+		return ed25519.VerifyWithOptions(a[:], digest[:], s[:], zip215Rule)
+	}
+	known, found := signers.Get(a)
 	if found && known.plainlySigned(a, digest, s) {
 		return true
 	}
@@ -50,7 +58,7 @@ func (z zip215) Verify(a Address, digest Hash, s Signature) bool {
 		return false
 	}
 	if !found {
-		z.signers.Add(a, new(signer))
+		signers.Add(a, new(signer))
 	} else if known.good.Add(1) == tableAfter {
 		var key curve.EdwardsPoint
 		if key.UnmarshalBinary(a[:]) == nil {

@@ -72,7 +72,7 @@ func variants(s Signature) []Signature {
 }
 
 func TestNeitherATableNorABatchChangesAVerdict(t *testing.T) {
-	nonces, familiar := craftedPoints("nonce"), newZIP215()
+	nonces, familiar := craftedPoints("nonce"), seasonedZIP215()
 	honest := Signed{nonces[0].encoded, Hash{}, nonces[0].sign(nonces[0], Hash{})}
 	var tables, quick, slow, refused int
 	for _, key := range craftedPoints("key") {
@@ -80,7 +80,7 @@ func TestNeitherATableNorABatchChangesAVerdict(t *testing.T) {
 		for range tableAfter + 1 {
 			familiar.Verify(a, Hash{}, key.sign(nonces[0], Hash{}))
 		}
-		known, found := familiar.signers.Get(a)
+		known, found := familiar.signers.made.Load().Get(a)
 		if found && known.table.Load() != nil {
 			tables++
 		}
@@ -111,7 +111,7 @@ func TestNeitherATableNorABatchChangesAVerdict(t *testing.T) {
 }
 
 func TestATableServesOnlyItsKeyAndComesOnlyFromGoodSignatures(t *testing.T) {
-	z, nonce := newZIP215(), craftedPoints("nonce")[0]
+	z, nonce := seasonedZIP215(), craftedPoints("nonce")[0]
 	key, other := craftedPoints("key")[0], craftedPoints("other")[0]
 	good, forged := key.sign(nonce, Hash{}), craftedPoint{other.encoded, key.secret}.sign(nonce, Hash{})
 	z.Verify(other.encoded, Hash{}, other.sign(nonce, Hash{}))
@@ -126,10 +126,17 @@ func TestATableServesOnlyItsKeyAndComesOnlyFromGoodSignatures(t *testing.T) {
 		})
 	}
 	checkers.Wait()
-	if known, _ := z.signers.Get(key.encoded); !known.plainlySigned(key.encoded, Hash{}, good) {
+	if known, _ := z.signers.made.Load().Get(key.encoded); !known.plainlySigned(key.encoded, Hash{}, good) {
 		t.Error("a familiar key's honest signature is not checked by its table")
 	}
-	if known, _ := z.signers.Get(other.encoded); known.table.Load() != nil {
+	if known, _ := z.signers.made.Load().Get(other.encoded); known.table.Load() != nil {
 		t.Error("bad signatures earned a table")
 	}
+}
+
+// seasonedZIP215 is past its first checks, so it remembers signers.
+func seasonedZIP215() zip215 {
+	z := newZIP215()
+	z.signers.made.Store(newSignerCache())
+	return z
 }

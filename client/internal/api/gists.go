@@ -53,6 +53,9 @@ func IsFromTeller(net *format.Network, n *format.Note) bool {
 
 // openUnknown is openAll that takes what it can from the gists.
 func (o *NoteOpener) openUnknown(notes []*format.Note) []Incoming {
+	if !slices.ContainsFunc(notes, func(n *format.Note) bool { return len(o.known[MarkOf(n.ID)]) > 0 }) {
+		return OpenAll(o.Knowing(nil), notes)
+	}
 	incoming := make([]Incoming, len(notes))
 	var unknown []*format.Note
 	var places []int

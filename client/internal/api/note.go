@@ -19,6 +19,7 @@ import (
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/money"
+	"noterelay.example/noterelay/internal/stack"
 )
 
 // Limits of a payment, in bytes.
@@ -259,7 +260,7 @@ func InParallel(n, chunk int, work func(from, to int)) {
 		}
 	}
 	for range min((n-1)/chunk, runtime.GOMAXPROCS(0)-1) {
-		go worker()
+		go func() { stack.Reserve(); worker() }()
 	}
 	worker()
 	left.Wait()

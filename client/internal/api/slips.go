@@ -184,11 +184,23 @@ func (n *Incoming) prove(memo []byte) {
 	}
 }
 
-// TrustedTellers returns the treasuries that a lone key trusts, each with its tellers.
+// TrustedTellers returns the treasuries that a lone key trusts, each with its tellers. The caller must not change it.
 func TrustedTellers(net *format.Network) map[format.Hash][]format.Address {
+	if listsJustTrusted(net) {
+		return net.Tellers
+	}
 	trusted := make(map[format.Hash][]format.Address, len(net.Trusted))
 	for _, id := range net.Trusted {
 		trusted[id] = net.Tellers[id]
 	}
 	return trusted
+}
+
+func listsJustTrusted(net *format.Network) bool {
+	for id := range net.Tellers {
+		if !slices.Contains(net.Trusted, id) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(net.Trusted, func(id format.Hash) bool { return net.Tellers[id] == nil })
 }

@@ -81,9 +81,13 @@ func OpenBook(s statestore.Store, partition format.Address) (*Book, []*Pending, 
 	}
 	var pipeline []*Pending
 	for number := b.stored + 1; ; number++ {
-		p := &Pending{Event: new(api.Event), Signed: new(format.Transition)}
-		if found, err := layout.Get(s, layout.Numbered(layout.DraftPrefix, number), p.Signed.Code); err != nil || !found {
+		draft, err := s.Get(layout.Numbered(layout.DraftPrefix, number))
+		if err != nil || draft == nil {
 			return b, pipeline, err
+		}
+		p := &Pending{Event: new(api.Event), Signed: new(format.Transition)}
+		if err := layout.Decode(draft, p.Signed.Code); err != nil {
+			return nil, nil, err
 		}
 		if found, err := layout.Get(s, layout.Numbered(layout.EventPrefix, number), func(c *codec.Coder) { api.CodeEvent(p.Event, c) }); err != nil || !found {
 			return nil, nil, errors.Join(err, errMissingEvent(number))

@@ -29,10 +29,15 @@ func (l *LastAnswers) Add(to format.Address, id format.NoteID) {
 	l.list = append(l.list[max(len(l.list)+1-maxLastAnswers, 0):], LastAnswer{to, id, time.Now()})
 }
 
-func (l *LastAnswers) Of(to format.Address) []LastAnswer {
+func (l *LastAnswers) Of(to format.Address) (answers []LastAnswer) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(l.list), func(a LastAnswer) bool { return a.to != to || time.Since(a.At) >= wire.DoubtAfter })
+	for _, a := range l.list {
+		if a.to == to && time.Since(a.At) < wire.DoubtAfter {
+			answers = append(answers, a)
+		}
+	}
+	return answers
 }
 
 func (l *LastAnswers) Forget(answers ...LastAnswer) {

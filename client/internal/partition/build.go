@@ -13,6 +13,7 @@ import (
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/money"
+	"noterelay.example/noterelay/internal/stack"
 )
 
 // ConsumeEvery spaces out a desk's transitions that only consume.
@@ -152,6 +153,7 @@ func (w host) Store(t *writer.Transition, refusals []*writer.Payment) {
 	earlier, ended := w.lastWrite, make(chan error, 1)
 	w.lastWrite = ended
 	go func() {
+		stack.Reserve()
 		signed, err := w.prepare(p, tip, account, stores)
 		if err == nil {
 			w.Post(func() { w.signed(t) })

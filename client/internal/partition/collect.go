@@ -12,6 +12,7 @@ import (
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/money"
 	"noterelay.example/noterelay/internal/pause"
+	"noterelay.example/noterelay/internal/stack"
 )
 
 // Collect reads a wallet's advices, and opens its accounts, which makes their credits final. Money can be spent without it.
@@ -19,6 +20,7 @@ import (
 // With a state folder it counts and consumes only advices that an earlier call has returned.
 // A fenced writer goes on collecting, and leaves that to its successor. If none runs, open the writer again.
 func (w *Writer) Collect(ctx context.Context) (wallets.Collected, error) {
+	stack.Reserve()
 	w.Wallet.Reading.Lock()
 	defer w.Wallet.Reading.Unlock()
 	state, g, err := w.Wallet.Survey(ctx, 0, 0)

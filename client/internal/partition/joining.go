@@ -3,6 +3,7 @@ package partition
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
 
 	"noterelay.example/noterelay/client/internal/api"
@@ -19,7 +20,8 @@ var ErrUsedAsWallet = errors.New("this key has paid as a wallet, or has opened a
 // checkMayJoin keeps a key from joining if a desk would pay its ids again, or could not reach its money. An order leaves
 // the chain empty, so the mailbox has all the advices. A desk empties an account in its own treasury. It runs outside the loop.
 func (w *Writer) checkMayJoin(ctx context.Context, account *format.Account) error {
-	self, id, tellers := w.Key.Address(), account.ID(w.Client.Net), api.TrustedTellers(w.Client.Net)
+	self, id, tellers := w.Key.Address(), account.ID(w.Client.Net), map[format.Hash][]format.Address{}
+	maps.Copy(tellers, api.TrustedTellers(w.Client.Net))
 	if len(account.Tellers.Addresses) > 0 {
 		tellers[id] = account.Tellers.Addresses
 	}

@@ -20,6 +20,7 @@ import (
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/till"
 	"noterelay.example/noterelay/internal/money"
+	"noterelay.example/noterelay/internal/stack"
 )
 
 // What a wallet's open payments may hold. Each counts for its memo and its goroutine.
@@ -48,6 +49,7 @@ func (o *ordering) start(bytes int, call func(context.Context)) error {
 	}
 	o.bytes += bytes
 	o.calls.Go(func() {
+		stack.Reserve()
 		call(o.life)
 		o.mu.Lock()
 		defer o.mu.Unlock()

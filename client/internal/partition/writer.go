@@ -26,6 +26,7 @@ import (
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/stack"
 )
 
 // A Writer's decisions are made by internal/clientcore/writer, which knows nothing of money, disks or sockets:
@@ -117,7 +118,7 @@ type WriterOptions struct {
 
 // A Writer is the one writer of a partition, a desk's, a teller's or a wallet's. It is safe for concurrent use.
 //
-// One goroutine, the loop, owns the chain and never waits for the network or,
+// One goroutine at a time, the loop, owns the chain and never waits for the network or,
 // while all is well, the disk. Everything else reaches it through post.
 type Writer struct {
 	Client    *remote.Conn
@@ -139,16 +140,18 @@ type Writer struct {
 
 	bookmarking sync.Mutex
 
-	Life     context.Context // ends when the writer stops writing
-	halt     context.CancelCauseFunc
-	crashed  atomic.Bool
-	exited   chan struct{} // closed when the loop has released the state
-	closeErr error
+	Life      context.Context // ends when the writer stops writing
+	endLife   context.CancelCauseFunc
+	leavePool func() bool // after which closing the client no longer halts the writer
+	crashed   atomic.Bool
+	exited    chan struct{} // closed when the loop has released the state
+	closeErr  error
 
-	mu     sync.Mutex
-	jobs   []func()
-	gone   bool // the loop takes no more jobs
-	posted chan struct{}
+	mu      sync.Mutex
+	jobs    []func()
+	running bool // a goroutine has the loop
+	gone    bool // the loop takes no more jobs
+	posted  chan struct{}
 
 	// account is the latest known version of a desk's. Only the loop stores it.
 	account   atomic.Pointer[format.Account]
@@ -199,6 +202,7 @@ func (w host) Stopped(cause error) { w.halt(cause) }
 // do so with their first transition, which saves a write. While another process has
 // the state open, it waits up to the timeout, and then returns ErrLocked.
 func OpenWriter(ctx context.Context, c *remote.Conn, key format.Key, options WriterOptions) (*Writer, error) {
+	stack.Reserve() // the caller's goroutine is most often a new one, and goes on to pay or collect
 	if err := errors.Join(options.check(key), options.checkPolicy(), options.checkKeep()); err != nil {
 		return nil, api.Invalid(err)
 	}
@@ -220,10 +224,10 @@ func OpenWriter(ctx context.Context, c *remote.Conn, key format.Key, options Wri
 	if err := w.load(s); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	w.Life, w.halt = context.WithCancelCause(context.Background())
+	w.Life, w.endLife = context.WithCancelCause(context.Background())
 	w.ordering.life, w.ordering.crash = context.WithCancelCause(context.Background())
 	s.OnFailure(func(err error) { w.halt(fmt.Errorf("write the state folder: %w", err)) })
-	go w.loop()
+	w.leavePool = context.AfterFunc(c.Pool.Life(), func() { w.halt(link.ErrClosed) })
 	return w, nil
 }
 
@@ -273,19 +277,38 @@ func (o *WriterOptions) check(key format.Key) error {
 
 // Post gives the loop a job, which may be nil to wake it. It reports false after Close.
 func (w *Writer) Post(job func()) bool {
+	taken, resting := w.offer(job)
+	if resting {
+		go w.loop()
+	}
+	return taken
+}
+
+// offer is Post, except that the caller must run the loop if that was resting.
+func (w *Writer) offer(job func()) (taken, resting bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.gone {
-		return false
+		return false, false
 	}
 	if job != nil {
 		w.jobs = append(w.jobs, job)
+	}
+	if !w.running {
+		w.running = true
+		return true, true
 	}
 	select {
 	case w.posted <- struct{}{}:
 	default:
 	}
-	return true
+	return true, false
+}
+
+// halt stops the writer from writing.
+func (w *Writer) halt(cause error) {
+	w.endLife(cause)
+	w.Post(nil)
 }
 
 // InLoop has the loop run a job, and waits for it. It reports false after Close.
@@ -315,28 +338,44 @@ func (w *Writer) runJobs(last bool) {
 // never is how soon a part of the loop with nothing to do wants to run again.
 const never = writer.Never
 
+// loop runs until it has nothing to wait for, and the next job starts it again. So a process's idle wallets have no goroutines.
 func (w *Writer) loop() {
-	defer close(w.exited)
-	defer context.AfterFunc(w.Client.Pool.Life(), func() { w.halt(link.ErrClosed) })()
+	stack.Reserve()
 	timer := time.NewTimer(never)
 	defer timer.Stop()
-	for halted := w.Life.Done(); !w.finished(); {
+	for {
+		w.runJobs(false)
+		wait := never
+		if !w.crashed.Load() {
+			wait = min(w.Core.Step(), w.watch())
+		}
+		if w.finished() {
+			w.release()
+			return
+		}
+		if wait >= never && w.rest() {
+			return
+		}
+		timer.Reset(wait)
 		select {
 		case <-w.posted:
 		case <-timer.C:
-		case <-halted:
-			halted = nil
-		}
-		w.runJobs(false)
-		if w.crashed.Load() {
-			continue
-		}
-		if wait := min(w.Core.Step(), w.watch()); wait < never {
-			timer.Reset(wait)
-		} else {
-			timer.Stop() // or the timers of a process's idle wallets would slow all its others
 		}
 	}
+}
+
+// rest reports whether the loop may return, because nothing has been posted since it last looked.
+func (w *Writer) rest() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.running = len(w.posted) > 0
+	return !w.running
+}
+
+// release is the loop's last act.
+func (w *Writer) release() {
+	defer close(w.exited)
+	w.leavePool()
 	w.halt(link.ErrClosed)
 	w.runJobs(true)
 	w.Core.Abandon()
@@ -406,17 +445,21 @@ func (w *Writer) Err() error { return context.Cause(w.Life) }
 // Close waits for the outcomes of open payments, stops the writer and releases its state.
 func (w *Writer) Close() error {
 	w.ordering.close()
-	w.Post(func() {
-		w.Wallet.Mu.Lock()
-		defer w.Wallet.Mu.Unlock()
-		if w.Wallet.Changed && !w.Wallet.Purse.Desk {
-			w.Unstored = append(w.Unstored, layout.Put(layout.PurseKey, w.Wallet.Purse.Code))
-			w.Unstored = append(w.Unstored, w.Wallet.Seals.SaveLines()...)
-		}
-	})
-	w.Post(w.Core.Close)
+	if _, resting := w.offer(w.beginClosing); resting {
+		w.loop()
+	}
 	<-w.exited
 	return w.closeErr
+}
+
+func (w *Writer) beginClosing() {
+	w.Core.Close()
+	w.Wallet.Mu.Lock()
+	defer w.Wallet.Mu.Unlock()
+	if w.Wallet.Changed && !w.Wallet.Purse.Desk {
+		w.Unstored = append(w.Unstored, layout.Put(layout.PurseKey, w.Wallet.Purse.Code))
+		w.Unstored = append(w.Unstored, w.Wallet.Seals.SaveLines()...)
+	}
 }
 
 // Crash is Close as a kill would do it, for tests: nothing more is stored or
@@ -427,7 +470,6 @@ func (w *Writer) Crash() {
 	w.ordering.crash(link.ErrClosed)
 	w.ordering.mu.Unlock()
 	w.halt(link.ErrClosed)
-	w.Post(nil)
 	<-w.exited
 	w.ordering.close()
 }

@@ -140,13 +140,17 @@ func (w *Wallet) Look(ctx context.Context, limit int, atLeast uint64) (g Glance,
 			return g, err
 		}
 	}
+	heard := before.heard && !moved
+	if heard {
+		notes = slices.DeleteFunc(notes, func(n *format.Note) bool { return len(before.Seen[api.MarkOf(n.ID)]) > 0 })
+	}
 	opened := api.OpenAll(w.Seals.Knowing(before.Seen), notes)
 	var carried []api.Incoming
 	if len(before.Own)+len(chain.Own) > 0 && !before.Desk && !chain.Desk {
 		carried = carryOversIn(c, w.Key, fromDesks)
 	}
 	w.With(func(p *Purse) {
-		p.carried = carried
+		p.carried, p.heard = carried, heard || !g.Partial
 		if moved {
 			p.Number, p.Desk, p.Own, p.Records = chain.Number, chain.Desk, chain.Own, chain.Records
 		}

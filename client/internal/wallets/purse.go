@@ -29,6 +29,8 @@ type Purse struct {
 	Records records // of the register, only those that a balance needs, as the advices in seen leave them
 	// seen has the waiting notes from tellers that the application has been given.
 	Seen map[api.Mark]api.Gist
+	// heard says that Records has taken in all of those. A look that rebuilds it and stops short leaves some out.
+	heard bool
 	// carried has the messages of carry-overs that waited at the last look.
 	carried []api.Incoming
 }
@@ -54,6 +56,9 @@ func (p *Purse) Code(c *codec.Coder) {
 		codec.Uint(c, m)
 		c.Bytes((*[]byte)(g), layout.AnyLength)
 	})
+	if c.More() || p.heard {
+		c.Bool(&p.heard)
+	}
 }
 
 // Trial returns a wallet's draft that is never committed.
@@ -152,6 +157,9 @@ func readRecords(ctx context.Context, c *remote.Conn, key format.Key, atLeast ui
 
 // hear takes in the advices among some notes.
 func (p *Purse) hear(c *remote.Conn, key format.Key, notes ...api.Incoming) {
+	if len(notes) == 0 {
+		return
+	}
 	d, _ := Trial(c, key, p.Records, nil)
 	for i := range notes {
 		if notes[i].Advice != nil {

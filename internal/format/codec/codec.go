@@ -69,7 +69,15 @@ func Encode(v Value) (out []byte) {
 }
 
 // Decode fills v from the whole of data. Byte strings in v point into data.
-func Decode(data []byte, v Value) error { return new(Coder).Decode(data, v) }
+func Decode(data []byte, v Value) error {
+	c := decoders.Get().(*Coder)
+	err := c.Decode(data, v)
+	*c = Coder{} // which lets go of the data
+	decoders.Put(c)
+	return err
+}
+
+var decoders = sync.Pool{New: func() any { return new(Coder) }}
 
 // Decode is the function Decode, reusing c.
 func (c *Coder) Decode(data []byte, v Value) error { return c.decode(data, v, false) }

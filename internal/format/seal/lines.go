@@ -85,24 +85,33 @@ func (o *Opener) line(enc [encBytes]byte) (_ exporter, ok bool) {
 const maxRecent = 1 << 18
 
 // A recent remembers at least the last maxRecent keys that were used, and at most twice as many. The zero value is empty.
-// Unlike a list in order of use it has no pointers, which the collector would have to follow.
+// Unlike a linked list it has no pointers, which the collector would have to follow. A wallet has only a few, and so makes no map.
 type recent[K comparable, V any] struct {
 	mu         sync.Mutex
-	young, old map[K]V
+	latest     []entry[K, V] // at most maxSaved, from the last one used
+	young, old map[K]V       // those that have left latest
 	added      bool
 }
 
-func (r *recent[K, V]) get(key K) (V, bool) {
+type entry[K comparable, V any] struct {
+	key   K
+	value V
+}
+
+func (r *recent[K, V]) get(key K) (value V, found bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	value, found := r.young[key]
-	if found {
+	if i := r.place(key); i >= 0 {
+		value = r.latest[i].value
+		r.bringForward(i, key, value)
 		return value, true
 	}
-	value, found = r.old[key]
+	value, found = r.young[key]
+	if !found {
+		value, found = r.old[key]
+	}
 	if found {
-		delete(r.old, key)
-		r.renew(key, value)
+		r.bringForward(-1, key, value)
 	}
 	return value, found
 }
@@ -111,7 +120,30 @@ func (r *recent[K, V]) put(key K, value V) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.added = true
-	r.renew(key, value)
+	r.bringForward(r.place(key), key, value)
+}
+
+func (r *recent[K, V]) place(key K) int {
+	for i := range r.latest {
+		if r.latest[i].key == key {
+			return i
+		}
+	}
+	return -1
+}
+
+// bringForward makes an entry the first of the latest. It comes from a place among those, or from -1.
+func (r *recent[K, V]) bringForward(from int, key K, value V) {
+	switch {
+	case from >= 0:
+	case len(r.latest) < maxSaved:
+		from, r.latest = len(r.latest), append(r.latest, entry[K, V]{})
+	default:
+		from = maxSaved - 1
+		r.renew(r.latest[from].key, r.latest[from].value)
+	}
+	copy(r.latest[1:], r.latest[:from])
+	r.latest[0] = entry[K, V]{key, value}
 }
 
 func (r *recent[K, V]) renew(key K, value V) {

@@ -2,8 +2,6 @@ package seal
 
 import (
 	"crypto/rand"
-	"maps"
-	"slices"
 
 	"noterelay.example/noterelay/internal/format/codec"
 )
@@ -66,23 +64,9 @@ func (r *recent[K, V]) hasAdded() bool {
 	return r.added
 }
 
-// code writes the young entries first, and reads all as old. So those that a run has not used give way.
-func (r *recent[K, V]) code(c *codec.Coder, entry func(*K, *V)) {
+// code codes the latest entries, in order. So those that a run has not used give way.
+func (r *recent[K, V]) code(c *codec.Coder, each func(*K, *V)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	keys := slices.AppendSeq(slices.Collect(maps.Keys(r.young)), maps.Keys(r.old))
-	keys = keys[:min(len(keys), maxSaved)]
-	if c.Decoding() {
-		r.old = map[K]V{}
-	}
-	codec.Each(c, &keys, maxSaved, func(_ *codec.Coder, key *K) {
-		value, isYoung := r.young[*key]
-		if !isYoung {
-			value = r.old[*key]
-		}
-		entry(key, &value)
-		if c.Decoding() {
-			r.old[*key] = value
-		}
-	})
+	codec.Each(c, &r.latest, maxSaved, func(_ *codec.Coder, e *entry[K, V]) { each(&e.key, &e.value) })
 }

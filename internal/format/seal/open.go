@@ -50,6 +50,9 @@ type Opened struct {
 
 // Open opens notes. It checks their signatures together, which halves the cost from about 32 notes on.
 func (o *Opener) Open(notes []*format.Note) []Opened {
+	if len(notes) == 0 {
+		return nil
+	}
 	opened := make([]Opened, len(notes))
 	signed := make([]int, 0, len(notes))
 	batch := ed25519.NewBatchVerifierWithCapacity(len(notes)).ForceNoPublicKeyExpansion()
