@@ -42,6 +42,8 @@ type Intake struct {
 	ReadThrough bool        // it has been to the mailbox's end
 	ReadAll     bool        // and has passed over nothing
 	Retry       *time.Timer // ends it
+
+	passing passing
 }
 
 type SpentIDs struct {
@@ -93,22 +95,30 @@ func (in *Intake) AwaitRoom(ctx context.Context) (floor uint64) {
 
 // Sift returns a page's new notes, which the caller must push.
 func (in *Intake) Sift(pass context.Context, page *wire.Page) *Arrivals {
-	total := 0
-	for i := range page.Runs {
-		total += len(page.Runs[i].Notes)
-	}
-	a := &Arrivals{Sealed: make([]*format.Note, 0, total), places: make([]format.Position, 0, total)}
 	in.Mu.Lock()
 	defer in.Mu.Unlock()
-	if pass != in.Pass {
-		return a
+	known := page.Number // to every page that is still to come
+	if in.passing.open {
+		known = min(known, in.passing.floor)
 	}
-	for ; len(in.Spent) > 0 && in.Spent[0].Number <= page.Number; in.Spent = slices.Delete(in.Spent, 0, 1) {
+	for ; pass == in.Pass && len(in.Spent) > 0 && in.Spent[0].Number <= known; in.Spent = slices.Delete(in.Spent, 0, 1) {
 		in.Floor = max(in.Floor, in.Spent[0].Number)
 		for _, id := range in.Spent[0].Ids {
 			delete(in.Seen, id)
 		}
 	}
+	return in.sift(pass, page)
+}
+
+func (in *Intake) sift(pass context.Context, page *wire.Page) *Arrivals {
+	if pass != in.Pass {
+		return new(Arrivals)
+	}
+	total := 0
+	for i := range page.Runs {
+		total += len(page.Runs[i].Notes)
+	}
+	a := &Arrivals{Sealed: make([]*format.Note, 0, total), places: make([]format.Position, 0, total)}
 	fresh := make([][]int, len(page.Runs))
 	mailbox.Unseen(page, in.Seen, func(run int, note *format.Note) {
 		a.Sealed, a.places = append(a.Sealed, note), append(a.places, page.Runs[run].Position)
@@ -128,6 +138,10 @@ func (in *Intake) Sift(pass context.Context, page *wire.Page) *Arrivals {
 
 // Push queues the notes that need not wait.
 func (in *Intake) Push(pass context.Context, a *Arrivals) {
+	in.push(pass, a, func() { in.Queue = append(in.Queue, a) })
+}
+
+func (in *Intake) push(pass context.Context, a *Arrivals, enqueue func()) {
 	var postponed bool
 	var unanswered error
 	for i := len(a.Opened) - 1; i >= 0; i-- {
@@ -143,7 +157,8 @@ func (in *Intake) Push(pass context.Context, a *Arrivals) {
 		return
 	}
 	if len(a.Opened) > 0 {
-		in.Queue, in.Count, in.Weight = append(in.Queue, a), in.Count+len(a.Opened), in.Weight+weight
+		enqueue()
+		in.Count, in.Weight = in.Count+len(a.Opened), in.Weight+weight
 	}
 	in.Postponed, in.Unanswered, in.ReadThrough = in.Postponed || postponed, cmp.Or(in.Unanswered, unanswered), in.ReadThrough || a.Last
 	in.ReadAll = in.ReadAll || a.Last && a.Whole
@@ -249,6 +264,7 @@ func (in *Intake) Take(limit int, consume func(*api.Incoming) money.Verdict) (t 
 		}
 	}
 	in.Weight, in.urgent = in.Weight-t.Weight, in.urgent && in.Count > 0
+	in.passing.took(len(t.Sizes))
 	in.madeRoom()
 	return t
 }

@@ -151,11 +151,8 @@ func (w *Writer) receivePass(ctx context.Context, follow bool, some selection) (
 	}()
 	opener, silent := w.Wallet.Seals.Knowing(w.Wallet.Copy().Seen), new(remote.Silences)
 	for a := range pages {
-		err := w.open(ctx, a, opener, silent)
-		if err == nil {
-			err = w.shunReplacedKeys(ctx, a.Opened, silent)
-		}
-		if err != nil {
+		w.unseal(a, opener)
+		if err := w.judge(ctx, a, silent); err != nil {
 			if pass.Err() != nil {
 				err = nil
 			}
@@ -199,12 +196,17 @@ func receives(p *folder.Pending) bool {
 
 // fetch keeps one page ahead of the one being opened.
 func (w *Writer) fetch(ctx, pass context.Context, box *mailbox.Reader, follow bool, pages chan<- *booking.Arrivals) error {
+	var lane passingLane
+	defer lane.close()
 	for {
 		floor := w.intake.AwaitRoom(ctx)
 		began := time.Now()
 		page, err := box.Next(ctx, follow, floor)
 		if err != nil {
 			return err
+		}
+		if follow {
+			lane.steer(ctx, pass, w, box, page)
 		}
 		a := w.intake.Sift(pass, page)
 		if w.isTeller() {
@@ -231,9 +233,8 @@ func (w *Writer) fetch(ctx, pass context.Context, box *mailbox.Reader, follow bo
 	}
 }
 
-// open fills in a.opened for notes that are yet to be judged.
-func (w *Writer) open(ctx context.Context, a *booking.Arrivals, opener *api.NoteOpener, silent *remote.Silences) error {
-	w.unseal(a, opener)
+// judge finds out all that a draft must know of some unsealed notes.
+func (w *Writer) judge(ctx context.Context, a *booking.Arrivals, silent *remote.Silences) error {
 	if err := wallets.CheckNoAdvice(w.Client, a.Opened); err != nil && w.account.Load() == nil {
 		return err
 	}
@@ -243,7 +244,10 @@ func (w *Writer) open(ctx context.Context, a *booking.Arrivals, opener *api.Note
 			return err
 		}
 	}
-	return w.interpret(ctx, a)
+	if err := w.interpret(ctx, a); err != nil {
+		return err
+	}
+	return w.shunReplacedKeys(ctx, a.Opened, silent)
 }
 
 func (w *Writer) unseal(a *booking.Arrivals, opener *api.NoteOpener) {
@@ -270,7 +274,9 @@ func (w *Writer) interpret(ctx context.Context, a *booking.Arrivals) error {
 			}
 		}
 		if w.options.Accept != nil && note.Discarded == "" && !api.BookingOf(note).Postponed {
+			w.accepting.Lock()
 			w.decide(note)
+			w.accepting.Unlock()
 		}
 		if w.options.Opaque {
 			note.Memo = nil

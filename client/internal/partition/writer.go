@@ -38,6 +38,7 @@ import (
 //	snapshot.go  repeating those, so that a wallet's next writer reads little
 //	archive.go   summing them up for a desk's; skip.go starts from there, and lookup.go finds what that left out
 //	receive.go   fetching (mailbox.go) and opening notes, which wait in intake.go; turns.go says which call may
+//	passing.go   a shop's new purchases, which do not wait for its backlog
 //	policy.go    whom to credit; duties.go records that
 //	returns.go   how fast returns leave, and sending those that were held
 //	pay.go       taking payments, and the outcomes of earlier ones
@@ -139,6 +140,7 @@ type Writer struct {
 	refs     func() cipher.Block
 
 	bookmarking sync.Mutex
+	accepting   sync.Mutex // so that Accept sees one note at a time
 
 	Life      context.Context // ends when the writer stops writing
 	endLife   context.CancelCauseFunc
