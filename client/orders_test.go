@@ -12,6 +12,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -218,5 +219,30 @@ func TestAWalletClearsItsAdvicesByItselfAndLeavesItsMessages(t *testing.T) {
 	}
 	if got := try.Value(tr.device(wallet).Collect(t.Context())); !got.Balances.Of("USD").Equals64(100 - purchases) {
 		t.Errorf("a new device has %v", got.Balances)
+	}
+}
+
+func TestABurstSendsOnlyAsManyOrdersAsCanBeAnswered(t *testing.T) {
+	const burst = 3 * wire.MaxAwaiting
+	tr := newTreasury(newWorld(t), 1)
+	wallet := tr.paidWallet(burst)
+	for _, teller := range tr.tellerWriters {
+		try.OK(t, teller.Close())
+	}
+	var posted atomic.Int64
+	options := client.Options{Timeout: 3 * time.Second, OnPosted: func(client.Posted) { posted.Add(1) }}
+	phone, results := tr.open(tr.connect(options), wallet, client.WriterOptions{}), make(chan client.Result, burst)
+	tea := usd(tr.desks[0], 1)
+	for range burst {
+		phone.PayAsync(phone.NewID(tea), tea, func(r client.Result) { results <- r })
+	}
+	busy := 0
+	for range burst {
+		if r := expect(t, <-results, client.InDoubt); errors.Is(r.Err, client.ErrBusy) && r.Acked.IsZero() {
+			busy++
+		}
+	}
+	if sent := int(posted.Load()); sent > wire.MaxAwaiting || sent+busy < burst {
+		t.Errorf("of %d payments it sent %d, and said that %d were busy", burst, sent, busy)
 	}
 }

@@ -7,18 +7,22 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/client/internal/remote"
 	"noterelay.example/noterelay/client/internal/tracing"
 	"noterelay.example/noterelay/client/internal/wallets"
+	"noterelay.example/noterelay/internal/clientcore/pool"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/till"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/money"
 	"noterelay.example/noterelay/internal/stack"
 )
@@ -26,11 +30,18 @@ import (
 // What a wallet's open payments may hold. Each counts for its memo and its goroutine.
 const maxOrderingBytes, orderBytes = 256 << 20, 8 << 10
 
+// ordersAtOnce leaves a few of the operator's places for the wallet's other calls and devices.
+const ordersAtOnce = wire.MaxAwaiting * 7 / 8
+
+var errTooManyOpen = fmt.Errorf("%w: the wallet has too many payments open", link.ErrBusy)
+
 // ordering is the calls of a wallet that run outside the loop.
 type ordering struct {
 	life  context.Context // ends at a crash, and not when the writer is fenced
 	crash context.CancelCauseFunc
 	calls sync.WaitGroup
+
+	places *semaphore.Weighted // for the orders that are under way
 
 	mu     sync.Mutex
 	bytes  int
@@ -45,7 +56,7 @@ func (o *ordering) start(bytes int, call func(context.Context)) error {
 	case o.closed:
 		return link.ErrClosed
 	case o.bytes+bytes > maxOrderingBytes:
-		return fmt.Errorf("%w: the wallet has too many payments open", link.ErrBusy)
+		return errTooManyOpen
 	}
 	o.bytes += bytes
 	o.calls.Go(func() {
@@ -55,6 +66,19 @@ func (o *ordering) start(bytes int, call func(context.Context)) error {
 		defer o.mu.Unlock()
 		o.bytes -= bytes
 	})
+	return nil
+}
+
+// takePlace waits its turn. It gives up while there is still time for a verdict, so that a burst ends busy, and not in doubt.
+func (o *ordering) takePlace(ctx context.Context, timeout time.Duration) error {
+	if o.places.TryAcquire(1) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, max(timeout/2, timeout-2*wire.AwaitFor), errTooManyOpen)
+	defer cancel()
+	if o.places.Acquire(ctx, 1) != nil {
+		return context.Cause(ctx)
+	}
 	return nil
 }
 
@@ -136,13 +160,20 @@ func (w *Writer) namingOwn(result api.Result) api.Result {
 func (w *Writer) order(ctx context.Context, source keyed.Source, p *api.Payment) (result api.Result, left bool) {
 	c, self := w.Client, w.Key.Address()
 	order := slip.Order{Ref: source.Ref, Payee: p.To, Asset: p.Asset, Amount: p.Amount}
+	until := time.Now().Add(c.Pool.Timeout)
+	ctx, cancel := context.WithDeadlineCause(ctx, until.Add(pool.Grace), link.ErrTimeout)
+	defer cancel()
+	if err := w.ordering.takePlace(ctx, c.Pool.Timeout); err != nil {
+		return api.Result{Err: err}, false
+	}
+	defer w.ordering.places.Release(1)
 	order.Enclosure, result.Err = w.Wallet.Seals.Sealer.Enclose(order.Payment(self), p.Memo)
 	if result.Err != nil {
 		return result, false
 	}
 	began := time.Now()
 	reply := w.Wallet.Ask(ctx, &wallets.Request{
-		Key: w.Key, Teller: c.HomeOf(source.Treasury, self), Kind: api.KindOrder, Ref: order.Ref,
+		Key: w.Key, Teller: c.HomeOf(source.Treasury, self), Kind: api.KindOrder, Ref: order.Ref, Until: until,
 		Slip: func() slip.Slip {
 			try := order
 			try.Deadline = till.Deadline(order.Ref, slip.At(c.Now().Add(tracing.OrderLife)))

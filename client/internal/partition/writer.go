@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/booking"
 	"noterelay.example/noterelay/client/internal/folder"
@@ -228,6 +230,7 @@ func OpenWriter(ctx context.Context, c *remote.Conn, key format.Key, options Wri
 	}
 	w.Life, w.endLife = context.WithCancelCause(context.Background())
 	w.ordering.life, w.ordering.crash = context.WithCancelCause(context.Background())
+	w.ordering.places = semaphore.NewWeighted(ordersAtOnce)
 	s.OnFailure(func(err error) { w.halt(fmt.Errorf("write the state folder: %w", err)) })
 	w.leavePool = context.AfterFunc(c.Pool.Life(), func() { w.halt(link.ErrClosed) })
 	return w, nil

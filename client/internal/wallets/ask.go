@@ -29,6 +29,7 @@ type Request struct {
 	Ref    slip.Ref
 	Slip   func() slip.Slip         // for each try
 	IsDone func(*api.Incoming) bool // reports the answer, among the teller's notes with this ref
+	Until  time.Time                // when to stop waiting, if that is before the timeout
 	seals  *api.NoteOpener          // the key's writer's, if it has one
 }
 
@@ -106,7 +107,7 @@ func isWrongTime(err error) bool {
 }
 
 func ask(ctx context.Context, c *remote.Conn, r *Request) reply {
-	waiting, end := context.WithTimeout(ctx, c.Pool.Timeout)
+	waiting, end := context.WithDeadline(ctx, cmp.Or(r.Until, time.Now().Add(c.Pool.Timeout)))
 	defer end()
 	p := &petition{Request: r, client: c, opener: sealsOf(c, r), end: end}
 	p.try()

@@ -19,3 +19,6 @@ func (m *Await) Code(c *codec.Coder) {
 	m.Mailbox.Code(c)
 	m.Ticket.Code(c)
 }
+
+// MaxAwaiting is how many Awaits a replica answers for one mailbox at once, which bounds the work of an arrival. Further ones just wait out their time.
+const MaxAwaiting = 128

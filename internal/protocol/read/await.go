@@ -15,8 +15,6 @@ const (
 	lookBack = 400 * time.Millisecond
 	// Anyone may name a desk's mailbox, so it reads only this much of what has arrived.
 	lookBytes = 64 << 10
-	// It bounds the work that one arrival causes. Further calls just wait out their time.
-	maxAwaiting = 128
 )
 
 // Awaits is the calls that wait for an output with their ticket.
@@ -141,7 +139,7 @@ func (as *Awaits) park(a *await) {
 	if a.ended {
 		return
 	}
-	if open := as.open[a.Mailbox]; len(open) < maxAwaiting {
+	if open := as.open[a.Mailbox]; len(open) < wire.MaxAwaiting {
 		as.open[a.Mailbox] = append(open, a)
 	}
 	as.watch(a.shard, wire.AwaitFor)
