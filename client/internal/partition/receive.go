@@ -17,6 +17,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/pause"
+	"noterelay.example/noterelay/internal/stack"
 )
 
 // pollEvery spaces out the polls of a busy mailbox, so that pages fill.
@@ -144,14 +145,14 @@ func (w *Writer) receivePass(ctx context.Context, follow bool, some selection) (
 	defer cancel()
 	defer context.AfterFunc(pass, cancel)()
 
-	pages := make(chan *booking.Arrivals)
+	sealed, pages := make(chan *booking.Arrivals), make(chan *booking.Arrivals)
 	go func() {
-		defer close(pages)
-		err = w.fetch(ctx, pass, box, follow, pages)
+		defer close(sealed)
+		err = w.fetch(ctx, pass, box, follow, sealed)
 	}()
-	opener, silent := w.Wallet.Seals.Knowing(w.Wallet.Copy().Seen), new(remote.Silences)
+	go w.unsealEach(sealed, pages)
+	silent := new(remote.Silences)
 	for a := range pages {
-		w.unseal(a, opener)
 		if err := w.judge(ctx, a, silent); err != nil {
 			if pass.Err() != nil {
 				err = nil
@@ -248,6 +249,17 @@ func (w *Writer) judge(ctx context.Context, a *booking.Arrivals, silent *remote.
 		return err
 	}
 	return w.shunReplacedKeys(ctx, a.Opened, silent)
+}
+
+// unsealEach keeps the cores busy with the next page, while judging the last one waits for an operator.
+func (w *Writer) unsealEach(sealed <-chan *booking.Arrivals, unsealed chan<- *booking.Arrivals) {
+	stack.Reserve()
+	defer close(unsealed)
+	opener := w.Wallet.Seals.Knowing(w.Wallet.Copy().Seen)
+	for a := range sealed {
+		w.unseal(a, opener)
+		unsealed <- a
+	}
 }
 
 func (w *Writer) unseal(a *booking.Arrivals, opener *api.NoteOpener) {
