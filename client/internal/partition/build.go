@@ -56,9 +56,9 @@ func (w host) Draft() writer.Draft {
 	takesNotes := w.roomForNotes()
 	d := w.beginDraft(w.Core.Now, w.tip())
 	p := &folder.Pending{Event: d.Event, Signed: new(format.Transition), LowDisks: d.LowDisks, StatesPolicy: w.duties.policyDue}
-	w.prefetch(d)
+	expected := w.prefetch(d)
 	if takesNotes && !w.Leaving.final {
-		p.Received = slices.Grow(p.Received, min(w.maxConsumed(), w.intake.WaitingCount()))
+		p.Received = slices.Grow(p.Received, expected)
 		taken := w.intake.Take(w.maxConsumed(), func(note *api.Incoming) money.Verdict {
 			w.SealAhead(d, &p.Ahead)
 			return d.Consume(note)

@@ -1,6 +1,10 @@
 package partition
 
 import (
+	"maps"
+	"slices"
+	"sync"
+
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/booking"
 	"noterelay.example/noterelay/internal/format"
@@ -8,21 +12,41 @@ import (
 	"noterelay.example/noterelay/internal/money"
 )
 
-// prefetch reads in one pass the accounts that a teller's draft would read one by one.
-func (w *Writer) prefetch(d *booking.Draft) {
+// prefetchChunk is how many accounts are worth a core of their own.
+const prefetchChunk = 64
+
+// prefetch reads on all cores the accounts that a teller's draft would read one by one.
+// It returns about how many notes the draft will take.
+func (w *Writer) prefetch(d *booking.Draft) (notes int) {
 	if !d.Teller {
-		return
+		return min(w.maxConsumed(), w.intake.WaitingCount())
 	}
 	var keys []string
-	w.intake.Peek(min(w.maxConsumed(), format.MaxOutputs), func(note *api.Incoming) {
+	room := format.MaxOutputs
+	w.intake.Peek(min(w.maxConsumed(), room), func(note *api.Incoming) {
+		if room <= 0 {
+			return
+		}
+		notes, room = notes+1, room-1 // for its advice
 		switch note.Kind {
-		case api.KindOrder, api.KindInquiry:
+		case api.KindOrder:
+			keys, room = append(keys, money.AccountKey(slip.WalletOf(note.From))), room-1 // and its transfer
+		case api.KindInquiry:
 			keys = append(keys, money.AccountKey(slip.WalletOf(note.From)))
 		case api.KindTransfer:
 			keys = append(keys, money.AccountKey(slip.WalletOf(note.Payee)))
 		}
 	})
-	if records, err := w.Book.Register.GetAll(keys); err == nil { // the draft meets an error itself
-		d.Prefetched = records
-	}
+	d.Event.Relayed = slices.Grow(d.Event.Relayed, format.MaxOutputs-room)
+	slices.Sort(keys)
+	var merging sync.Mutex
+	d.Prefetched = make(map[string][]byte, len(keys))
+	api.InParallel(len(keys), prefetchChunk, func(from, to int) {
+		if records, err := w.Book.Register.GetAll(keys[from:to]); err == nil { // the draft meets an error itself
+			merging.Lock()
+			defer merging.Unlock()
+			maps.Copy(d.Prefetched, records)
+		}
+	})
+	return notes
 }
