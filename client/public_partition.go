@@ -268,6 +268,7 @@ func (w *Writer) Receive(ctx context.Context) error {
 }
 
 // Follow consumes notes as they arrive, through any outage, until ctx ends or the writer stops.
+// Behind a backlog, a desk takes new purchases first.
 // A second Follow of one writer returns ErrInvalid at once.
 func (w *Writer) Follow(ctx context.Context) error {
 	return w.writer.Follow(ctx)
