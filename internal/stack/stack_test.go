@@ -26,7 +26,7 @@ func TestAReservedStackDoesNotMove(t *testing.T) {
 	moved := make(chan bool)
 	go func() {
 		Reserve()
-		moved <- moves(8)
+		moved <- moves(20)
 	}()
 	if <-moved {
 		t.Error("it had to grow")

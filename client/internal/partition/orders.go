@@ -60,7 +60,6 @@ func (o *ordering) start(bytes int, call func(context.Context)) error {
 	}
 	o.bytes += bytes
 	o.calls.Go(func() {
-		stack.Reserve()
 		call(o.life)
 		o.mu.Lock()
 		defer o.mu.Unlock()
@@ -167,6 +166,7 @@ func (w *Writer) order(ctx context.Context, source keyed.Source, p *api.Payment)
 		return api.Result{Err: err}, false
 	}
 	defer w.ordering.places.Release(1)
+	stack.Reserve()
 	order.Enclosure, result.Err = w.Wallet.Seals.Sealer.Enclose(order.Payment(self), p.Memo)
 	if result.Err != nil {
 		return result, false

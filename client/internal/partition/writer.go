@@ -206,7 +206,6 @@ func (w host) Stopped(cause error) { w.halt(cause) }
 // do so with their first transition, which saves a write. While another process has
 // the state open, it waits up to the timeout, and then returns ErrLocked.
 func OpenWriter(ctx context.Context, c *remote.Conn, key format.Key, options WriterOptions) (*Writer, error) {
-	stack.Reserve() // the caller's goroutine is most often a new one, and goes on to pay or collect
 	if err := errors.Join(options.check(key), options.checkPolicy(), options.checkKeep()); err != nil {
 		return nil, api.Invalid(err)
 	}
@@ -284,7 +283,7 @@ func (o *WriterOptions) check(key format.Key) error {
 func (w *Writer) Post(job func()) bool {
 	taken, resting := w.offer(job)
 	if resting {
-		go w.loop()
+		go func() { stack.Reserve(); w.loop() }()
 	}
 	return taken
 }
@@ -345,7 +344,6 @@ const never = writer.Never
 
 // loop runs until it has nothing to wait for, and the next job starts it again. So a process's idle wallets have no goroutines.
 func (w *Writer) loop() {
-	stack.Reserve()
 	timer := time.NewTimer(never)
 	defer timer.Stop()
 	for {

@@ -10,14 +10,12 @@ import (
 	"noterelay.example/noterelay/client/internal/mailbox"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
-	"noterelay.example/noterelay/internal/stack"
 )
 
 // Inbox yields each note that waits for key, once, and consumes nothing. Notes
 // that cannot be opened, or that a replaced key has signed, have Discarded set. An error ends the sequence.
 func (c *Conn) Inbox(ctx context.Context, key format.Key) iter.Seq2[api.Incoming, error] {
 	return func(yield func(api.Incoming, error) bool) {
-		stack.Reserve()
 		c.AwaitOwnAnswers(ctx, key.Address())
 		box := mailbox.NewReader(c.Pool, key)
 		defer box.Close()
