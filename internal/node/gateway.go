@@ -28,7 +28,7 @@ const (
 	// DefaultGatewayConnections is how many clients a gateway serves at once, on each port.
 	DefaultGatewayConnections = 100_000
 	gatewayHeap               = 256 << 20 // it grows past this only with what is live
-	coresPerWorker            = 2         // handshakes run outside the workers
+	coresPerWorker            = 2         // the handshakes of TLS run outside the workers
 )
 
 // A GatewayConfig describes one gateway. Its settings mean what those of a Config do.
@@ -114,12 +114,13 @@ func RunGateway(ctx context.Context, cfg GatewayConfig) error {
 	group.Go(func() error { return g.Run(running) })
 	entrance := transport.GatewayEntrance()
 	group.Go(func() error {
-		listener, err := transport.Listen(cfg.Listen)
+		listener, err := transport.OpenPort(cfg.Listen)
 		if err != nil {
 			return err
 		}
 		cfg.Log.Info("serving", "operator", cfg.Appointment.Operator, "gateway", cfg.Appointment.Gateway, "listen", cfg.Listen, "max_connections", room.Clients)
-		return entrance.ServeAs(running, g.Door(listener), g.Deputy, room, g.Accept)
+		entrance.TakeVisits(listener, g.Door, g.Receptions()...)
+		return entrance.ServeAs(running, g.Guard(listener), g.Deputy, room, g.Accept)
 	})
 	group.Go(func() error {
 		return cfg.ports().serveWeb(running, entrance, room, g.Pages(), g.Accept, func(expires time.Time) { expiry.Set(float64(expires.Unix())) })

@@ -63,6 +63,7 @@ type process struct {
 	trap     func(Point) bool
 	machine  *machine // if it has Hardware
 	rest     rest
+	doorway  *doorway // once a wallet has visited
 
 	sendingAhead bool // that is scheduled
 }

@@ -19,8 +19,9 @@ var (
 
 // A Process runs the client library's pool of operators, on the world's clock and network.
 type Process struct {
-	Key  format.Key
-	Skew time.Duration // of its clock
+	Key   format.Key
+	Skew  time.Duration // of its clock
+	Doors Doors         // unless that is nil, it makes sealed visits
 
 	MostSockets int // that it has held at once
 
@@ -47,7 +48,9 @@ func (w *World) NewProcess(key format.Key, config pool.Config) *Process {
 func (w *World) NewRand() *rand.Rand { return rand.New(rand.NewPCG(w.Rand.Uint64(), 4)) }
 
 // Clock returns the time that the process reads.
-func (p *Process) Clock() time.Time { return time.UnixMilli(1e12).Add(p.w.Now + p.Skew) }
+func (p *Process) Clock() time.Time { return p.w.wallClock().Add(p.Skew) }
+
+func (w *World) wallClock() time.Time { return time.UnixMilli(1e12).Add(w.Now) }
 
 // Kill ends the process. What it has sent may still arrive.
 func (p *Process) Kill() { p.killed = true }
@@ -98,6 +101,7 @@ type socket struct {
 	node    *Node
 	life    uint64     // of the node's process
 	granted wire.Grant // last
+	visit   *Visit     // nil over TLS
 	open    bool
 	dead    bool
 }
@@ -126,21 +130,32 @@ func (p *Process) dial(conn *pool.Conn) pool.Socket {
 	if m := s.node.machine; m != nil {
 		m.sockets = append(m.sockets, s)
 	}
-	p.Later(w.Weather.Link.draw(w), func() { s.tell(conn.Reached) })
+	sealed := p.Doors != nil && conn.Visit
+	p.Later(w.Weather.Link.draw(w), func() {
+		s.tell(conn.Reached)
+		if sealed {
+			s.tell(s.knock)
+		}
+	})
 	p.Later(conn.DialTime, func() {
 		if !s.open {
 			s.closeAfter(0, errDialTimeout)
 		}
 	})
-	s.exchange(func() {
-		s.open = true
-		if conn.OpenEarly() {
-			conn.Heard(wire.Reply{Body: &wire.Welcome{}}, nil) // a simulated node turns no hello away
-		} else {
-			conn.Opened()
-		}
-	})
+	if !sealed {
+		s.exchange(s.welcome)
+	}
 	return s
+}
+
+// welcome ends a handshake of TLS.
+func (s *socket) welcome() {
+	s.open = true
+	if s.conn.OpenEarly() {
+		s.conn.Heard(wire.Reply{Body: &wire.Welcome{}}, nil) // a simulated node turns no hello away
+	} else {
+		s.conn.Opened()
+	}
 }
 
 // tell passes news to the pool, unless the stream has died.
@@ -192,6 +207,14 @@ func (s *socket) exchange(answered func()) {
 
 // Write implements pool.Socket.
 func (s *socket) Write(id uint64, _ *format.Key, body codec.Value) {
+	if s.visit != nil {
+		s.visit.send(id, body)
+	} else {
+		s.request(id, body)
+	}
+}
+
+func (s *socket) request(id uint64, body codec.Value) {
 	hear := func(grant *wire.Grant, reply codec.Value) {
 		if grant != nil && *grant != s.granted {
 			s.granted = *grant

@@ -38,6 +38,9 @@ type Config struct {
 
 // A World is a network of nodes and all that happens to it.
 type World struct {
+	// Eavesdrop, unless it is nil, is shown each sealed visit as it begins.
+	Eavesdrop func(*Visit)
+
 	Config
 	Weather Weather // may be changed at any time
 	Hushed  bool    // clients' calls are lost

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"noterelay.example/noterelay/internal/transport"
 )
 
 // A gate holds up an operator's connections while it is frozen.
@@ -31,6 +33,9 @@ type gatedListener struct {
 }
 
 func (l gatedListener) Accept() (net.Conn, error) { return l.gate.guard(l.Listener.Accept()) }
+
+// NewFaulty implements transport.FaultyListener.
+func (l gatedListener) NewFaulty() transport.Faulty { return &gatedConn{gate: l.gate} }
 
 type gatedConn struct {
 	net.Conn

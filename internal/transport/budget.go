@@ -30,6 +30,8 @@ type budget struct {
 	cores, share float64
 	spent        atomic.Int64 // since it last looked
 
+	queue sync.Mutex // of those who wait to be admitted
+
 	mu     sync.Mutex
 	cpu    func() time.Duration // that the process has used
 	used   time.Duration
@@ -49,6 +51,20 @@ func (b *budget) limit(busy float64) rate.Limit {
 
 // admit waits until earlier connections are paid for, or ctx ends.
 func (b *budget) admit(ctx context.Context) {
+	b.queue.Lock()
+	defer b.queue.Unlock()
+	b.refit()
+	b.spent.Add(int64(socketCost))
+	_ = b.nanoseconds.WaitN(ctx, int(socketCost))
+}
+
+// hasRoom reports whether earlier connections are paid for.
+func (b *budget) hasRoom() bool {
+	b.refit()
+	return b.nanoseconds.Tokens() > 0
+}
+
+func (b *budget) refit() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if passed := time.Since(b.looked); passed >= refitEvery {
@@ -57,8 +73,6 @@ func (b *budget) admit(ctx context.Context) {
 		b.nanoseconds.SetLimit(b.limit(other.Seconds() / passed.Seconds()))
 		b.used, b.looked = used, time.Now()
 	}
-	b.spent.Add(int64(socketCost))
-	_ = b.nanoseconds.WaitN(ctx, int(socketCost))
 }
 
 // charge takes the time that a step of a handshake has computed for.

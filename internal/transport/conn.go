@@ -1,11 +1,13 @@
 // Package transport moves whole binary frames over TLS 1.3, between clients
 // and nodes and between nodes. On the wire a frame is a binary WebSocket
-// message, so that browsers can speak the same protocol.
+// message, so that browsers can speak the same protocol. A wallet's frames may
+// come in a sealed visit instead, on the same port: see package door.
 package transport
 
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/binary"
 	"errors"
 	"io"
 	"sync"
@@ -38,10 +40,12 @@ type Conn struct {
 	limit   atomic.Int64
 
 	asksChallenge bool
+	sealed        bool // it is a sealed visit
 
-	users atomic.Int32 // the server's call of its handler, and a worker
-	leave func()       // gives up its place in a server, once both are done; or nil
-	hall  *hall        // nil unless an anonymous client has dialled it
+	users  atomic.Int32 // the server's call of its handler, and a worker
+	leave  func()       // gives up its place in a server, once both are done; or nil
+	hall   *hall        // nil unless an anonymous client has dialled it
+	placed bool         // it has been seated, or unseated
 
 	in       io.Reader
 	meter    Meter // or nil
@@ -99,10 +103,7 @@ func (c *Conn) write(op ws.OpCode, payload []byte) error {
 	defer records.Put(first)
 	first.Reset()
 
-	// Masking shields plaintext proxies from scripts. Inside pinned TLS there
-	// are none, so the dialer's mask is zero, which leaves the bytes alone.
-	h := ws.Header{Fin: true, OpCode: op, Masked: c.side.ClientSide(), Length: int64(len(payload))}
-	if err := ws.WriteHeaderBuffer(first, h, c.outHeader[:]); err != nil {
+	if err := c.writeHeader(first, op, len(payload)); err != nil {
 		return err
 	}
 	n := min(len(payload), recordSize-first.Len())
@@ -118,4 +119,15 @@ func (c *Conn) write(op ws.OpCode, payload []byte) error {
 		_, err := c.out.Write(payload[n:])
 		return err
 	})
+}
+
+func (c *Conn) writeHeader(to *bytes.Buffer, op ws.OpCode, length int) error {
+	if c.sealed {
+		_, err := to.Write(binary.BigEndian.AppendUint32(c.outHeader[:0], uint32(length)))
+		return err
+	}
+	// Masking shields plaintext proxies from scripts. Inside pinned TLS there
+	// are none, so the dialer's mask is zero, which leaves the bytes alone.
+	h := ws.Header{Fin: true, OpCode: op, Masked: c.side.ClientSide(), Length: int64(length)}
+	return ws.WriteHeaderBuffer(to, h, c.outHeader[:])
 }

@@ -23,6 +23,7 @@ const (
 type Entrance struct {
 	computing turns
 	budget    *budget
+	openDoor  func(net.Listener, *hall) // or nil
 }
 
 // NodeEntrance leaves half of the cores to other work.
@@ -32,7 +33,7 @@ func NodeEntrance() *Entrance { return newEntrance(nodeShare) }
 func GatewayEntrance() *Entrance { return newEntrance(fullShare) }
 
 func newEntrance(share float64) *Entrance {
-	return &Entrance{newTurns(share), newBudget(runtime.GOMAXPROCS(0), share, cputime.Used)}
+	return &Entrance{computing: newTurns(share), budget: newBudget(runtime.GOMAXPROCS(0), share, cputime.Used)}
 }
 
 // A greeter takes a socket through its handshakes. It returns what to do with it afterwards, or nil to close it.
@@ -102,9 +103,13 @@ func (e *Entrance) serve(ctx context.Context, l net.Listener, opening *Lobby, se
 // hungUp reports whether the other end has closed a connection.
 func hungUp(conn net.Conn) (closed bool) {
 	_ = withDescriptor(conn, func(fd int) error {
-		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
-		closed = ready > 0
-		return err
+		closed = hasHungUp(fd)
+		return nil
 	})
 	return closed
+}
+
+func hasHungUp(fd int) bool {
+	ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+	return ready > 0
 }

@@ -35,12 +35,12 @@ func (c *Conn) Seat() bool {
 		return false
 	}
 	c.leave()
-	c.leave = func() { places.Release(1) }
+	c.leave, c.placed = func() { places.Release(1) }, true
 	return true
 }
 
 // Unseat moves it back, for its last moments.
 func (c *Conn) Unseat() {
 	c.leave()
-	c.leave = c.hall.lobby.Enter(c)
+	c.leave, c.placed = c.hall.lobby.Enter(c), true
 }

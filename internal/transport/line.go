@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +22,9 @@ const (
 // errNoData means that nothing more can be read now. TLS survives this error, and no other.
 var errNoData = os.ErrDeadlineExceeded
 
+// errSkip has all further input thrown away.
+var errSkip = errors.New("the last answer is written")
+
 var errUnread = errors.New("the other end has stopped reading")
 
 // A Faulty connection is how tests cut a link, or lose its packets. While it is Held, a worker moves none of its bytes.
@@ -33,7 +37,8 @@ type line struct {
 	handler Handler
 	fd      int
 	poll    *poll
-	faulty  Faulty // or nil
+	faulty  Faulty  // or nil
+	budget  *budget // that pays for its work, until a sealed visit has said hello; or nil
 
 	readable bool // a poll has said so, and no read has come up short since
 	until    int  // the socket's cost at which this visit reads no more
@@ -158,6 +163,9 @@ func (l *line) sendRest() error {
 
 // visit moves what bytes it can, and reports whether more are waiting to be read.
 func (l *line) visit() (more bool) {
+	if budget := l.budget; budget != nil {
+		defer func(began time.Time) { budget.charge(time.Since(began)) }(time.Now())
+	}
 	var err error
 	if l.unsent.Len() > 0 {
 		err = l.sendRest()
@@ -194,12 +202,14 @@ func (l *line) readAllowed() error {
 
 // takeFrames returns why it could take no more.
 func (l *line) takeFrames() error {
-	for room := l.handler.Room; !l.skipping; {
-		frame, err := l.conn.read(room)
+	for !l.skipping {
+		frame, err := l.conn.read(l.handler.Room)
 		switch {
 		case err == nil:
 			l.handler.Take(frame)
 			l.conn.takeBack()
+		case err == errSkip:
+			l.skipping = true
 		case err != errNoData && errors.Is(err, ErrTooLarge):
 			l.skipping = true
 			l.handler.Refuse(err)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -103,17 +104,19 @@ func headerSize(second byte) int {
 	return size
 }
 
-func (c *Conn) readHeader() error {
+// parseHeader reads the header of the next part. In a sealed visit each frame is whole, and has only a length.
+func (c *Conn) parseHeader() (ws.Header, error) {
 	in := &c.incoming
-	if in.parsed {
-		return nil
+	if c.sealed {
+		err := c.fill(in.head[:lengthBytes])
+		return ws.Header{Fin: true, OpCode: ws.OpBinary, Length: int64(binary.BigEndian.Uint32(in.head[:]))}, err
 	}
 	if err := c.fill(in.head[:ws.MinHeaderSize]); err != nil {
-		return err
+		return ws.Header{}, err
 	}
 	head := in.head[:headerSize(in.head[1])]
 	if err := c.fill(head); err != nil {
-		return err
+		return ws.Header{}, err
 	}
 	state := c.side
 	if in.inParts {
@@ -124,6 +127,15 @@ func (c *Conn) readHeader() error {
 	if err == nil {
 		err = ws.CheckHeader(h, state)
 	}
+	return h, err
+}
+
+func (c *Conn) readHeader() error {
+	in := &c.incoming
+	if in.parsed {
+		return nil
+	}
+	h, err := c.parseHeader()
 	switch limit := c.limit.Load(); {
 	case err != nil:
 		return err

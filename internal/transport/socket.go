@@ -53,7 +53,7 @@ func (s *socket) Close() error {
 }
 
 // withDescriptor lends use the system's name for a connection.
-func withDescriptor(conn net.Conn, use func(fd int) error) error {
+func withDescriptor(conn any, use func(fd int) error) error {
 	tcp, ok := conn.(syscall.Conn)
 	if !ok {
 		return errors.New("the connection is not a socket")

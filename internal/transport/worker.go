@@ -49,6 +49,7 @@ type Worker struct {
 
 	lines   map[int32]*line
 	waiting []*line // that each pass must try again
+	usher   *usher  // or nil
 
 	mu      sync.Mutex
 	posted  []func()
@@ -198,10 +199,15 @@ func (w *Worker) pass() (found, more bool) {
 			more = true
 		}
 	}
+	dialled := false
 	for _, p := range []*poll{w.keyed, w.anonymous} {
 		events := p.ready()
 		found, more = found || len(events) > 0, more || len(events) == pollBatch
 		for _, e := range events {
+			if e.Fd == portEvent {
+				dialled = true
+				continue
+			}
 			l := w.lines[e.Fd]
 			if l.readWaits && e.Events&(unix.EPOLLERR|unix.EPOLLHUP) != 0 { // a poll reports these unasked, and for ever
 				l.end(net.ErrClosed)
@@ -212,6 +218,9 @@ func (w *Worker) pass() (found, more bool) {
 				more = true
 			}
 		}
+	}
+	if dialled && w.usher.accept() { // last, since a new line may take the descriptor of one that has ended
+		more = true
 	}
 	return found, more
 }

@@ -17,6 +17,21 @@ type Memory struct {
 	store statestore.Memory
 	owner MemoryOwner // zero until the first writer
 	open  bool
+	doors []byte
+}
+
+// LoadDoors returns the encrypted cards and passes that the key's last client has left.
+func (m *Memory) LoadDoors() []byte {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.doors
+}
+
+// SaveDoors replaces them.
+func (m *Memory) SaveDoors(saved []byte) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.doors = saved
 }
 
 type MemoryOwner struct {
@@ -28,7 +43,7 @@ type MemoryOwner struct {
 func (m *Memory) Copy() *Memory {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	other := &Memory{owner: m.owner}
+	other := &Memory{owner: m.owner, doors: m.doors}
 	m.store.CopyTo(&other.store)
 	return other
 }

@@ -9,7 +9,7 @@ import (
 // watchEvery is how often a line reports on a frame that is still coming in.
 const watchEvery = 5 * time.Millisecond
 
-// A line lies under TLS. It sees the bytes of a frame long before the frame
+// A line lies under TLS, or a sealed visit. It sees the bytes of a frame long before the frame
 // is whole, and whether the connection waits for the node or for this process.
 type line struct {
 	net.Conn

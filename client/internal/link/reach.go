@@ -16,9 +16,14 @@ type reach struct {
 }
 
 // begin returns the context to dial under.
-func (r *reach) begin(ctx context.Context) context.Context {
+func (r *reach) begin(ctx context.Context, visit bool) context.Context {
 	r.began.CompareAndSwap(nil, new(time.Now()))
-	return transport.WatchSocket(ctx, func(socket syscall.RawConn) { r.socket.Store(&socket) })
+	return transport.WatchSocket(ctx, func(socket syscall.RawConn) {
+		if visit {
+			transport.SparePackets(socket)
+		}
+		r.socket.Store(&socket)
+	})
 }
 
 // held returns when this process last held the dial up.

@@ -20,7 +20,7 @@ func TestADialThatOnlyThisProcessHoldsUpIsHeld(t *testing.T) {
 		return !held.Before(asked) && (r.began.Load() == nil || !held.Equal(*r.began.Load()))
 	}
 	unstarted := heldNow()
-	ctx := r.begin(t.Context())
+	ctx := r.begin(t.Context(), true)
 	unanswered := heldNow()
 	socket := try.Value(transport.DialTCP(ctx, l.Addr().String()))
 	defer func() { _ = socket.Close() }()

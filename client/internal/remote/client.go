@@ -37,7 +37,12 @@ type Options struct {
 	Resends     int
 	// Holder is the key that the token is bound to, if it is bound. Each connection shows it.
 	// With any token, it has the client begin at that key's own operator, where its writes are quickest.
+	// Unless the key is marked as a desk's, or Connect comes first, the client then makes sealed visits in place of TLS.
 	Holder *format.Key
+	// State is the folder in which Close leaves the Holder's cards and passes, encrypted. They save its next client
+	// a round trip. Memory keeps them in a *Memory instead. With neither, they go where the Holder's first Writer keeps its state.
+	State  string
+	Memory link.Shelf
 	// OnBusy, if set, is told the address of a key whose read or transition is delayed because an operator
 	// said that it is busy. The client tries again by itself. It must not block, or call the client.
 	OnBusy func(format.Address)
@@ -53,7 +58,7 @@ type Options struct {
 	ReconcileAlone bool
 	// Now replaces the network's time, which dates a Writer's transitions and payments, for tests.
 	Now func() time.Time
-	// Dial replaces the TCP dialer. TLS runs on top of it.
+	// Dial replaces the TCP dialer. TLS or a sealed visit runs on top of it.
 	Dial func(ctx context.Context, operator int, address string) (net.Conn, error)
 }
 
@@ -109,6 +114,12 @@ func New(network *format.Network, token format.Token, options Options) (*Conn, e
 	c := &Conn{Net: network, Via: len(options.Via) > 0, FakeNow: options.Now, OnPosted: options.OnPosted}
 	c.ReconcileAlone = options.ReconcileAlone
 	c.Pool = link.New(config, link.Access{Token: token, Holder: options.Holder}, link.Hooks{Dial: options.Dial, OnSent: options.OnSent})
+	if options.Holder != nil {
+		c.Remember(options.State, *options.Holder)
+		if options.Memory != nil {
+			c.Pool.Remember(options.Holder.Address(), options.Memory)
+		}
+	}
 	return c, nil
 }
 

@@ -25,7 +25,7 @@ each treasury of the network file by itself, and knows of no other. If an accoun
 is new, this opens it, and from then on no payer can recall what it paid.`,
 		Example: "  noterelay balance --key net/desks/0.key",
 	}
-	return session.AsKeyHolder(cmd, "a wallet or a desk", func(s *session.Session) error {
+	return session.AsWalletOrDesk(cmd, "a wallet or a desk", func(s *session.Session) error {
 		state, suspense, err := balance(s)
 		if err != nil {
 			return err

@@ -21,7 +21,7 @@ func InboxCommand() *cobra.Command {
 		Short:   "List the notes that wait, and consume nothing",
 		Example: "  noterelay inbox --key net/desks/0.key",
 	}
-	return session.AsKeyHolder(cmd, "the recipient", func(s *session.Session) error {
+	return session.AsWalletOrDesk(cmd, "the recipient", func(s *session.Session) error {
 		empty, flagged := true, recoveryFlagger(s)
 		var unclaimed []deskd.Received // which a later advice may take back
 		for note, err := range s.Inbox(cmd.Context(), s.Key) {
@@ -194,7 +194,7 @@ If a desk names nobody and such a direct note waits, this consumes nothing, and 
 	session.AddTakeOverFlag(cmd)
 	session.AddCreditFlag(cmd)
 	session.AddEarlierStateFlag(cmd)
-	return session.AsKeyHolder(cmd, "the recipient", func(s *session.Session) error {
+	return session.AsWalletOrDesk(cmd, "the recipient", func(s *session.Session) error {
 		stated, err := s.ReadStatedPolicy()
 		if err != nil {
 			return err

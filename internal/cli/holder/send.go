@@ -88,7 +88,7 @@ func asPayer(cmd *cobra.Command, write func(*session.Session, *order) (client.Re
 	cmd.Flags().StringVar(&memo, "memo", "", "`text` that only the recipient can read")
 	cmd.Flags().StringVar(&id, "id", "", "an idempotency `key`: the same one means the same note (default a new one, so each run pays)")
 	command.Require(cmd, "to", "amount", "asset")
-	return session.AsKeyHolder(cmd, "the sender", func(s *session.Session) error {
+	return session.AsWalletOrDesk(cmd, "the sender", func(s *session.Session) error {
 		if source := givenPaySource(cmd); source != nil {
 			return source.pay(s, cmd.Flag(source.flag).Value.String())
 		}

@@ -285,7 +285,7 @@ formula gets an apostrophe in front. JSON has the exact text.`,
 	cmd.Flags().String("party", "", "list only the rows that name this `address`")
 	cmd.Flags().String("wallet", "", "as a teller, answer for the wallet with this `address`")
 	cmd.Flags().Bool("balances", false, "add the opening and closing balances, even with no dates")
-	return session.AsKeyHolder(cmd, "a desk, a teller or a wallet", func(s *session.Session) error {
+	return session.AsWalletOrDesk(cmd, "a desk, a teller or a wallet", func(s *session.Session) error {
 		given := map[string]string{}
 		for _, name := range []string{"after", "from", "to", "party", "wallet", "balances"} {
 			if flag := cmd.Flag(name); flag.Changed {

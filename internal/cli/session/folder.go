@@ -56,9 +56,9 @@ func (s *Session) withRecordsIn(state string, read func(*client.Records) error) 
 	return read(records)
 }
 
-// WithOutbox is AsKeyHolder for a command that works on the sender's outbox.
+// WithOutbox is AsWalletOrDesk for a command that works on the sender's outbox.
 func WithOutbox(cmd *cobra.Command, run func(*Session, *client.Outbox) error) *cobra.Command {
-	return AsKeyHolder(cmd, "the sender", func(s *Session) error {
+	return AsWalletOrDesk(cmd, "the sender", func(s *Session) error {
 		outbox, err := s.AwaitOutbox()
 		if err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,6 +32,7 @@ type Flags struct {
 	Network, Token, state string
 	Via                   int
 	Timeout               time.Duration
+	wallet                func() (client.Key, error) // reads the --key of a command that wallets use, or is nil
 
 	// Once connected.
 	TokenExpires format.Expiry
@@ -100,7 +102,12 @@ func (f *Flags) Connect(cmd *cobra.Command) (*client.Client, error) {
 			return nil, err
 		}
 		options.Holder = &holder
+	} else if f.wallet != nil {
+		if key, err := f.wallet(); err == nil && !key.ForDesk() { // the command reports the error
+			options.Holder = &key
+		}
 	}
+	options.State, _ = f.StateDir() // with no folder, each visit takes a round trip longer
 	c, err := client.New(network, token, options)
 	return c, command.BadInput(err)
 }
@@ -130,7 +137,10 @@ type Session struct {
 
 // AsClient gives cmd the client flags, and makes it run with a session.
 func AsClient(cmd *cobra.Command, run func(*Session) error) *cobra.Command {
-	flags := AddFlags(cmd)
+	return withFlags(cmd, AddFlags(cmd), run)
+}
+
+func withFlags(cmd *cobra.Command, flags *Flags, run func(*Session) error) *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := flags.Connect(cmd)
 		if err != nil {
@@ -147,7 +157,19 @@ func AsClient(cmd *cobra.Command, run func(*Session) error) *cobra.Command {
 // AsKeyHolder is AsClient for a command that also needs --key.
 func AsKeyHolder(cmd *cobra.Command, whose string, run func(*Session) error) *cobra.Command {
 	loadKey := command.AddKeyFlag(cmd, whose)
-	return AsClient(cmd, func(s *Session) (err error) {
+	return withKey(cmd, AddFlags(cmd), loadKey, run)
+}
+
+// AsWalletOrDesk is AsKeyHolder for a command that wallets use too. With a key that is not marked as a desk's, it makes sealed visits.
+func AsWalletOrDesk(cmd *cobra.Command, whose string, run func(*Session) error) *cobra.Command {
+	loadKey := sync.OnceValues(command.AddKeyFlag(cmd, whose))
+	flags := AddFlags(cmd)
+	flags.wallet = loadKey
+	return withKey(cmd, flags, loadKey, run)
+}
+
+func withKey(cmd *cobra.Command, flags *Flags, loadKey func() (client.Key, error), run func(*Session) error) *cobra.Command {
+	return withFlags(cmd, flags, func(s *Session) (err error) {
 		s.Key, err = loadKey()
 		if err != nil {
 			return err

@@ -32,6 +32,8 @@ type operator struct {
 	downSince time.Time // the first of them
 	followed  time.Time // when it last redirected the client
 
+	reportedLost bool // to OnLost
+
 	pace      retry.Pace
 	gates     [classes]gate
 	grant     wire.Grant    // the last; its windows are those of conn

@@ -8,6 +8,7 @@
 //	pick.go      which operator to use, and when to dial
 //	sockets.go   how many sockets a client holds, and which gives way
 //	visitor.go   the dials that a short-lived client does without
+//	knock.go     a wallet's requests in its first packet, and the lost operators that it remembers
 //	attempt.go   one request at one operator, and what its fate teaches
 //	grant.go     what an operator says of its queues, and which operators to prefer
 //	gate.go      holding requests back, to keep within a grant
@@ -47,6 +48,8 @@ type Config struct {
 	ResendEvery time.Duration
 	Resends     int
 	OnBusy      func(format.Address) // may be nil; is told whose request met a busy operator
+	// OnLost may be nil. It is told when an operator has left a dial or a ping unanswered, and the zero time once it answers again.
+	OnLost func(operator int, at time.Time)
 
 	// Bulk is for a pool that only drains a backlog. It keeps no spare connection, and
 	// is slow to leave an operator, since a drain would start again from the front.

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"noterelay.example/noterelay/internal/transport"
 )
 
 // retransmitAfter is Linux's least retransmission timeout. A program never sees
@@ -46,6 +48,9 @@ func (l listener) Accept() (net.Conn, error) {
 	}
 	return &link{Conn: conn, machine: l.machine}, nil
 }
+
+// NewFaulty implements transport.FaultyListener.
+func (l listener) NewFaulty() transport.Faulty { return &link{machine: l.machine} }
 
 // A link holds bytes back while its machine is cut off, and delivers them late
 // afterwards, as TCP does. Neither end is told.

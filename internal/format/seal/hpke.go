@@ -11,7 +11,7 @@ import (
 	edwards "github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 )
 
-// This file is RFC 9180's base mode, with X25519, HKDF-SHA256 and AES-128-GCM.
+// This file is RFC 9180's base and PSK modes, with X25519, HKDF-SHA256 and AES-128-GCM.
 // The curve, the hash and the cipher are the libraries'. Only the derivation of keys is written out: general
 // HPKE libraries allocate for each of its hashes, which was a quarter of the time to open a note, and
 // nearly all the garbage. The tests hold this code to the results of two of them.
@@ -20,6 +20,8 @@ import (
 const (
 	kemSuite  = "HPKE-v1KEM\x00\x20"
 	hpkeSuite = "HPKE-v1HPKE\x00\x20\x00\x01\x00\x01"
+
+	pskMode = 1 // the base mode is 0
 
 	encBytes   = x25519.Size
 	keyBytes   = 16
@@ -55,18 +57,31 @@ type exchange struct {
 
 // send is the RFC's SetupBaseS, with its random input given.
 func send(random secret, recipient x25519.Key, info []byte) (enc x25519.Key, x exchange, ok bool) {
+	return sendWith(PSK{}, random, recipient, info)
+}
+
+// A PSK is a secret that both ends hold already, and its name. The zero value stands for the base mode.
+type PSK struct{ ID, Secret []byte }
+
+// sendWith is the RFC's SetupPSKS.
+func sendWith(psk PSK, random secret, recipient x25519.Key, info []byte) (enc x25519.Key, x exchange, ok bool) {
 	seed := extract(secret{}, kemSuite, "dkp_prk", random[:])
 	ephemeral := newKeyPair(expand(seed, kemSuite, "sk", nil, x25519.Size))
 	var shared x25519.Key
 	ok = x25519.Shared(&shared, &ephemeral.private, &recipient)
-	return ephemeral.public, schedule(shared, ephemeral.public, recipient, info), ok
+	return ephemeral.public, schedule(shared, ephemeral.public, recipient, info, psk), ok
 }
 
 // receive is the RFC's SetupBaseR.
 func receive(recipient *keyPair, enc x25519.Key, info []byte) (x exchange, ok bool) {
+	return receiveWith(PSK{}, recipient, enc, info)
+}
+
+// receiveWith is the RFC's SetupPSKR.
+func receiveWith(psk PSK, recipient *keyPair, enc x25519.Key, info []byte) (x exchange, ok bool) {
 	var shared x25519.Key
 	ok = x25519.Shared(&shared, &recipient.private, &enc)
-	return schedule(shared, enc, recipient.public, info), ok
+	return schedule(shared, enc, recipient.public, info, psk), ok
 }
 
 func senderBox(random secret, recipient x25519.Key, info []byte) (enc []byte, b *box, ok bool) {
@@ -80,13 +95,17 @@ func recipientBox(recipient *keyPair, enc x25519.Key, info []byte) (b *box, ok b
 }
 
 // schedule is the RFC's ExtractAndExpand, and then its KeySchedule.
-func schedule(shared, enc, recipient x25519.Key, info []byte) exchange {
+func schedule(shared, enc, recipient x25519.Key, info []byte, psk PSK) exchange {
 	keys := append(append(make([]byte, 0, 2*x25519.Size), enc[:]...), recipient[:]...)
 	agreed := expand(extract(secret{}, kemSuite, "eae_prk", shared[:]), kemSuite, "shared_secret", keys, sha256.Size)
 
-	x := exchange{root: extract(agreed, hpkeSuite, "secret", nil)}
+	x := exchange{root: extract(agreed, hpkeSuite, "secret", psk.Secret)}
+	idHash := noPresharedKey
+	if psk.Secret != nil {
+		x.context[0], idHash = pskMode, extract(secret{}, hpkeSuite, "psk_id_hash", psk.ID)
+	}
 	infoHash := extract(secret{}, hpkeSuite, "info_hash", info)
-	copy(x.context[1:], noPresharedKey[:]) // after the base mode's 0
+	copy(x.context[1:], idHash[:])
 	copy(x.context[1+sha256.Size:], infoHash[:])
 	return x
 }
@@ -148,17 +167,20 @@ func expand(key secret, suite, label string, info []byte, size byte) secret {
 }
 
 // hmac is HMAC-SHA256 of the joined parts, on the stack.
-func hmac(key secret, parts ...[]byte) secret {
-	inner := sha256.Sum256(padded(make([]byte, 0, 3*sha256.BlockSize), key, 0x36, parts...))
+func hmac(key secret, parts ...[]byte) secret { return hmacOf(key[:], parts...) }
+
+// hmacOf takes a key of up to one block.
+func hmacOf(key []byte, parts ...[]byte) secret {
+	inner := sha256.Sum256(padded(make([]byte, 0, 4*sha256.BlockSize), key, 0x36, parts...))
 	return sha256.Sum256(padded(make([]byte, 0, 2*sha256.BlockSize), key, 0x5c, inner[:]))
 }
 
 // padded fills an empty buffer with a block of the key and the pad, and then the parts.
-func padded(buffer []byte, key secret, pad byte, parts ...[]byte) []byte {
+func padded(buffer, key []byte, pad byte, parts ...[]byte) []byte {
 	for range sha256.BlockSize {
 		buffer = append(buffer, pad)
 	}
-	subtle.XORBytes(buffer, buffer[:len(key)], key[:])
+	subtle.XORBytes(buffer, buffer[:len(key)], key)
 	for _, part := range parts {
 		buffer = append(buffer, part...)
 	}

@@ -1,8 +1,6 @@
 package seal
 
 import (
-	"crypto/rand"
-
 	"noterelay.example/noterelay/internal/format/codec"
 )
 
@@ -17,28 +15,15 @@ func SaveLines(s *Sealer, o *Opener) []byte {
 	if !s.lines.hasAdded() && !o.lines.hasAdded() {
 		return nil
 	}
-	salt := make([]byte, saltBytes)
-	_, _ = rand.Read(salt) // documented never to fail
-	return s.savingBox(salt).seal(salt, codec.Encode(savedLines{s, o}))
+	return SealOwn(s.net, s.key, linesPurpose, savedLines{s, o}.Code)
 }
 
 // RestoreLines gives a new sealer and opener what SaveLines returned. It ignores anything else.
 func RestoreLines(s *Sealer, o *Opener, saved []byte) {
-	if len(saved) < saltBytes {
-		return
-	}
-	if plain, err := s.savingBox(saved[:saltBytes]).open(saved[saltBytes:]); err == nil {
-		_ = codec.Decode(plain, savedLines{s, o}) // this key has written it
-	}
+	OpenOwn(s.net, s.key, linesPurpose, saved, savedLines{s, o}.Code)
 }
 
-func (s *Sealer) savingBox(salt []byte) *box {
-	seed := s.key.Seed()
-	return newBox(s.net.Digest("saved lines", func(c *codec.Coder) {
-		c.Fixed(seed[:])
-		c.Fixed(salt)
-	}), secret{})
-}
+const linesPurpose = "saved lines"
 
 type savedLines struct {
 	sealer *Sealer

@@ -9,12 +9,18 @@ type Caller struct {
 	Token     *format.Token  // whose signature is good; it may have expired, or been revoked
 	Issuer    *format.Tenure // that the token lapses with
 	Challenge format.Challenge
+	Holder    format.Address // whose own key its hello or its pass has shown, or zero. Its credential needs no signature.
 
 	keys map[format.Credential]bool
 }
 
 // Showed reports whether a credential is known to answer the challenge.
-func (c *Caller) Showed(k *format.Credential) bool { return c.keys[*k] }
+func (c *Caller) Showed(k *format.Credential) bool {
+	return c.Holder != format.Address{} && *k == format.Credential{Address: c.Holder} || c.keys[*k]
+}
+
+// holdsToken reports whether its token is a bearer's, or its hello has shown the key.
+func (c *Caller) holdsToken() bool { return !c.Token.Bound() || c.Holder == c.Token.Holder }
 
 // Holds reports whether a credential answers the challenge.
 func (c *Caller) Holds(net *format.Network, k *format.Credential) bool {

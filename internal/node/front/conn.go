@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/door"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/transport"
 )
@@ -27,12 +28,13 @@ type Session interface {
 // A Conn is the connection of a client whose token is signed. It is a transport.Handler, and only its counter may use it.
 type Conn struct {
 	*Caller
-	front   *Front
-	counter *Counter
-	conn    *transport.Conn
-	share   *share
-	open    func(*Conn) Session
-	session Session
+	front    *Front
+	counter  *Counter
+	conn     *transport.Conn
+	share    *share
+	open     func(*Conn) Session
+	session  Session
+	greeting *door.Greeting // of a sealed visit, until it is sent
 
 	unproven bool // its token is bound, and it has yet to show the key
 	unpaid   int  // what it has cost meanwhile
@@ -47,16 +49,20 @@ type Conn struct {
 
 // Adopt has the counter call open, and pass the client's frames to that session until the connection ends. It reports whether it will.
 func (k *Counter) Adopt(conn *transport.Conn, caller *Caller, open func(*Conn) Session) bool {
+	return k.Worker.Adopt(conn, k.newConn(conn, caller, open)) == nil
+}
+
+func (k *Counter) newConn(conn *transport.Conn, caller *Caller, open func(*Conn) Session) *Conn {
 	c := &Conn{Caller: caller, front: k.front, counter: k, conn: conn, share: k.front.shares.Of(caller.Token), open: open}
 	c.place = place{tenant: &c.share.tenant, evict: c.Close}
 	conn.LendFrames()
 	conn.SetMeter(c)
-	return k.Worker.Adopt(conn, c) == nil
+	return c
 }
 
 // Begin implements transport.Handler.
 func (c *Conn) Begin() {
-	c.unproven = c.Token.Bound()
+	c.unproven = !c.holdsToken()
 	if c.unproven {
 		c.setDeadline()
 	} else {
@@ -117,7 +123,7 @@ func (c *Conn) Write(frame []byte) bool {
 		return false
 	}
 	c.answered = true
-	if c.conn.Unsent() > transport.MaxUnsent || c.conn.Write(frame) != nil {
+	if c.conn.Unsent() > transport.MaxUnsent || c.send(frame) != nil {
 		c.ended = true
 		c.Close()
 	}

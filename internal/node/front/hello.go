@@ -2,10 +2,12 @@ package front
 
 import (
 	"crypto/rand"
+	"errors"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/door"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/transport"
 )
@@ -45,7 +47,7 @@ func (f *Front) Hear(conn *transport.Conn) *Greeting {
 	if !deadline.Stop() || err != nil {
 		return nil
 	}
-	g.Problem = g.read(frame)
+	g.check(codec.Decode(frame, &g.Hello))
 	return g
 }
 
@@ -62,46 +64,73 @@ func (f *Front) challenge(conn *transport.Conn) format.Challenge {
 	return challenge
 }
 
-func (g *Greeting) read(frame []byte) *wire.Problem {
-	err := codec.Decode(frame, &g.Hello)
+// check finds the problem with a hello, given any error in decoding it.
+func (g *Greeting) check(err error) {
 	checkVersion := wire.CheckClientVersion
 	if g.conn.PeerKey() != nil {
 		checkVersion = wire.CheckPeerVersion
 	}
 	switch problem := checkVersion(g.Version); {
 	case problem != nil: // first, since another version's hello may have other fields
-		return problem
+		g.Problem = problem
 	case err != nil:
-		return wire.Problemf(wire.Invalid, "the hello is malformed: %v", err)
+		g.Problem = wire.Problemf(wire.Invalid, "the hello is malformed: %v", err)
 	case g.Network != g.front.network.ID:
-		return wire.Problemf(wire.Denied, wire.OtherNetwork)
+		g.Problem = wire.Problemf(wire.Denied, wire.OtherNetwork)
 	}
-	return nil
 }
 
 // Client returns the client that has said hello. If its hello or its token is no good, it dismisses it and returns nil.
 func (g *Greeting) Client() *Caller {
-	problem := g.Problem
-	if problem == nil && g.Token == nil {
-		problem = wire.Problemf(wire.Denied, "a client needs an access token")
-	}
-	if problem == nil && g.conn.PeerKey() != nil { // it has a peer's place, and can have no client's
-		problem = wire.Problemf(wire.Denied, "a client shows no certificate")
-	}
+	caller, problem := g.caller(nil, nil)
 	if problem != nil {
 		g.Dismiss(problem)
-		return nil
 	}
-	issuer, err := g.front.Verify(g.Token)
-	if err != nil {
-		g.Dismiss(wire.Problemf(wire.Denied, "%v", err))
-		return nil
+	return caller
+}
+
+// caller checks a client's hello, and seats it. A sealed visit may have a login, or a pass in place of all signatures.
+func (g *Greeting) caller(login *format.Credential, pass *door.Checked) (*Caller, *wire.Problem) {
+	switch {
+	case g.Problem != nil:
+		return nil, g.Problem
+	case g.Token == nil:
+		return nil, wire.Problemf(wire.Denied, "a client needs an access token")
+	case g.conn.PeerKey() != nil: // it has a peer's place, and can have no client's
+		return nil, wire.Problemf(wire.Denied, "a client shows no certificate")
 	}
-	if !g.Token.Bound() && !g.conn.Seat() { // a bound token counts only once its key is shown
-		g.Dismiss(noPlace())
-		return nil
+	caller := &Caller{Token: g.Token, Challenge: g.challenge}
+	if err := g.front.prove(caller, login, pass); err != nil {
+		return nil, wire.Problemf(wire.Denied, "%v", err)
 	}
-	return &Caller{Token: g.Token, Issuer: issuer, Challenge: g.challenge}
+	if caller.holdsToken() && !g.conn.Seat() { // a bound token counts only once its key is shown
+		return nil, noPlace()
+	}
+	return caller, nil
+}
+
+// prove finds a caller's issuer, and its holder if it has a login or a pass.
+func (f *Front) prove(caller *Caller, login *format.Credential, pass *door.Checked) (err error) {
+	if seat := int(caller.Token.Operator); pass != nil && seat < len(f.network.Operators) {
+		issuer := f.network.Tenure(seat)
+		if door.TokenDigest(f.network, caller.Token, issuer) == pass.Token {
+			caller.Issuer, caller.Holder = issuer, pass.Holder
+			return nil
+		}
+	}
+	caller.Issuer, err = f.Verify(caller.Token)
+	switch {
+	case err != nil:
+		return err
+	case pass != nil:
+		return errors.New("the pass is for another access token")
+	case login == nil:
+		return nil
+	case login.Custody != format.Custody{} || !caller.Challenge.Accepts(f.network, login):
+		return errors.New("the hello's login does not answer this connection's challenge with an address's own key")
+	}
+	caller.Holder = login.Address
+	return nil
 }
 
 func noPlace() *wire.Problem {

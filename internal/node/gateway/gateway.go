@@ -1,4 +1,4 @@
-// Package gateway takes clients' connections off an operator's nodes. It ends TLS, checks tokens and logins,
+// Package gateway takes clients' connections off an operator's nodes. It ends TLS and sealed visits, checks tokens and logins,
 // and passes each connection's frames over one link to one node, which answers as it would on a socket of its own.
 //
 // It stores nothing, answers no request and sends no frame twice. So to lose it is to lose connections, and no more.
@@ -44,6 +44,9 @@ type Config struct {
 // A Gateway is its connections, and its links.
 type Gateway struct {
 	Config
+	// Door is that of its sealed visits. A node signs its cards.
+	Door *transport.Door
+
 	front    *front.Front
 	routes   []*route
 	stopping atomic.Bool
@@ -52,7 +55,7 @@ type Gateway struct {
 
 // New returns a gateway that must be Run.
 func New(cfg Config, workers ...*transport.Worker) *Gateway {
-	g := &Gateway{Config: cfg, front: front.New(cfg.Network, cfg.Appointment.Operator, cfg.QueueBytes, workers...)}
+	g := &Gateway{Config: cfg, Door: transport.NewDoor(), front: front.New(cfg.Network, cfg.Appointment.Operator, cfg.QueueBytes, workers...)}
 	for _, address := range cfg.Nodes {
 		for i := range max(len(workers), leastLinks) {
 			g.routes = append(g.routes, &route{gateway: g, address: address, counter: g.front.Counters[i%len(workers)], logs: i == 0})
@@ -82,6 +85,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 		})
 	}
 	for pause.For(ctx, beatEvery) {
+		g.Door.Tend(g.Door.Now()) // which erases old keys even while no link beats
 		for l := range g.links {
 			l.counter.Post(l.beat)
 		}
@@ -101,9 +105,12 @@ func (g *Gateway) links(yield func(*link) bool) {
 }
 
 // pick returns the link for a new session, or nil if no node answers. A node that would rather have none can still say why.
-func (g *Gateway) pick() (best *link) {
+func (g *Gateway) pick() *link { return g.pickAt(nil) }
+
+// pickAt is pick among the links of one counter, unless that is nil.
+func (g *Gateway) pickAt(k *front.Counter) (best *link) {
 	for l := range g.links {
-		if l.answers() && (best == nil || l.burden() < best.burden()) {
+		if (k == nil || l.counter == k) && l.answers() && (best == nil || l.burden() < best.burden()) {
 			best = l
 		}
 	}
@@ -114,13 +121,16 @@ func (g *Gateway) linked() bool {
 	return slices.ContainsFunc(g.routes, func(r *route) bool { return r.link.Load() != nil })
 }
 
-var errNoNode = errors.New("this gateway reaches none of its operator's nodes")
+var (
+	errNoNode   = errors.New("this gateway reaches none of its operator's nodes")
+	errStopping = errors.New("this gateway is stopping")
+)
 
 // Ready returns why the gateway takes no new connection just now, or nil.
 func (g *Gateway) Ready() error {
 	switch {
 	case g.stopping.Load():
-		return errors.New("this gateway is stopping")
+		return errStopping
 	case g.pick() == nil:
 		return errNoNode
 	case !g.Deputy.Certified():
@@ -166,16 +176,16 @@ func (g *Gateway) Accept(conn *transport.Conn) {
 	}
 }
 
-// Door has a listener fail as the nodes do. A client sends its first request right behind the handshake, so it
+// Guard has a listener fail as the nodes do. A client sends its first request right behind the handshake, so it
 // must not get that far while no node answers. It waits if they are silent, and is hung up on if they are down.
-func (g *Gateway) Door(l net.Listener) net.Listener { return door{l, g} }
+func (g *Gateway) Guard(l net.Listener) net.Listener { return guarded{l, g} }
 
-type door struct {
+type guarded struct {
 	net.Listener
 	gateway *Gateway
 }
 
-func (d door) Accept() (net.Conn, error) {
+func (d guarded) Accept() (net.Conn, error) {
 	for g := d.gateway; ; {
 		conn, err := d.Listener.Accept()
 		if err != nil {

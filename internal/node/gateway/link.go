@@ -10,6 +10,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/door"
 	"noterelay.example/noterelay/internal/node/parcel"
 )
 
@@ -82,7 +83,11 @@ func (l *link) beat() {
 		if l.gateway.stopping.Load() {
 			l.Put(parcel.Leave, 0, nil)
 		}
-		l.Put(parcel.Beat, 0, nil)
+		var doorKey []byte
+		if public, waits := l.gateway.Door.Tend(l.gateway.Door.Now()); waits {
+			doorKey = public[:]
+		}
+		l.Put(parcel.Beat, 0, doorKey)
 	}
 }
 
@@ -116,6 +121,13 @@ func (l *link) takeNews(kind parcel.Kind, data []byte) error {
 		return err
 	case parcel.Certificate:
 		return l.gateway.Deputy.Renew(data)
+	case parcel.Card:
+		var card door.Card
+		if err := codec.Decode(data, &card); err != nil {
+			return err
+		}
+		l.gateway.Door.Show(card)
+		return nil
 	case parcel.Handovers:
 		var handovers format.Handovers
 		if err := codec.Decode(data, &handovers); err != nil {

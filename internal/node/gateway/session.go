@@ -30,7 +30,7 @@ func (l *link) open(c *front.Conn) front.Session {
 		return s
 	}
 	l.sessions[s.number] = s
-	opening := parcel.Opening{Token: *c.Token, Issuer: c.Issuer.Since, Nonce: c.Challenge.Nonce}
+	opening := parcel.Opening{Token: *c.Token, Issuer: c.Issuer.Since, Nonce: c.Challenge.Nonce, Holder: c.Holder}
 	codec.Borrow(opening.Code, func(data []byte) { l.Put(parcel.Open, s.number, data) })
 	return s
 }

@@ -31,7 +31,7 @@ const (
 	Open    Kind = 4 // an Opening
 	Vouched Kind = 5 // a Frame whose credentials all answer the challenge
 	Expel   Kind = 6 // the wire.Problem to end the session with
-	Beat    Kind = 7 // asks for a Pulse
+	Beat    Kind = 7 // asks for a Pulse; and for a Card, if it has the public key of the gateway's door
 	Leave   Kind = 8 // has the node decline all further requests
 )
 
@@ -41,6 +41,7 @@ const (
 	Pulse       Kind = 10 // a State
 	Certificate Kind = 11 // what the gateway shows to clients from now on
 	Handovers   Kind = 12 // all the format.Handovers
+	Card        Kind = 13 // a door.Card
 )
 
 // A Parcel is one message.
@@ -62,6 +63,7 @@ type Opening struct {
 	Token  format.Token
 	Issuer uint32 // when the tenure began that it verified under
 	Nonce  format.Hash
+	Holder format.Address // as in a front.Caller
 }
 
 // Code implements codec.Value.
@@ -69,6 +71,7 @@ func (o *Opening) Code(c *codec.Coder) {
 	o.Token.Code(c)
 	codec.Uint(c, &o.Issuer)
 	o.Nonce.Code(c)
+	o.Holder.Code(c)
 }
 
 // A State is a node's answer to a Beat.

@@ -10,6 +10,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/door"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/front"
 	"noterelay.example/noterelay/internal/node/parcel"
@@ -106,7 +107,7 @@ func (g *gateway) take(p parcel.Parcel) error {
 	case p.Kind == parcel.Open && v == nil:
 		return g.open(p)
 	case p.Kind == parcel.Beat:
-		return g.pulse()
+		return g.pulse(p.Data)
 	case p.Kind == parcel.Leave:
 		g.leaving = true
 	case p.Kind == parcel.Page:
@@ -141,7 +142,7 @@ func (g *gateway) open(p parcel.Parcel) error {
 	}
 	v := &guest{gateway: g, number: p.Session}
 	g.guests[v.number] = v
-	v.client = g.station.open(&front.Caller{Token: &o.Token, Issuer: issuer, Challenge: format.Challenge{Operator: s.Self.Operator, Nonce: o.Nonce}}, v, g)
+	v.client = g.station.open(&front.Caller{Token: &o.Token, Issuer: issuer, Holder: o.Holder, Challenge: format.Challenge{Operator: s.Self.Operator, Nonce: o.Nonce}}, v, g)
 	return nil
 }
 
@@ -156,7 +157,7 @@ func (s *Server) issuerOf(o *parcel.Opening) (*format.Tenure, error) {
 }
 
 // pulse answers a beat, after whatever else the gateway needs.
-func (g *gateway) pulse() error {
+func (g *gateway) pulse(doorKey []byte) error {
 	s, now := g.station.server, g.station.Now
 	g.silence.Reset(parcel.DeadAfter)
 	if known := s.Network.Handovers(); len(known) > g.told {
@@ -172,6 +173,9 @@ func (g *gateway) pulse() error {
 		}
 		g.certified = now
 		g.Put(parcel.Certificate, 0, certificate)
+	}
+	if sure && len(doorKey) == len(door.Card{}.Key) {
+		g.Put(parcel.Card, 0, codec.Encode(new(s.signCard([32]byte(doorKey)))))
 	}
 	state := parcel.State{Welcoming: sure && !s.Stopping() && !s.Cluster.Retiring() && s.Loops.Voting(), Settled: g.leaving && !g.owesAnswers()}
 	g.Put(parcel.Pulse, 0, codec.Encode(&state))

@@ -31,10 +31,12 @@ func (s *Server) Learning() bool { return s.Unsure() == errLearning }
 
 // AwaitLists spares a client that comes just after the start a refusal.
 func (s *Server) AwaitLists() {
-	for s.Learning() && time.Since(s.began) < wire.DeclineAfter {
+	for s.awaitsLists() {
 		time.Sleep(lookEvery / 4)
 	}
 }
+
+func (s *Server) awaitsLists() bool { return s.Learning() && time.Since(s.began) < wire.DeclineAfter }
 
 // Guard has the node learn the revocations that it has missed, ends the connections
 // of revoked tokens, and tells each Core whom to pass revocations on to, until ctx ends.

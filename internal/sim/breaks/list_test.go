@@ -2,7 +2,7 @@ package breaks
 
 import "slices"
 
-var breaks = slices.Concat(clients, notes, ahead, kept, stored, chains, resumed, spares, archived, announced, outputs, roots,
+var breaks = slices.Concat(clients, visits, notes, ahead, kept, stored, chains, resumed, spares, archived, announced, outputs, roots,
 	disks, reboots, gathering, named, moves, takeovers, loops, overload, credit, room, custody, members, seats, revocations, recoveries, tiers, skips, moneyRules, closing, standbys)
 
 var notes = []breakage{

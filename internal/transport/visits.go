@@ -1,0 +1,146 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"time"
+
+	"github.com/gobwas/ws"
+	"golang.org/x/sys/unix"
+
+	"noterelay.example/noterelay/internal/format/door"
+)
+
+const (
+	// acceptsInAPass keeps a crowd at the port from delaying the worker's other sockets by more than a millisecond or two.
+	acceptsInAPass = 16
+	// visitSocketCost is about what a visit costs besides the steps that are timed: accepting, writing and closing.
+	visitSocketCost = 30 * time.Microsecond
+)
+
+// A Door is a door.Door with its clock.
+type Door struct {
+	door.Door
+	began time.Time
+}
+
+// NewDoor returns one that has no key yet.
+func NewDoor() *Door { return &Door{began: time.Now()} }
+
+// Now is the door's time. It does not follow changes of the wall clock.
+func (d *Door) Now() door.Time { return door.TimeAfter(time.Since(d.began)) }
+
+// A Reception is one worker's part in taking sealed visits. Its functions run on the worker's goroutine.
+type Reception struct {
+	Worker *Worker
+	// Greet returns the handler of a visit's first frame, which should Hand the connection on.
+	Greet func(*Conn, *door.Host) Handler
+	// Waits, unless it is nil, reports whether new connections should be left with no sign of life for now.
+	Waits func() bool
+}
+
+// A FaultyListener is how tests make a port's sealed visits Faulty.
+type FaultyListener interface{ NewFaulty() Faulty }
+
+// TakeVisits has the next Serve or ServeAs take sealed visits as well. Its listener must be the port, or wrap it.
+func (e *Entrance) TakeVisits(port *Port, d *Door, receptions ...Reception) {
+	e.openDoor = func(l net.Listener, h *hall) {
+		faults, _ := l.(FaultyListener)
+		for _, r := range receptions {
+			usher := &usher{Reception: r, port: port, door: d, hall: h, budget: e.budget, faults: faults}
+			r.Worker.Post(func() {
+				r.Worker.usher = usher
+				_ = port.watch(r.Worker.anonymous) // it fails only for lack of the kernel's memory, and then the others accept
+			})
+		}
+	}
+}
+
+// An usher accepts a port's connections in one worker.
+type usher struct {
+	Reception
+	port   *Port
+	door   *Door
+	hall   *hall
+	budget *budget
+	faults FaultyListener // or nil
+
+	behind bool // it left connections waiting in its last pass
+}
+
+// accept reports whether more connections could be taken at once.
+func (u *usher) accept() (more bool) {
+	wasBehind := u.behind
+	u.behind = true
+	if u.Waits != nil && u.Waits() {
+		return false
+	}
+	for range acceptsInAPass {
+		if !u.budget.hasRoom() {
+			return false
+		}
+		fd, visit, err := u.port.next(door.Begins)
+		switch {
+		case err != nil:
+			u.behind = !errors.Is(err, unix.EAGAIN)
+			return false
+		case !visit:
+		case wasBehind && hasHungUp(fd): // it gave up while it waited, and must not delay those behind it
+			_ = unix.Close(fd)
+		default:
+			u.receive(fd)
+		}
+	}
+	return true
+}
+
+func (u *usher) receive(fd int) {
+	s, host := newSocket(noConn), u.door.Host()
+	end := &hostEnd{Host: host, door: u.door}
+	c := newSealedConn(s, end, ws.StateServerSide)
+	l := &line{worker: u.Worker, conn: c, handler: u.Greet(c, host), fd: fd, poll: u.Worker.anonymous, readable: true, budget: u.budget}
+	if u.faults != nil {
+		l.faulty = u.faults.NewFaulty()
+	}
+	s.stream, s.line, s.most = l, l, StrangerCost
+	c.hall, c.leave, end.conn = u.hall, func() {}, c
+	c.users.Add(1)
+	u.budget.charge(visitSocketCost)
+	u.Worker.add(l)
+	if !l.ended && !c.placed { // most are seated by now, and need no timer
+		c.Unseat()
+	}
+}
+
+// Hand gives a visit's further frames to another handler, whose Meter then pays for them. Only the first handler's Take may call it.
+func (c *Conn) Hand(to Handler) {
+	l := c.socket.stream.(*line)
+	l.handler, l.budget, c.socket.most = to, nil, 0
+	to.Begin()
+}
+
+// A hostEnd answers for the door until a visit is let in.
+type hostEnd struct {
+	*door.Host
+	door *Door
+	conn *Conn
+}
+
+func (h *hostEnd) Open(data []byte) (plain []byte, used int, err error) {
+	if h.Admitted() {
+		return h.Host.Open(data, 0) // which needs the time no longer
+	}
+	now := h.door.Now()
+	plain, used, err = h.Host.Open(data, now)
+	if err != door.ErrAsked && err != door.ErrRebuffed {
+		return plain, used, err
+	}
+	card, shown := h.door.AppendCard(nil, now)
+	if !shown {
+		return nil, 0, err
+	}
+	if _, failed := h.conn.socket.Write(card); failed != nil || err == door.ErrAsked {
+		return nil, used, failed
+	}
+	return nil, 0, errSkip
+}

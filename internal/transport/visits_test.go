@@ -1,0 +1,146 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"noterelay.example/noterelay/internal/format/door"
+	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/testnet/try"
+)
+
+// A parrot seats a visit at its first frame, and sends each frame back.
+type parrot struct {
+	conn   *Conn
+	handed bool
+}
+
+func (*parrot) Begin()              {}
+func (*parrot) End()                {}
+func (*parrot) Drained()            {}
+func (*parrot) Refuse(error)        {}
+func (*parrot) Room(int, bool) bool { return true }
+
+func (p *parrot) Take(frame []byte) {
+	if !p.handed {
+		p.conn.Seat()
+		p.conn.SetReadLimit(1 << 20)
+		p.conn.Hand(&parrot{p.conn, true})
+	}
+	_ = p.conn.Write(frame)
+}
+
+type doorstep struct {
+	*testing.T
+	entrance *Entrance
+	door     *Door
+	address  string
+	public   [32]byte
+	dial     func() (*Conn, error) // over TLS
+}
+
+func openDoor(t *testing.T, room Room) *doorstep {
+	port, serving := try.Value(OpenPort("127.0.0.1:0")), new(sync.WaitGroup)
+	s := &doorstep{T: t, entrance: NodeEntrance(), door: NewDoor(), address: port.Addr().String()}
+	s.public, _ = s.door.Tend(s.door.Now())
+	s.door.Show(door.Card{Key: s.public})
+	var receptions []Reception
+	for _, w := range try.Value(NewWorkers(2)) {
+		receptions = append(receptions, Reception{Worker: w, Greet: func(c *Conn, _ *door.Host) Handler { return &parrot{conn: c} }})
+		serving.Go(func() {
+			w.Run(t.Context(), func() time.Duration { return time.Millisecond }, func() bool { return false })
+		})
+	}
+	public, private := newKey(t)
+	s.dial = func() (*Conn, error) { return Dial(context.Background(), s.address, public, nil) }
+	s.entrance.TakeVisits(port, s.door, receptions...)
+	serving.Go(func() { _ = s.entrance.Serve(t.Context(), port, private, room, echo) })
+	t.Cleanup(serving.Wait)
+	return s
+}
+
+func (s *doorstep) knock(raw net.Conn, public [32]byte) *Conn {
+	c := Knock(raw, try.Value(door.Knock(public, s.door.Now(), seal.PSK{})))
+	c.SetReadLimit(1 << 20)
+	return c
+}
+
+func TestVisitsAndTLSShareAPortAndItsPlaces(t *testing.T) {
+	s := openDoor(t, Room{Clients: 2, Handshakes: 4})
+	secured := try.Value(s.dial())
+	defer func() { _ = secured.Close() }()
+	roundTrip(t, secured, 10)
+	raw := dialTCP(t, s.address)
+	visit := s.knock(raw, try.Value(AskCard(raw)).Card.Key)
+	for _, size := range []int{1, firstBuffer, door.MaxChunk - lengthBytes, door.MaxChunk, 1 << 20} {
+		roundTrip(t, visit, size)
+	}
+	roundTrip(t, s.knock(dialTCP(t, s.address), s.public), 10)
+	if _, err := s.dial(); !errors.Is(err, ErrFull) {
+		t.Errorf("with visits in all places, a dial ended with %v", err)
+	}
+}
+
+func TestAVisitToAnotherDoorIsRebuffed(t *testing.T) {
+	s := openDoor(t, smallLobby)
+	other, _ := NewDoor().Tend(0)
+	c := s.knock(dialTCP(t, s.address), other)
+	try.OK(t, c.Write([]byte("hello")), c.Write(make([]byte, 10<<10)))
+	if _, err := c.Read(); !errors.Is(err, door.ErrRebuffed) {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+func TestVisitsThatSayNoHelloGiveWayAndCannotSendMuch(t *testing.T) {
+	s := openDoor(t, smallLobby)
+	var idle []net.Conn
+	for range crowd {
+		idle = append(idle, dialTCP(t, s.address))
+		try.Value(AskCard(idle[len(idle)-1]))
+	}
+	roundTrip(t, s.knock(dialTCP(t, s.address), s.public), 10)
+	try.OK(t, idle[0].SetReadDeadline(time.Now().Add(handshakeTimeout/2)))
+	if _, err := idle[0].Read(make([]byte, 1)); err != io.EOF {
+		t.Errorf("the oldest ended with %v", err)
+	}
+
+	loud := dialTCP(t, s.address)
+	try.OK(t, loud.SetWriteDeadline(time.Now().Add(handshakeTimeout/2)))
+	if _, err := loud.Write(bytes.Repeat([]byte{0xf1, 0}, 32<<20)); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("64 MiB behind a wrong knock ended with %v", err)
+	}
+}
+
+func TestVisitsAreChargedToTheEntranceAndWaitWhileItIsSpent(t *testing.T) {
+	s := openDoor(t, smallLobby)
+	budget := s.entrance.budget
+	budget.mu.Lock()
+	budget.looked = time.Now().Add(time.Hour) // so that nothing refills it
+	budget.mu.Unlock()
+	budget.nanoseconds.SetLimit(1)
+	budget.nanoseconds.SetBurst(int(10 * longestStep))
+
+	most := int(10*longestStep/visitSocketCost) + 2
+	for range most {
+		raw := dialTCP(t, s.address)
+		c := s.knock(raw, s.public)
+		try.OK(t, c.Write([]byte("hello")), raw.SetReadDeadline(time.Now().Add(200*time.Millisecond)))
+		if _, err := c.Read(); err != nil && budget.nanoseconds.Tokens() <= 0 {
+			budget.nanoseconds.SetLimit(rate.Limit(time.Second))
+			try.OK(t, raw.SetReadDeadline(time.Time{}))
+			try.Value(c.Read())
+			return
+		}
+		_ = c.Close()
+	}
+	t.Errorf("%d visits were taken on a budget for fewer", most)
+}
