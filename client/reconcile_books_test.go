@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -192,4 +193,31 @@ func TestALostSweepIsNotSentAgain(t *testing.T) {
 	a.reconcileAll(desk)
 	a.closes(fmt.Sprint(2*deposit+100, " = ", 2*deposit, " + ", 100), client.CloseOptions{AcceptOpenings: true}, a.desks...)
 	a.expectAccount(wallet, 100, desk)
+}
+
+func TestALostNoteIsWrittenOffAndHoldsUpNoLaterClose(t *testing.T) {
+	a, ctx := newHalvedAudited(t, 2, spared, restored, spared), t.Context()
+	payer, payee := a.desks[0], a.desks[1]
+	a.closesWith(2*deposit, 0)
+	a.losingWithoutTellers(func() {
+		a.pay(payer, usd(payee, 40))
+		a.awaitWaiting(payee, 1)
+	})
+	a.reconcileAll(payer)
+	a.eventually("the amount", func() bool {
+		a.answer(a.desks...)
+		verdict, report, err := a.client.CloseBooks(ctx, a.auditor, a.account, client.CloseOptions{})
+		if err != nil || report != nil {
+			t.Fatalf("a close that accepts nothing ends with %+v, %v", verdict, err)
+		}
+		return len(verdict.Missing) == 1 && verdict.Missing[0].Amount.String() == "40"
+	})
+	a.closes(fmt.Sprint(2*deposit-40, " = ", 2*deposit-40, " + 0"), client.CloseOptions{AcceptOpenings: true}, a.desks...)
+	a.pay(payer, usd(payee, 40))
+	a.closesWith(2*deposit-40, 0)
+	var saved client.Report
+	try.OK(t, codec.Decode(codec.Encode(a.report), &saved))
+	if losses := try.Value(saved.Verify(a.Network)).Losses; len(losses) != 1 || losses[0].Amount.String() != "40" {
+		t.Errorf("a later report has the losses %+v", losses)
+	}
 }

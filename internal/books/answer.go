@@ -53,7 +53,7 @@ type Net struct {
 type Line struct {
 	// Party is zero for the senders that the member has not kept apart, or with Member for the bounces that pass from a desk to its heir.
 	Party format.Address
-	// Member says that the party is one, but has left or has not joined. In is then what came less what went, and Out is 0.
+	// Member says that the party is one, but has left, has not joined, or shares a Loss. In is then what came less what went, and Out is 0.
 	Member  bool
 	In, Out Amount // deposits, and payouts less those that came back
 }
@@ -124,15 +124,12 @@ const maxHidden = 1024
 // Answer hides the cut's figures, and signs them.
 func (c *Cut) Answer(net *format.Network, key format.Key) (*Answer, error) {
 	figures, counts := c.Figures()
-	if len(figures) > MaxAssets {
-		return nil, ErrManyAssets
-	}
 	a := &Answer{Member: c.self, Call: c.call.Digest(net), Counts: counts}
 	if c.last != nil {
 		a.Call = lastCall(net, *c.last)
 	}
 	seed := key.Seed()
-	h := hiding{a, net.Digest("books secret", func(c *codec.Coder) { c.Fixed(seed[:]) }), map[format.Address]format.Hash{}, len(figures) > maxHidden}
+	h := hiding{a, c.call, net.Digest("books secret", func(c *codec.Coder) { c.Fixed(seed[:]) }), map[format.Address]format.Hash{}, len(figures) > maxHidden}
 	for _, peer := range c.call.Members() {
 		secret, err := PairSecret(net, key, peer)
 		if err != nil {
@@ -141,6 +138,10 @@ func (c *Cut) Answer(net *format.Network, key format.Key) (*Answer, error) {
 		h.pairs[peer] = secret
 	}
 	delete(h.pairs, c.self)
+	h.padLosses(c.call.Losses, figures)
+	if len(figures) > MaxAssets {
+		return nil, ErrManyAssets
+	}
 	for _, asset := range slices.Sorted(maps.Keys(figures)) {
 		a.Positions = append(a.Positions, h.hide(asset, figures[asset], c.last != nil || slices.Contains(c.call.Opened, asset)))
 	}
@@ -155,6 +156,7 @@ func (a *Answer) sign(net *format.Network, key format.Key) {
 // A hiding has the secrets behind one answer. Each blind depends on the value that it hides, so none hides two.
 type hiding struct {
 	*Answer
+	call  *Call
 	own   format.Hash
 	pairs map[format.Address]format.Hash
 	brief bool
@@ -176,7 +178,11 @@ func (h hiding) hide(asset string, f *Figures, shares bool) Position {
 		if isLower(h.Member, n.Party) {
 			up, down, net, enter = n.Paid, n.Got, Amount{}.minus(gain), pedersen.Secret.Minus
 		}
-		secret := blinded("net", h.pairs[n.Party], asset, net, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, up), down))
+		fresh := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, up), down)
+		if h.call.measures(side{h.Member, n.Party}) { // their counts differ
+			fresh = h.Call[:]
+		}
+		secret := blinded("net", h.pairs[n.Party], asset, net, fresh)
 		p.Nets, spare = append(p.Nets, Net{n.Party, secret.Commit()}), enter(spare, secret)
 	}
 	if shares {

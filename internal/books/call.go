@@ -26,12 +26,14 @@ type Call struct {
 	Root    format.Root
 	// Opened has the assets whose opening positions are added up, in order.
 	Opened []string
+	// Losses has the pairs whose books must show by how much they differ, each with the most that is written off. It is in order.
+	Losses []Loss
 }
 
 // Code implements codec.Value.
 func (k *Call) Code(c *codec.Coder) {
 	k.Auditor.Code(c)
-	codec.Uint(c, &k.Time)
+	k.codeTime(c)
 	k.Account.Code(c)
 	k.Root.Code(c)
 	codec.Each(c, &k.Opened, MaxAssets, codeAsset)
@@ -106,6 +108,9 @@ func (a Amount) minus(b Amount) Amount { return Amount{new(big.Int).Sub(a.int(),
 
 // Sign returns -1, 0 or 1.
 func (a Amount) Sign() int { return a.int().Sign() }
+
+// IsZero lets JSON leave it out.
+func (a Amount) IsZero() bool { return a.Sign() == 0 }
 
 func (a Amount) String() string { return a.int().String() }
 

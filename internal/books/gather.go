@@ -86,10 +86,11 @@ func (g *Gathering) flawOf(a *Answer) string {
 		}
 		for _, l := range p.Lines {
 			listed := g.call.Account.Index(l.Party) >= 0
+			_, measured := findLoss(g.call.Losses, side{a.Member, l.Party}, p.Asset)
 			switch {
 			case !l.Member && l.In.Sign() < 0:
 				return "it has deposits of less than nothing"
-			case l.Member && (l.Out.Sign() != 0 || l.Party == a.Member || isPeer(l.Party) || !listed && l.Party != format.Address{}):
+			case l.Member && (l.Out.Sign() != 0 || l.Party == a.Member || isPeer(l.Party) && !measured || !listed && l.Party != format.Address{}):
 				return "it has a line for a member that can have none"
 			case l.Member && g.hasNotJoined(l.Party) && l.In.Sign() > 0:
 				return "it has money from a member that had not joined"

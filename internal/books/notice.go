@@ -37,17 +37,27 @@ type Caveats struct {
 	Expected   bool             `json:"expected"` // its totals were compared with the banks' figures
 	Abandoned  int              `json:"abandoned"`
 	Accepted   int              `json:"accepted"`
+	Losses     int              `json:"losses,omitempty"`
 	CannotTell bool             `json:"cannot_tell"`
 	Waits      int              `json:"waits"`
 	WaitsFor   []format.Address `json:"waits_for"` // the first of those
 }
 
-// Add takes in a verdict on a call. One that has not ended leaves the last that has, so that it hides no fault.
+// Add takes in a verdict on a call. One that has not ended leaves the last that has, and keeps
+// the faults of those that were given up since. So it hides no fault.
 func (n *News) Add(call *Call, v *Verdict, expected bool) (err error) {
-	s := &Summary{Time: v.Time, Height: v.Height, Faults: firstOf(v.Faults), Whole: max(len(v.Totals), len(v.Faults)) <= shown}
+	faults := slices.Clone(v.Faults)
+	if n.Open != nil && !v.IsClosed() {
+		for _, earlier := range n.Open.Faults {
+			if !slices.ContainsFunc(faults, func(f Fault) bool { return f.Text == earlier.Text }) {
+				faults = append(faults, earlier)
+			}
+		}
+	}
+	s := &Summary{Time: v.Time, Height: v.Height, Faults: firstOf(faults), Whole: max(len(v.Totals), len(faults)) <= shown}
 	s.Caveats = &Caveats{
 		Version: call.Account.Version(), Expected: expected, Abandoned: len(v.Abandoned), Accepted: len(v.Accepted),
-		CannotTell: len(v.Doubts) > 0, Waits: len(v.Waits), WaitsFor: []format.Address{},
+		Losses: len(v.Losses), CannotTell: len(v.Doubts) > 0 && v.IsAnswered(), Waits: len(v.Waits), WaitsFor: []format.Address{},
 	}
 	for _, wait := range firstOf(v.Waits) {
 		s.Caveats.WaitsFor = append(s.Caveats.WaitsFor, wait.Member)

@@ -48,7 +48,7 @@ func (j *judging) fixSurplus(asset string, s Source) bool {
 	return true
 }
 
-// blameSurplus finds a fault, unless a desk that no close has accounted for may have paid the sender back.
+// blameSurplus finds a fault, unless a member that has not answered, or a desk that no close has accounted for, may have paid the sender back.
 func (j *judging) blameSurplus(asset string, s Source) {
 	sender := s.Party.String() + ", which is no bank"
 	if s.Party == (format.Address{}) {
@@ -59,9 +59,12 @@ func (j *judging) blameSurplus(asset string, s Source) {
 	})
 	for _, member := range s.creditors {
 		text := fmt.Sprintf("%s has credited %s of the treasury. %v %s have come in that way", j.name(member), sender, s.net(), asset)
-		if !unsure {
+		switch {
+		case !j.IsHeard():
+			j.Doubts = append(j.Doubts, Doubt{[]format.Address{member}, text + ", and a member that has not answered may have paid them back"})
+		case !unsure:
 			j.fault(NoBank, asset, []format.Address{member}, "%s", text)
-		} else if j.IsAnswered() {
+		case j.IsAnswered():
 			j.Doubts = append(j.Doubts, Doubt{[]format.Address{member}, text + ", and a desk that left with no last answer may have paid them back"})
 		}
 	}

@@ -8,13 +8,14 @@ import (
 	"noterelay.example/noterelay/internal/format"
 )
 
-// A Total is the treasury's money in one asset. It is the Opening and all deposits less payouts, and it is also Held and Owed.
+// A Total is the treasury's money in one asset. It is the Opening and all deposits, less payouts and what is Lost, and it is also Held and Owed.
 type Total struct {
 	Asset   string   `json:"asset"`
 	Total   Amount   `json:"total"`
 	Held    Amount   `json:"held_by_desks"` // with all suspense
 	Owed    Amount   `json:"owed_to_wallets"`
 	Opening Amount   `json:"opening"`
+	Lost    Amount   `json:"lost,omitzero"`
 	Sources []Source `json:"sources"`
 }
 
@@ -89,6 +90,11 @@ func (j *judging) total() {
 		t := Total{Asset: asset, Total: openings[asset], Owed: owed[asset], Opening: openings[asset], Sources: append([]Source{}, sources[asset]...)}
 		for _, s := range t.Sources {
 			t.Total = t.Total.plus(s.net())
+		}
+		for _, l := range j.Losses {
+			if l.Asset == asset {
+				t.Lost, t.Total = t.Lost.plus(l.Amount), t.Total.minus(l.Amount)
+			}
 		}
 		t.Held = t.Total.minus(t.Owed)
 		j.Totals = append(j.Totals, t)

@@ -23,14 +23,20 @@ type Verdict struct {
 	Totals []Total `json:"totals"` // by asset, once it waits for nobody
 	Faults []Fault `json:"faults"`
 	Waits  []Wait  `json:"waits_for"`
-	// Doubts has what no answer can confirm or refute, since a desk has left with no last one.
+	// Doubts has what no answer can confirm or refute, since a desk has left with no last one, or a member has yet to give its own.
 	// Unless there is a fault too, the books stay open until the auditor accepts the openings.
 	Doubts []Doubt `json:"cannot_tell,omitempty"`
 	// Abandoned has the desks that have left with no last answer. Their deposits and payouts are in no total.
 	Abandoned []format.Address `json:"abandoned,omitempty"`
 	// Accepted has the members whose new opening positions this close takes on trust.
 	Accepted []format.Address `json:"accepted_openings,omitempty"`
+	// Losses are written off.
+	Losses []Loss `json:"losses,omitempty"`
+	// Missing has what it waits for, which is late or lost. An amount is 0 until the call measures it.
+	Missing []Loss `json:"missing,omitempty"`
 
+	// Accepts has the Losses for the next close's call.
+	Accepts []Loss `json:"-"`
 	// Unopened has the assets that the call should have named as Opened. It takes a new call.
 	Unopened []string `json:"-"`
 	// Fixed is what the next close must hold the members to.
@@ -76,6 +82,11 @@ type Wait struct {
 // IsAnswered reports whether the verdict needs no more answers.
 func (v *Verdict) IsAnswered() bool { return len(v.Waits)+len(v.Unopened) == 0 }
 
+// IsHeard reports whether each member has answered, though some may have to again.
+func (v *Verdict) IsHeard() bool {
+	return !slices.ContainsFunc(v.Waits, func(w Wait) bool { return !w.Again })
+}
+
 // IsClosed reports whether the verdict is final: the books are sound, or they are wrong.
 func (v *Verdict) IsClosed() bool { return v.IsAnswered() && (len(v.Doubts) == 0 || len(v.Faults) > 0) }
 
@@ -110,7 +121,8 @@ func (v *Verdict) fault(kind FaultKind, asset string, members []format.Address, 
 type judging struct {
 	*Gathering
 	*Verdict
-	sound []*Answer
+	sound  []*Answer
+	counts map[side]Count
 }
 
 // Verdict judges the answers so far.
@@ -118,7 +130,7 @@ func (g *Gathering) Verdict() *Verdict {
 	k := g.call
 	j := &judging{Gathering: g, Verdict: &Verdict{
 		Time: time.UnixMilli(int64(k.Time)).UTC(), Auditor: k.Auditor, Account: k.Root.Account, Root: k.Root.Tree(g.net).Root(), Height: k.Root.Height(),
-		Totals: []Total{}, Faults: []Fault{}, Waits: []Wait{},
+		Totals: []Total{}, Faults: []Fault{}, Waits: []Wait{}, Accepts: slices.Clone(k.Losses),
 	}}
 	answers := g.inOrder()
 	for _, c := range answers {
@@ -129,6 +141,7 @@ func (g *Gathering) Verdict() *Verdict {
 	}
 	j.matchNets()
 	j.matchLines()
+	j.Accepts = slices.DeleteFunc(j.Accepts, func(l Loss) bool { return l.Amount.IsZero() })
 	j.findUnopened()
 	j.judgeSenders()
 	if j.IsAnswered() {
@@ -192,6 +205,7 @@ func (j *judging) dispute(s side, asset, about string) {
 // matchNets checks that the hidden flows cancel, pair by pair.
 func (j *judging) matchNets() {
 	counts, nets := map[side]Count{}, map[side]map[string]pedersen.Commitment{}
+	j.counts = counts
 	for _, a := range j.sound {
 		for _, n := range a.Counts {
 			counts[side{a.Member, n.Party}] = n
@@ -208,19 +222,27 @@ func (j *judging) matchNets() {
 		case !j.members[s.member] || !j.members[s.party]:
 		case ours.Got > theirs.Paid || theirs.Got > ours.Paid:
 			j.dispute(s, "", "how often one has paid the other")
-		case ours.Got < theirs.Paid || theirs.Got < ours.Paid:
-			for _, s := range []side{s, s.other()} {
-				if counts[s].Got < counts[s.other()].Paid {
-					j.wait(s.member, true, "it has not received all that "+j.name(s.party)+" says it paid")
-				}
-			}
+		case j.call.measures(s) && maps.Equal(nets[s], nets[s.other()]): // their lines have the rest
+		case j.awaitNotes(s):
+			j.missUnmeasured(s, nets[s], nets[s.other()])
 		case !maps.Equal(nets[s], nets[s.other()]):
 			j.dispute(s, "", "how much has passed between them")
 		}
 	}
 }
 
-// matchLines does the same for the desks that left a last answer.
+// awaitNotes waits for each of two members that has got fewer notes than the other paid, and reports whether either has.
+func (j *judging) awaitNotes(s side) (waits bool) {
+	for _, s := range []side{s, s.other()} {
+		if j.counts[s].Got < j.counts[s.other()].Paid {
+			j.wait(s.member, true, "it has not received all that "+j.name(s.party)+" says it paid")
+			waits = true
+		}
+	}
+	return waits
+}
+
+// matchLines does the same for the desks that left a last answer, and for the losses that the call measures.
 func (j *judging) matchLines() {
 	gains := map[side]map[string]Amount{} // of both together
 	for e := range j.lines {
@@ -230,13 +252,18 @@ func (j *judging) matchLines() {
 		}
 	}
 	for s := range j.pairs {
-		if j.members[s.party] {
+		if !j.members[s.member] && j.members[s.party] {
 			s = s.other()
 		}
 		for _, asset := range slices.Sorted(maps.Keys(gains[s])) {
-			if gain := gains[s][asset]; gain.Sign() < 0 && j.members[s.member] {
+			switch lost := (Amount{}).minus(gains[s][asset]); {
+			case j.writesOff(s, asset, lost), lost.Sign() == 0:
+			case lost.Sign() > 0 && j.members[s.member] && !j.members[s.party]:
 				j.wait(s.member, true, "money is still on its way to it from "+j.name(s.party)+", which has left")
-			} else if gain.Sign() != 0 {
+				j.Missing = append(j.Missing, s.loss(asset, lost))
+			case lost.Sign() > 0 && j.awaitNotes(s):
+				j.Missing = append(j.Missing, s.loss(asset, lost))
+			default:
 				j.dispute(s, asset, "how much "+asset+" has passed between them")
 			}
 		}

@@ -27,6 +27,7 @@ type CloseOptions struct {
 	// NewRoot gives up a close that still waits, and begins another.
 	NewRoot bool
 	// AcceptOpenings takes all opening positions on trust, as the first close does those of desks from an earlier release.
+	// After a recovery it also writes off what is Missing.
 	AcceptOpenings bool
 	// Progress is told how many members have answered.
 	Progress func(done, total uint64)
@@ -37,13 +38,20 @@ type closeRecord struct {
 	waiting   *books.Call // that is not closed yet
 	hasClosed bool
 	openings  books.Openings // as the last close fixed them
+	losses    []books.Loss   // likewise
+	soundAt   slip.Time      // the time of the last close with no fault, which has seen what all earlier recoveries lost
 }
 
 // Code implements codec.Value.
 func (r *closeRecord) Code(c *codec.Coder) {
 	codec.Option(c, &r.waiting)
-	c.Bool(&r.hasClosed)
+	hasLosses := true // an earlier release's record ends with the openings
+	c.BoolPair(&r.hasClosed, &hasLosses)
 	r.openings.Code(c)
+	if hasLosses {
+		books.CodeLosses(c, &r.losses)
+		codec.Uint(c, &r.soundAt)
+	}
 }
 
 // CloseBooks has an auditor close an account's books at its latest root, or go on with a close that still waits.
@@ -76,7 +84,11 @@ func CloseBooks(ctx context.Context, c *remote.Conn, auditor format.Key, account
 	if !verdict.IsClosed() {
 		return verdict, nil, nil
 	}
-	if _, err := WritePost(ctx, c, k.side, &closeRecord{hasClosed: true, openings: books.Openings{Fixed: verdict.Fixed}}); err != nil {
+	next := closeRecord{hasClosed: true, openings: books.Openings{Fixed: verdict.Fixed}, losses: verdict.Accepts, soundAt: k.record.soundAt}
+	if len(verdict.Faults) == 0 {
+		next.soundAt = k.record.waiting.Time
+	}
+	if _, err := WritePost(ctx, c, k.side, &next); err != nil {
 		return nil, nil, err
 	}
 	return verdict, gathering.Report(auditor), nil
@@ -114,6 +126,12 @@ func (k *closing) gather(ctx context.Context) (*books.Gathering, *books.Verdict,
 			k.options.Progress(uint64(members-len(verdict.Waits)), uint64(members))
 		}
 		unopened = verdict.Unopened
+		if recalled, err := k.callForMissing(ctx, verdict); err != nil {
+			return nil, nil, err
+		} else if recalled {
+			roll = nil
+			continue
+		}
 		if verdict.IsAnswered() || len(unopened) == 0 && time.Now().After(deadline) {
 			return roll.Gathering, verdict, nil
 		}
@@ -122,6 +140,26 @@ func (k *closing) gather(ctx context.Context) (*books.Gathering, *books.Verdict,
 			return nil, nil, err
 		}
 	}
+}
+
+// callForMissing records a call that measures what a verdict misses, or writes that off. It keeps the root, so that
+// notes which are only late can still come. Unless the network was recovered, all are only late, and it drops them from the verdict.
+func (k *closing) callForMissing(ctx context.Context, verdict *books.Verdict) (recalled bool, _ error) {
+	if len(verdict.Missing) == 0 {
+		return false, nil
+	}
+	mark, err := k.RecoveryFence(ctx, k.auditor.Address())
+	if err != nil || slip.Time(mark) <= k.record.soundAt || !verdict.IsHeard() {
+		verdict.Missing = nil
+		return false, err
+	}
+	call := k.record.waiting.WithMissing(verdict.Missing, k.options.AcceptOpenings)
+	if call == nil {
+		return false, nil
+	}
+	k.record.waiting = call
+	_, err = WritePost(ctx, k.Conn, k.side, &k.record)
+	return true, err
 }
 
 // newCall records a call at the latest root. It names each asset that is known to have opening positions, or is likely to, since one more takes another call.
@@ -141,6 +179,7 @@ func (k *closing) newCall(ctx context.Context, opened []string) error {
 	}
 	slices.Sort(opened)
 	call := &books.Call{Auditor: k.auditor.Address(), Time: slip.At(k.Now()), Account: *k.account, Root: *root, Opened: slices.Compact(opened)}
+	call.Losses = cmp.Or(k.record.waiting, &books.Call{Losses: k.record.losses}).Losses
 	if len(call.Opened) > books.MaxAssets {
 		return fmt.Errorf("the members state opening positions in over %d assets, which is too many for a close", books.MaxAssets)
 	}

@@ -29,6 +29,7 @@ Running desks and tellers answer by themselves, and any other desk at its next '
 If one has not answered in time, this names it and exits with 4. Repeat the command, on any
 machine, to go on at the same root. It also exits with 4 if it cannot tell whether the books
 are right, since a desk has left with no last answer. Then go on with --accept-openings.
+So too if a recovery has lost notes between members: this names their amounts, and that writes them off.
 
 It exits with 1, and names the member, if one paid what it did not have, or credited a sender
 that is no bank. A treasury with no banks only lists its senders. Deposits are each desk's own
@@ -40,7 +41,7 @@ word, so give --expect the banks' figures.`,
 	figures := addTotalsFlag(cmd)
 	cmd.Flags().DurationVar(&options.Wait, "wait", 20*time.Second, "how long to wait for the members' answers")
 	cmd.Flags().BoolVar(&options.NewRoot, "new-root", false, "give up a close that still waits, and begin another")
-	cmd.Flags().BoolVar(&options.AcceptOpenings, "accept-openings", false, "take changed opening positions on trust, as after a carry-over or an abandoned desk")
+	cmd.Flags().BoolVar(&options.AcceptOpenings, "accept-openings", false, "take changed opening positions on trust, as after a carry-over or an abandoned desk, and write off lost notes")
 	session.AsAccountReader(cmd, func(s *session.Session, account *client.Account) (err error) {
 		options.Expect, err = command.ParseExpected(*figures)
 		if err := errors.Join(command.FlagError("expect", err), command.FlagError("out", checkReportPath(*out))); err != nil {
@@ -103,6 +104,12 @@ func emitVerdict(cmd *cobra.Command, path, title string, v *client.Verdict) erro
 	if len(v.Accepted) > 0 {
 		text += fmt.Sprintf("This close takes the opening positions of %d members on trust, and fixes them.\n", len(v.Accepted))
 	}
+	for _, l := range v.Losses {
+		text += fmt.Sprintf("A recovery lost %v %s between %v and %v, which is written off.\n", l.Amount, l.Asset, l.Members[0], l.Members[1])
+	}
+	for _, l := range v.Missing {
+		text += fmt.Sprintf("It misses %v %s between %v and %v.\n", l.Amount, l.Asset, l.Members[0], l.Members[1])
+	}
 	for _, wait := range v.Waits {
 		role := map[bool]string{false: "desk", true: "teller"}[wait.Teller]
 		text += fmt.Sprintf("It waits for %s %v: %s.\n", role, wait.Member, command.Printable(wait.Why))
@@ -138,6 +145,9 @@ func describeTotal(t books.Total) string {
 			rows = append(rows, row{s.Payouts.String(), "out to it"})
 		}
 	}
+	if t.Lost.Sign() != 0 {
+		rows = append(rows, row{t.Lost.String(), "lost in recoveries"})
+	}
 	rows = append(rows, row{t.Total.String(), "in total"}, row{t.Held.String(), "of that held by desks"}, row{t.Owed.String(), "of that owed to wallets"})
 	width, text := len(slices.MaxFunc(rows, func(a, b row) int { return len(a.amount) - len(b.amount) }).amount), ""
 	for _, r := range rows {
@@ -155,7 +165,10 @@ func failureOf(v *client.Verdict) (err error) {
 		return fmt.Errorf("the books are wrong:\n%w\nIf a carry-over or a settled suspense entry explains the total, close again with --accept-openings", err)
 	case err != nil:
 		return fmt.Errorf("the books are wrong:\n%w", err)
-	case len(v.Doubts) > 0:
+	case len(v.Missing) > 0:
+		return command.ExitWith(command.StatusInDoubt, errors.New("the network was recovered, so the money that the close misses may be lost.\n"+
+			"Repeat this command. If the amounts stay, write them off with --accept-openings, and settle them between those members"))
+	case len(v.Doubts) > 0 && v.IsAnswered():
 		return command.ExitWith(command.StatusInDoubt, errors.New("the close cannot tell whether the books are right, since a desk has left with no last answer.\n"+
 			"If the banks' figures explain the totals, close the books with --accept-openings and --expect"))
 	case !v.IsClosed():

@@ -62,6 +62,7 @@ func (e *economy) tendClose() {
 	}
 	if c.open == nil && (e.calm || c.rand.IntN(20) == 0) {
 		c.open = e.beginClose()
+		e.closeAfterLoss(c.open)
 	}
 	if c.open == nil {
 		return
@@ -145,14 +146,18 @@ func (e *economy) answerClose(k *closing, p *party) {
 	if slices.ContainsFunc(e.lettersFor(p), func(l *letter) bool { _, stamp := placeOf(l); return k.call.Covers(stamp) }) {
 		return
 	}
-	cut := e.readFlows(p, books.NewCut(k.call, p.address))
+	k.cuts[p] = e.cutOf(k, k.call, p)
+}
+
+func (e *economy) cutOf(k *closing, call *books.Call, p *party) *books.Cut {
+	cut := e.readFlows(p, books.NewCut(call, p.address))
 	for _, later := range p.pages {
 		if later.number > k.call.Leaf(p.address).Number {
 			cut.TakeBack(money.FlowsIn(e.home.Account, money.PageKey(later.number), later.value))
 		}
 	}
 	cut.Owe(k.owed[p])
-	k.cuts[p] = cut
+	return cut
 }
 
 func (e *economy) readFlows(p *party, cut *books.Cut) *books.Cut {
@@ -221,9 +226,13 @@ func (e *economy) judgeClose(k *closing) {
 // proveClose has the auditor come to the same total, from signed answers alone.
 func (e *economy) proveClose(k *closing, want sums) {
 	e.counts["books proved"]++
+	checkVerdict(verdictOn(k.call, k.cuts), want)
+}
+
+func verdictOn(call *books.Call, cuts map[*party]*books.Cut) *books.Verdict {
 	net, _ := format.NewNetwork("signing", 1, []format.Operator{{}}) // which the model's cannot do
-	gathering := books.Gather(net, k.call, books.Openings{Free: []format.Address{{}}})
-	for p, cut := range k.cuts {
+	gathering := books.Gather(net, call, books.Openings{Free: []format.Address{{}}})
+	for p, cut := range cuts {
 		answer, err := cut.Answer(net, p.key)
 		if err == nil {
 			err = gathering.Add(answer)
@@ -232,7 +241,11 @@ func (e *economy) proveClose(k *closing, want sums) {
 			fail("wrong verdict of a close", "%v: %v", p, err)
 		}
 	}
-	verdict, total := gathering.Verdict(), sums{}
+	return gathering.Verdict()
+}
+
+func checkVerdict(verdict *books.Verdict, want sums) {
+	total := sums{}
 	for _, t := range verdict.Totals {
 		total.add(t.Asset, whole(t.Total))
 	}

@@ -41,7 +41,7 @@ var reached = []string{
 	"estate credited", "bounced estate credited", "a note waits for an estate", "desk left", "desk abandoned", "member recovered",
 	"sweep credited", "earlier note paid", "earlier note read: " + slip.AtHome.String(), "earlier note sent back: " + slip.NotOwed.String(),
 	"survivor paid", "survivor suspended", "survivor read", "*slip.Sweep rebooked: paid", "*slip.Estate rebooked: paid",
-	"books closed", "books proved", "advice held", "archive searched", "twins race", "a bank's debt is written off",
+	"books closed", "books proved", "losses written off", "advice held", "archive searched", "twins race", "a bank's debt is written off",
 	"a foreign desk's sweep is suspended", "a desk that has left recalls", "a sign of use stops a recall", "recall suspended: " + slip.PayeeIsDesk.String(),
 	"return suspended: " + slip.RemovedKey.String(), "a desk asks for another's due credit",
 	"question answered: " + slip.TooSoon.String(), "question answered: " + slip.Unclaimed.String(), "question answered: " + slip.Claimed.String(),

@@ -32,11 +32,12 @@ const counted = (count, one, many) => `${count} ${count === 1 ? one : many}`;
 // unchecked lists what a close that has ended does not show.
 function unchecked({ caveats }, root) {
   if (!caveats) return ["An earlier release made this close, and did not say what it left unchecked."];
-  const { expected, abandoned, accepted, version } = caveats;
+  const { expected, abandoned, accepted, losses, version } = caveats;
   return [
     !expected && "No bank's figure was checked, so deposits and payouts are each member's own word.",
     abandoned > 0 && `${counted(abandoned, "desk has", "desks have")} left with no last answer. Deposits and payouts there are not counted.`,
     accepted > 0 && `This close took ${counted(accepted, "opening position", "opening positions")} on trust.`,
+    losses > 0 && "Money that a recovery lost between members is written off. The auditor's report has the amounts.",
     version < root.version && "The treasury's members have changed since this close.",
   ];
 }
