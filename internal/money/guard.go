@@ -32,7 +32,11 @@ func (d *Draft) passGuard(w slip.Wallet, guard *slip.Guard, entry uint64) bool {
 	if g.device != guard.Device {
 		g.others = g.last
 	}
-	if g.others > guard.Seen {
+	seen := guard.Seen
+	if MayBeLost(d.noteTime, d.reconciled().Mark) { // it may name an entry that was lost, whose number is in use again
+		seen = 0
+	}
+	if g.others > seen {
 		return false
 	}
 	d.put(guardKey(w), &guarded{guard.Device, entry, g.others})

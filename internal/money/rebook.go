@@ -107,6 +107,7 @@ func (d *Draft) rebookOrder(from format.Address, o *slip.Order) {
 	if key := verdictKey(a.wallet, o.Ref); d.get(key) == nil {
 		d.put(key, &pastVerdict{order: bareFingerprint(from, o), entry: a.Number + 1}) // its time is lost
 	}
+	d.put(guardKey(a.wallet), &guarded{last: a.Number + 1}) // its guard is lost, so it counts as that of a device of its own
 	a.Holder, a.Funded, a.Latest = &from, true, max(a.Latest, o.Ref.Time())
 	d.enter(a, nil, slip.Advice{
 		Event: slip.Paid, Ref: o.Ref, Party: o.Payee, Asset: o.Asset, Amount: ledger.Sum{Lo: o.Amount}, Terms: o.Terms(),

@@ -145,7 +145,8 @@ export class Orders {
   async #lookForOthers({ seen, madeHere }: Paying, source: Source): Promise<{ replaced: boolean; guard?: Guard }> {
     if (seen === undefined) return { replaced: false };
     const verdicts = (await this.history.statement()).entries.filter(({ kind }) => kind === "paid" || kind === "refused");
-    const ofSource = verdicts.filter(({ treasury }) => treasury === bytesToHex(source.treasury));
+    // A teller uses the numbers again that a recovery has lost.
+    const ofSource = verdicts.filter(({ treasury, beforeRecovery }) => treasury === bytesToHex(source.treasury) && !beforeRecovery);
     const guard = { device: await this.#device(), seen: ofSource.reduce((last, { entry = 0n }) => (entry > last ? entry : last), 0n) };
     if (verdicts.some(({ treasury, ref }) => treasury && ref === bytesToHex(source.ref))) return { replaced: false, guard };
     const here = await madeHere();
