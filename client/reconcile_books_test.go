@@ -221,3 +221,18 @@ func TestALostNoteIsWrittenOffAndHoldsUpNoLaterClose(t *testing.T) {
 		t.Errorf("a later report has the losses %+v", losses)
 	}
 }
+
+func TestALoneKeysLastMessageIsNoSignOfALoss(t *testing.T) {
+	w := newWorld(t)
+	payer, payee := w.funded(100), client.GenerateKey()
+	message := client.Payment{To: payee.Address(), Memo: []byte("thanks")}
+	expect(t, w.payOnce(payer, "tea", usd(payee, 7)), client.Saved)
+	expect(t, w.payOnce(payer, "thanks", message), client.Saved)
+	w.awaitWaiting(payee, 2)
+	w.markRecovery()
+	expect(t, w.payOnce(payer, "again", message), client.InDoubt, client.ErrUnreconciled) // or it could take a lost payment's number
+	if done := w.reconcile(payer); len(done.Rebooked) > 0 {
+		t.Errorf("it rebooks %+v", done.Rebooked)
+	}
+	expect(t, w.payOnce(payer, "again", message), client.Saved)
+}

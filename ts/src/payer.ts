@@ -80,7 +80,7 @@ export class Payer {
         const known = await this.#inChain(paying, head);
         if (known) return known;
         held &&= presumed !== undefined;
-        if (paying.order.amount > 0n && lacksRecovery(head, await this.writer.registerAt(head), this.chain.recovered)) {
+        if (lacksRecovery(head, await this.writer.registerAt(head), this.chain.recovered)) {
           if (presumed) return unconfirmed;
           return paying.own ? { ...unreconciled, outcome: "refused" } : unreconciled;
         }

@@ -115,7 +115,7 @@ func (w *Writer) beforeReplacements(ctx context.Context, number uint64) (uint64,
 type payees struct {
 	account   *format.Account
 	outsiders []format.Address // for a lone key, all that it is known to have paid
-	lastPaid  uint64           // a lone key's last transition that paid
+	lastPaid  uint64           // a lone key's last transition that paid, if only a message
 }
 
 // readPayees needs the register as the chain leaves it.
@@ -141,8 +141,12 @@ func (w *Writer) readPayees(ctx context.Context, joining *format.Account) (p pay
 			p.lastPaid = posting.Number
 		}
 		for _, m := range posting.Movements {
-			if m.Kind == movement.Paid && m.Treasury == (format.Hash{}) && m.Amount > 0 {
-				p.outsiders, p.lastPaid = append(p.outsiders, m.Party), posting.Number
+			if m.Kind != movement.Paid || m.Treasury != (format.Hash{}) {
+				continue
+			}
+			p.lastPaid = posting.Number
+			if m.Amount > 0 {
+				p.outsiders = append(p.outsiders, m.Party)
 			}
 		}
 	}

@@ -20,7 +20,7 @@ import (
 )
 
 // A chain that has not answered for the network's last recovery may lack payments whose notes are out. So a member's writer
-// stops at its claim. A lone key's stops when it is to pay, and a wallet with no money of its own never does.
+// stops at its claim. A lone key's stops when it is to pay or send a message, and a wallet with no money of its own never does.
 
 // reconciledEvery is how often a payer that waits looks at its chain.
 const reconciledEvery = 500 * time.Millisecond
@@ -109,7 +109,7 @@ func (w *Writer) mustAnswer() bool {
 // holdsBack keeps a payment out of a draft if its notes may be out already.
 func (d drafting) holdsBack(p *writer.Payment, batch []api.Outgoing) bool {
 	w, r := d.writer, d.reconciled
-	if batch[0].Amount > 0 && d.draft.Account == nil && lacksRecovery(&api.Event{Balances: d.draft.Balances}, r, w.Core.Recovered()) {
+	if d.draft.Account == nil && lacksRecovery(&api.Event{Balances: d.draft.Balances}, r, w.Core.Recovered()) {
 		w.Core.Stop(api.ErrUnreconciled)
 		return true
 	}
