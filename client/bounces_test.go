@@ -169,3 +169,18 @@ func TestAnHeirCreditsNoReturnBeyondItsDebt(t *testing.T) {
 	}
 	tr.expectBalance(heir, 2*deposit-10)
 }
+
+func TestABankTurnsDownALeaversPayoutWithOneReceive(t *testing.T) {
+	tr, bank := newTreasury(newWorld(t), 2), client.GenerateKey()
+	leaver, heir := tr.desks[0], tr.desks[1]
+	tr.amend(func(r *client.Roster) { r.AddBank(bank.Address()) }, tr.desks...)
+	tr.pay(leaver, usd(bank, 20))
+	try.OK(t, tr.handOver(leaver, heir))
+	tr.receive(heir, 2)
+	try.OK(t, tr.leave(leaver, tr.desks...))
+	tr.awaitWaiting(bank, 1)
+	writer := tr.open(tr.client, bank, turnDown)
+	try.OK(t, errors.Join(writer.Receive(t.Context()), writer.Close()))
+	tr.receive(heir, 1)
+	tr.expectBalance(heir, 2*deposit)
+}

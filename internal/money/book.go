@@ -156,7 +156,7 @@ func (d *Draft) transfer(note *Note, t *slip.Transfer) Verdict {
 	if why.Reason == slip.None {
 		return Verdict{Outcome: Credited}
 	}
-	return d.giveBack(note, note.From, why, &slip.Return{Treasury: note.Stamp.Account, By: note.From, Payment: t.Payment, Why: why})
+	return d.giveBack(note, d.payerNow(note), why, &slip.Return{Treasury: note.Stamp.Account, By: note.From, Payment: t.Payment, Why: why})
 }
 
 // accept credits a note's amount to this key's own balance, or returns why not.

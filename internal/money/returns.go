@@ -208,12 +208,31 @@ func (d *Draft) bounced(note *Note) Verdict {
 	return because(Read, slip.PayeeLeft)
 }
 
+// payerNow returns where a payment goes back to. If another treasury's desk has left since, that is its heir, since
+// nothing tells a bank to wait for the bounce. A stranger's payment is worth no question.
+func (d *Draft) payerNow(note *Note) format.Address {
+	f, treasury := d.facts, note.Stamp.Account
+	if treasury == (format.Hash{}) || treasury == f.Treasury || !d.believes(note) || f.TrustsAsTeller(note.From) {
+		return note.From
+	}
+	if heir, found := d.ask(Need{Question: Heirs, Desk: note.From}).openHeir(); found {
+		return heir
+	}
+	return note.From
+}
+
+// openHeir returns the end of a line of heirs, if that can take a note.
+func (line Answer) openHeir() (heir format.Address, found bool) {
+	heir = line.last(heir)
+	return heir, line.Yes && len(line.Heirs) > 0 && seal.CheckAddress(heir) == nil
+}
+
 // sendToHeir sends on a return that has bounced. Money that comes back to a desk which has left is its heir's.
 func (d *Draft) sendToHeir(bounce *Note, r *slip.Return) Verdict {
 	line := d.ask(Need{Question: Heirs, Desk: bounce.From})
-	switch {
-	case line.Yes && len(line.Heirs) > 0 && seal.CheckAddress(line.Heirs[len(line.Heirs)-1]) == nil:
-		return d.giveBack(bounce, line.Heirs[len(line.Heirs)-1], r.Why, r)
+	switch heir, found := line.openHeir(); {
+	case found:
+		return d.giveBack(bounce, heir, r.Why, r)
 	case d.facts.Account != nil && r.Treasury == d.facts.Treasury:
 		return d.suspend(slip.WalletOf(r.Payer), r.Asset, amountOf(&r.Payment), slip.NoHeir)
 	}

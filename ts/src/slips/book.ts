@@ -182,7 +182,11 @@ export class Books {
     if (!bySigner && !isOfAccount(stamp)) refusal = why(reasons.untrusted);
     else if (toSelf) refusal = this.#accept(note, payment.asset, payment.amount);
     if (!refusal) return { outcome: "credited", reason: 0 };
-    return this.#giveBack(note, note.from, { type: "return", treasury: stamp.account, by: note.from, payment, why: refusal });
+    const back = { type: "return", treasury: stamp.account, by: note.from, payment, why: refusal } as const;
+    const isTeller = [...this.facts.trusted.values()].some((tellers) => includes(tellers, note.from));
+    if (!isOfAccount(stamp) || !this.believes(note) || isTeller) return this.#giveBack(note, note.from, back);
+    // If its desk has left since, nothing would tell this key to wait for the bounce.
+    return this.#sendToHeir(note, back, () => this.#giveBack(note, note.from, back));
   }
 
   /** A payee, or its heir, may return as much as it was paid. */
@@ -222,11 +226,11 @@ export class Books {
     return this.#returned(note, { treasury: zeroHash, by: paid.partition, payment: slip.payment, why: why(reasons.payeeLeft) });
   }
 
-  #sendToHeir(bounce: Arrival, slip: SlipOf<"return">): Verdict {
+  #sendToHeir(bounce: Arrival, slip: SlipOf<"return">, withNone: () => Verdict = () => read(reasons.noHeir)): Verdict {
     const line = this.facts.heirs.get(bytesToHex(bounce.from));
     if (!line) return { outcome: "waits", reason: 0, heirsOf: bounce.from };
     const heir = line.heirs.at(-1);
-    return line.open && heir && usable(heir) ? this.#giveBack(bounce, heir, slip) : read(reasons.noHeir);
+    return line.open && heir && usable(heir) ? this.#giveBack(bounce, heir, slip) : withNone();
   }
 
   #advised({ id }: Arrival, stamp: Stamp, advice: Advice): Verdict {
