@@ -107,11 +107,13 @@ var (
 	ErrTrimmed      = api.ErrTrimmed
 	ErrUnhandled    = api.ErrUnhandled
 	ErrTellerSilent = api.ErrTellerSilent
-	ErrUnreachable  = api.ErrUnreachable
-	ErrBusy         = api.ErrBusy // the operators, or this writer, are up and have no room just now
-	ErrLocked       = api.ErrLocked
-	ErrDamaged      = api.ErrDamaged
-	ErrClosed       = api.ErrClosed
+	// ErrNoRoomForAnswer comes with ErrTellerSilent if the key's own mailbox is too full for the answer.
+	ErrNoRoomForAnswer = api.ErrNoRoomForAnswer
+	ErrUnreachable     = api.ErrUnreachable
+	ErrBusy            = api.ErrBusy // the operators, or this writer, are up and have no room just now
+	ErrLocked          = api.ErrLocked
+	ErrDamaged         = api.ErrDamaged
+	ErrClosed          = api.ErrClosed
 )
 
 // A Result is the end of one note's or payment's write.

@@ -47,11 +47,13 @@ var (
 	ErrTrimmed      = errors.New("the event log was trimmed past that transition")
 	ErrUnhandled    = errors.New("unhandled notes fill the room that operators keep for them, so further notes wait in the mailbox")
 	ErrTellerSilent = errors.New("the teller has not answered")
-	ErrUnreachable  = link.ErrUnreachable
-	ErrBusy         = link.ErrBusy // the operators, or this writer, are up and have no room just now
-	ErrLocked       = statestore.ErrLocked
-	ErrDamaged      = statestore.ErrDamaged
-	ErrClosed       = link.ErrClosed
+	// ErrNoRoomForAnswer comes with ErrTellerSilent if that is the key's own doing.
+	ErrNoRoomForAnswer = errors.New("this key's mailbox has no room for the answer, so receive its notes first")
+	ErrUnreachable     = link.ErrUnreachable
+	ErrBusy            = link.ErrBusy // the operators, or this writer, are up and have no room just now
+	ErrLocked          = statestore.ErrLocked
+	ErrDamaged         = statestore.ErrDamaged
+	ErrClosed          = link.ErrClosed
 )
 
 // A Result is the end of one note's or payment's write.

@@ -127,13 +127,11 @@ func ask(ctx context.Context, c *remote.Conn, r *Request) reply {
 	} else {
 		result.Err = cmp.Or(result.Err, context.Cause(ctx), err, ErrTellerSilent(r.Teller))
 		if p.full.Load() {
-			result.Err = fmt.Errorf("%w: %w", result.Err, errMailboxFull)
+			result.Err = fmt.Errorf("%w: %w", result.Err, api.ErrNoRoomForAnswer)
 		}
 	}
 	return result
 }
-
-var errMailboxFull = errors.New("this key's mailbox has no room for the answer, so receive its notes first")
 
 func ErrTellerSilent(teller format.Address) error {
 	return fmt.Errorf("%w: %w (%v)", link.ErrTimeout, api.ErrTellerSilent, teller)

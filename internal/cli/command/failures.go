@@ -68,6 +68,8 @@ func isOutage(err error) bool {
 // lateAdvice is that of a Failure with none of its own.
 func lateAdvice(err error) string {
 	switch {
+	case errors.Is(err, client.ErrNoRoomForAnswer):
+		return "Run 'noterelay receive', and then repeat this."
 	case errors.Is(err, client.ErrTellerSilent):
 		return "The operators are up. Tell the treasury, which runs that teller."
 	case errors.Is(err, client.ErrBusy):
