@@ -11,6 +11,8 @@ const confirmMs = 5000;
 export class Clock {
   #heard: { told: number; wall: number; monotonic: number } | undefined;
   #behindSince: number | undefined;
+  /** Since when all that it has heard may have been from before a sleep. */
+  #asleepSince: number | undefined;
 
   /** It is not sure before a node has told the time, nor once the device's clocks have parted, since the device may have slept. */
   get sure(): boolean {
@@ -23,12 +25,25 @@ export class Clock {
     return Math.floor((this.#kept() ?? Date.now()) + (sleptMs >= slackMs ? sleptMs : 0));
   }
 
-  /** Takes the time that a node has just told. With 0 it knew none. */
-  hear(time: bigint): void {
+  /** Call this before asking the time. It returns `hear` for the answer, which is believed at once unless the device sleeps meanwhile. */
+  ask(): (time: bigint) => void {
+    const apart = Date.now() - performance.now();
+    return (time) => this.hear(time, Date.now() - performance.now() - apart < slackMs);
+  }
+
+  /**
+   * Takes the time in any answer of a node's. With 0 it knew none. After what may have been a sleep,
+   * a time that does not show the sleep may have waited through it. That is believed only if it keeps coming.
+   */
+  hear(time: bigint, fresh = false): void {
     if (time === 0n) return;
     const [wall, monotonic] = [Date.now(), performance.now()];
     const told = Math.abs(wall - Number(time)) < exactMs ? wall : Number(time);
     const kept = this.#kept() ?? told;
+    const sleptMs = this.#unaccountedMs();
+    this.#asleepSince = !fresh && sleptMs >= slackMs && kept + sleptMs - told >= slackMs ? (this.#asleepSince ?? monotonic) : undefined;
+    if (this.#asleepSince !== undefined && monotonic - this.#asleepSince < confirmMs) return;
+    this.#asleepSince = undefined;
     this.#behindSince = kept - told >= slackMs ? (this.#behindSince ?? monotonic) : undefined;
     const confirmed = this.#behindSince !== undefined && monotonic - this.#behindSince >= confirmMs;
     if (confirmed) this.#behindSince = undefined;

@@ -181,8 +181,13 @@ export class Pool {
 
   /** Returns the network's time for sure, or throws an Unanswered. It asks a node only if it must. */
   async time(): Promise<number> {
-    if (!this.#clock.sure)
-      await ask(this, { type: "ping" }, "pong", ({ time }) => check(time > 0n, "bad_reply", "it has heard no majority"));
+    while (!this.#clock.sure) {
+      const hear = this.#clock.ask();
+      await ask(this, { type: "ping" }, "pong", ({ time }) => {
+        check(time > 0n, "bad_reply", "it has heard no majority");
+        hear(time);
+      });
+    }
     return this.now();
   }
 

@@ -28,11 +28,15 @@ test("the time is unsure until a node knows it", (t) => {
 });
 
 test("a device that has slept guesses the time, until a node tells that only its clock was set", (t) => {
-  const { at, hear, expect } = device(t);
+  const { at, clock, hear, expect } = device(t);
   hear(0);
+  const hearLate = clock.ask();
   at.wall += 8 * hour;
   expect(8 * hour, false);
-  hear(0);
+  hear(0); // these two have waited through the sleep
+  hearLate(BigInt(noon));
+  expect(8 * hour, false);
+  clock.ask()(BigInt(noon));
   expect(0, true);
   at.wall -= 24 * hour;
   expect(0, false);

@@ -21,13 +21,22 @@ func (p *Pool) hearTime(replies wire.Replies) {
 // Time returns the network's time, and whether that is sure. It is once any call has been served, unless the machine has slept since.
 func (p *Pool) Time() (now time.Time, sure bool) { return p.clock.Now(clock.Present()) }
 
-// AskTime has a node tell the time.
+// AskTime has a node tell the time, and again if the machine sleeps meanwhile.
 func (p *Pool) AskTime(ctx context.Context) error {
-	_, _, err := Do(ctx, p, Call{Body: &wire.Ping{}}, func(pong *wire.Pong) error {
-		if pong.Time == 0 {
-			return errNoTime
+	for {
+		asked := clock.Present()
+		pong, _, err := Do(ctx, p, Call{Body: &wire.Ping{}}, func(pong *wire.Pong) error {
+			if pong.Time == 0 {
+				return errNoTime
+			}
+			return nil
+		})
+		if err != nil {
+			return err
 		}
-		return nil
-	})
-	return err
+		p.clock.HearAnswer(pong.Time, asked, clock.Present())
+		if _, sure := p.Time(); sure {
+			return nil
+		}
+	}
 }

@@ -3,6 +3,7 @@
 package clock
 
 import (
+	"cmp"
 	"sync"
 	"time"
 )
@@ -26,6 +27,11 @@ type Moment struct {
 
 var began = time.Now()
 
+// sleptSince returns how much further the machine's clock has moved than the monotonic one.
+func (m Moment) sleptSince(earlier Moment) time.Duration {
+	return m.Wall.Sub(earlier.Wall) - (m.Monotonic - earlier.Monotonic)
+}
+
 // Present reads the machine's clocks.
 func Present() Moment {
 	now := time.Now()
@@ -38,6 +44,7 @@ type Clock struct {
 	told   time.Time
 	at     Moment
 	behind *Moment // since when all that it has heard has been earlier
+	asleep *Moment // since when all that it has overheard may have been from before a sleep
 }
 
 // Now returns the network's time, and whether that is sure. It is not before a node has told it, when the machine's
@@ -53,11 +60,19 @@ func (c *Clock) read(now Moment) (_ time.Time, sure bool) {
 		return now.Wall, false
 	}
 	passed := now.Monotonic - c.at.Monotonic
-	return c.told.Add(passed), (now.Wall.Sub(c.at.Wall) - passed).Abs() < slack
+	return c.told.Add(passed), now.sleptSince(c.at).Abs() < slack
 }
 
-// Hear takes the time that a node has just told, in Unix milliseconds. With 0 it knew none.
-func (c *Clock) Hear(millis uint64, now Moment) {
+// Hear takes the time in any answer of a node's, in Unix milliseconds. With 0 it knew none.
+// After what may have been a sleep, a time that does not show the sleep may have waited through it. That is believed only if it keeps coming.
+func (c *Clock) Hear(millis uint64, now Moment) { c.hear(millis, now, false) }
+
+// HearAnswer is Hear for the answer to a question, which is believed at once unless the machine has slept since it asked.
+func (c *Clock) HearAnswer(millis uint64, asked, now Moment) {
+	c.hear(millis, now, now.sleptSince(asked) < slack)
+}
+
+func (c *Clock) hear(millis uint64, now Moment, fresh bool) {
 	if millis == 0 {
 		return
 	}
@@ -67,7 +82,15 @@ func (c *Clock) Hear(millis uint64, now Moment) {
 	if now.Wall.Sub(told).Abs() < exactWithin {
 		told = now.Wall
 	}
-	switch kept, _ := c.read(now); {
+	kept, _ := c.read(now)
+	if slept := now.sleptSince(c.at); !fresh && !c.told.IsZero() && slept >= slack && kept.Add(slept).Sub(told) >= slack {
+		c.asleep = cmp.Or(c.asleep, new(now))
+		if now.Monotonic-c.asleep.Monotonic < confirmAfter {
+			return
+		}
+	}
+	c.asleep = nil
+	switch {
 	case c.told.IsZero(), told.After(kept):
 	case kept.Sub(told) < slack: // which is the answer's delay, so the time need not go back
 		told = kept

@@ -43,7 +43,7 @@ func TestSettingTheMachinesClockMovesNothing(t *testing.T) {
 		m.hear(0)
 		m.now.Wall = m.now.Wall.Add(step)
 		m.expect(t, 0, false)
-		m.hear(0)
+		m.HearAnswer(uint64(noon.UnixMilli()), m.now, m.now)
 		m.expect(t, 0, true)
 	}
 }
@@ -55,6 +55,19 @@ func TestAMachineThatHasSleptMustHearTheTimeAgain(t *testing.T) {
 	m.expect(t, 0, false)
 	m.hear(8 * time.Hour)
 	m.expect(t, 8*time.Hour, true)
+}
+
+func TestAnAnswerThatHasWaitedThroughASleepMakesNothingSure(t *testing.T) {
+	m := newMachine()
+	m.hear(0)
+	asked := m.now
+	m.now.Wall = m.now.Wall.Add(8 * time.Hour)
+	m.hear(0)
+	m.HearAnswer(uint64(noon.UnixMilli()), asked, m.now)
+	m.expect(t, 0, false)
+	m.pass(confirmAfter) // so only its clock was set
+	m.hear(confirmAfter)
+	m.expect(t, confirmAfter, true)
 }
 
 func TestAnswersThatHaveWaitedDoNotSetTheTimeBack(t *testing.T) {
