@@ -124,8 +124,11 @@ func (m *member) failed(err error) error {
 // openDisks opens the folders of so many loops. With start, it also starts each one's protocol.
 // Loop 0 comes first, so that neither a second process nor another node's settings add anything to the folder.
 func (h *house) openDisks(count int, start func(k int, m *member) error) error {
+	had := h.forDisk(0).Loops()
 	for k := range count {
-		h.members = append(h.members, &member{folder: h.forDisk(k)})
+		folder := h.forDisk(k)
+		folder.Added = k >= had
+		h.members = append(h.members, &member{folder: folder})
 	}
 	open := func(k int, m *member) (err error) {
 		m.disk, err = disk.Open(m.folder)

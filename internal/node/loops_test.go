@@ -274,3 +274,11 @@ func TestShardsMoveToNewLoopsOnlyWhileThatLeavesRoomForNotes(t *testing.T) {
 	m.awaitLoops(4)
 	p.expectRepaired(0)
 }
+
+func TestAnAddedLoopRaisesNoAlarmAboutTheDataFolder(t *testing.T) {
+	m := newRig(t, oneEach, alone, loopsBy(1, 1, 1, 1, 1)).first(0)
+	m.restartWith(func(c *node.Config) { c.Loops = 2 })
+	if !m.logged("this loop had no folder") || m.logged("the data folder is empty") {
+		t.Errorf("it logs:\n%s", m.Logged())
+	}
+}

@@ -188,7 +188,11 @@ func (r networkReport) describe(remarks string) string {
 	text := r.verdict() + "\n"
 	if len(down)+len(declining) < len(r.operators) {
 		text += fmt.Sprintf("Behind:\t%s\n", cmp.Or(strings.Join(behind, "; "), "nobody"))
-		text += fmt.Sprintf("Deepest mailbox:\t%s waiting\n", depthText(deepest.Deepest, deepest.Estimate))
+		text += fmt.Sprintf("Deepest mailbox:\t%s waiting", depthText(deepest.Deepest, deepest.Estimate))
+		if r.count(func(o operatorReport) bool { return o.Voting && o.Deepest < deepest.Deepest }) >= r.network.Majority() {
+			text += fmt.Sprintf(" at %s, and fewer at most operators", command.Printable(deepest.Name)) // it may have missed a commit
+		}
+		text += "\n"
 		text += fmt.Sprintf("Roots:\t%v behind the commits\n", millis(age))
 	}
 	if r.NoMajority > 0 && slices.ContainsFunc(r.operators, operatorReport.hasNothing) {

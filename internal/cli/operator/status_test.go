@@ -28,3 +28,19 @@ func TestStatusTellsNobodyToStartANodeThatRuns(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusSaysWhenOnlyAFewOperatorsCountSoManyNotes(t *testing.T) {
+	var cards []format.Operator
+	for _, name := range []string{"first", "stale", "last"} {
+		cards = append(cards, format.Operator{Name: name, Key: client.GenerateKey().Address()})
+	}
+	for want, depths := range map[string][]uint64{"9 waiting at stale, and fewer at most operators\n": {0, 9, 0}, "9 waiting\n": {9, 9, 0}} {
+		report := networkReport{network: try.Value(format.NewNetwork("test", 1, cards))}
+		for i, depth := range depths {
+			report.operators = append(report.operators, operatorReport{Operator: i, Name: cards[i].Name, Voting: true, Deepest: depth})
+		}
+		if text := report.describe(""); !strings.Contains(text, want) {
+			t.Errorf("no %q in:\n%s", want, text)
+		}
+	}
+}

@@ -38,6 +38,7 @@ type Config struct {
 	Identity string // tells it from the same node of a copied network, whatever their folders
 	Budget   store.Budget
 	Log      *slog.Logger
+	Added    bool // it is a further loop's, and the node has no such folder yet
 
 	DurableCounter string // a folder that takes the place of Runtime, and outlasts a power cut
 

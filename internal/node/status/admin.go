@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"noterelay.example/noterelay/internal/node/loop"
 	"noterelay.example/noterelay/internal/node/meter"
 	"noterelay.example/noterelay/internal/node/web"
+	"noterelay.example/noterelay/internal/outlook"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/access"
 )
@@ -123,11 +125,14 @@ func (p *Process) route(serve func(*Node, *http.Request) (any, error)) http.Hand
 var errNotRunning = errors.New("the node is opening its disk, or waiting for room on it")
 
 func (n *Node) serveHolding(r *http.Request) (any, error) {
-	judged, advancing := n.judgeCopy(r.Context(), firstAsked(r))
+	asked := firstAsked(r)
+	judged, advancing := n.judgeCopy(r.Context(), asked)
 	shards, safe := n.Cluster.Holding()
 	ctx, cancel := context.WithTimeout(r.Context(), majorityPatience) // a loop may be stuck
 	defer cancel()
-	archive := n.archive(ctx)
+	archive, age := n.archive(ctx), time.Since(asked)
+	unlisted, _ := loop.GetAll(ctx, n.Loops, func(core *protocol.Core) bool { unlisted, _ := core.Unlisted(age); return unlisted })
+	archive.Unchecked = archive.Unchecked || judged == outlook.Ailing && slices.Contains(unlisted, true)
 	return admin.Holding{Operator: int(n.Self.Operator), Shards: shards, SafeToStop: safe, Owes: archive.Owed+archive.Gone > 0, Unchecked: archive.Unchecked,
 		Gateways: n.Server.GatewayLinks() > 0, Copy: judged, Advancing: advancing}, nil
 }
