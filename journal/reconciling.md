@@ -38,30 +38,53 @@ That entry says that a new folder cannot tell. It can: a waiting note's stamp an
 
 ## What is left
 
-- What nobody lists stays lost: a debit whose payee is unheard, and a note whose debit stands.
+- What nobody lists stays lost: a debit whose payee is unheard.
 - If a wallet's order to another teller's wallet is lost too, and is never repeated, that wallet keeps the money. The close shows it.
-- Sweeps, a leaving desk's debts and suspense, and what a desk passed on are not rebooked. After `--give-up` they are sent again, and the close calls the books wrong.
-  Their payee would need a record of each debt to tell a repeat. Rebooked payments count against no daily limit.
-- A note that is lost while its debit stands holds up every later close. Under load nearly every loss leaves some.
+- What a desk passed on is not rebooked, nor is a sweep or an estate that an earlier release consumed. Rebooked payments count against no daily limit.
 - TypeScript stops as Go does, and needs the command to go on. It keeps its search for a stored payment's note, since `reconcile` cannot read a browser's store.
 
-## A design for writing off lost notes
+## Sweeps and estates
 
-None of this is built or tested. A close waits while a payee has got fewer notes than a colleague has paid it, and a lost note keeps that so for good.
+These move records, and a payee's chain kept only that such a note had come. So only `--give-up` went on, and the desk sent them again.
 
-| Option | Why not |
+| Option | Verdict |
 | --- | --- |
-| The auditor stops waiting | The counts do not tell a lost note from a late one. The amounts are hidden, so no report could name the loss, and that pair would never match again. |
+| The payee tells a repeat, by a running total for each debt | It needs no rows. But both ends keep a record for each debt for good, and the pair's counts differ once a survivor and its repeat have both come. |
+| A movement for each debt | Statements and `Adjusted` read movements, and an estate has sums that are no money. |
+| **The payee's chain keeps the slip** | Chosen. It is an edit under a key that the next such transition writes over, so the register does not grow. The sender takes the same records out. |
+
+Rows alone did not close the entry: a person who gives up without the teller's rows would still have the desk sweep again by itself. So giving up on a colleague is recorded, and no parcel leaves until its rows come or it has left.
+A record can have less than the parcel took, if the lost transition had just added to it. The rest is taken when it next grows, as arrears are.
+The simulator's twin now loses sweeps and hand-overs, and must also end with the member's debts, suspense and payout sums. The cost is one more copy of each such slip, which was not timed.
+
+## Writing off lost notes
+
+A close waits while a payee has got fewer notes than a colleague has paid it, and a lost note kept that so for good.
+
+| Option | Verdict |
+| --- | --- |
+| The auditor stops waiting | The amounts are hidden, so no report could name the loss, and that pair would never match again. |
 | The payer takes its debit back, or sends the note again | An old disk may bring the note back in a later recovery. A payee does not look up each `Ref` that it consumes, so it would credit both. |
-| The payer lowers its flow | Flows only grow, and a member's answer takes pages back by that rule. |
-| **The payee books the flow, with no credit** | Preferred. It mirrors rebooking, where the payer books a flow with no note. |
+| The payer lists each lost note, and the payee books a flow of a new way | The first design. It takes a search for every note, an exchange of files for each pair, a record for each note, and a ninth way where three bits hold eight. |
+| The pair shows its whole net | That tells the auditor all that two desks have traded, at every later close. |
+| **The pair shows only its difference** | Chosen. No chain is written, and no answer has a new field. |
 
-1. Once both have reconciled, the payer lists its notes to that payee from before the mark which the operators neither hold nor know as consumed: each one's stamp, asset and amount, as its flows count it.
-   Returns, sweeps and estates must be listed too, since the counts include them. The search is that of `fate`, but for every note.
-2. The payee checks each against the operators and its own chain. One transition then records the stamp, and notes a flow from that member and an equal one of a new way, `lost`. The record makes a repeat do nothing.
-3. The counts and commitments of the pair now match. An answer gives `lost` in the clear, by asset and payer, and the total is deposits less payouts less that.
-4. A close with a new loss ends with a fault that names the two members and the amount, until the auditor accepts it as it would an opening. Every later report still has the line.
-5. A note that comes back after all finds its stamp's record. It is credited, and lowers `lost`. That takes a look-up only for stamps from before the mark.
+Both members commit to the same random amount from their pair's secret, and give their net less that amount as a line in the clear. The range proof and the match of commitments work unchanged, and the two lines add up to the loss.
+A payer that overstates a loss only lowers what it can prove it has. A note that comes back needs no rule, since the difference shrinks.
 
-Without the new way the amount would fall into the payee's opening position by itself. That needs no new format, but a report would call it money "from earlier releases", summed with all other openings.
-A teller's flow must not count as owed to wallets, as one that was on its way at the root does. The simulator's twin would have to lose notes as well as transitions.
+Counts cannot tell a lost note from a late one. So a pair is measured only if the network was recovered since the last sound close, the root stays while it is, and a person accepts the amount.
+A late note must stay away through three answers to be written off, and the next close takes it back. The money is not restored: the two members settle that.
+
+The simulator closes as if every note on its way at a root were lost, and the write-off must be what its oracle has in flight. With that on for each of 100 seeds, 46 had such a root, and all agreed.
+Two of its first failures were the check's own: a note to oneself is lost only with its debit, and an earlier release's note has no flow.
+
+## A lone key's last message
+
+A waiting message has a stamp too, and `reconcile` compared that with the last payment of an amount. Counting messages alone would have been unsafe: one sent after the recovery takes a lost payment's number, and hides it.
+Counting only those dated before the mark fails when a second `node recover` raises the mark. So a stopped key sends no message either, and three tests of the amount went.
+
+## Guards
+
+A browser's guard named the highest entry that it had seen, and a teller uses lost numbers again. The browser now names no entry from before the mark. That misses orders which were already waiting,
+so the teller also takes a guard from before its mark to have seen nothing. A rebooked payment has lost its guard, and counts as another device's.
+Putting a time in the guard would be exact, but changes the order's bytes. This costs a wallet with two browsers at most one refusal each after a recovery, and that refusal unblocks it.
