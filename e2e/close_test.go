@@ -25,7 +25,8 @@ type closed struct {
 		Kind    string
 		Members []string
 	}
-	Waits []struct{ Member string } `json:"waits_for"`
+	Doubts []struct{ Members []string } `json:"cannot_tell"`
+	Waits  []struct{ Member string }    `json:"waits_for"`
 }
 
 func (n *network) close(flags ...string) result {
@@ -70,8 +71,9 @@ func TestACloseNamesTheForgerWhoseMoneyIsOnItsWay(t *testing.T) {
 
 	first := object[closed](n.close().exits(4, "repeat this command"))
 	n.client("receive", "--key", forger).exits(0, "Answered the auditor")
-	waiting := object[closed](n.close("--state", "another machine").exits(1, n.address(forger), "no bank"))
-	equal(t, "the faults before all have answered", fmt.Sprint(waiting.Faults, waiting.Closed, waiting.Totals), "["+named+"] false []")
+	waiting := object[closed](n.close("--state", "another machine").exits(4, "repeat this command"))
+	equal(t, "the faults before all have answered", fmt.Sprint(waiting.Faults, waiting.Closed, waiting.Totals), "[] false []")
+	equal(t, "whom it doubts", fmt.Sprint(waiting.Doubts), fmt.Sprintf("[{[%s]}]", n.address(forger)))
 	equal(t, "whom it waits for", waiting.Waits[0].Member, n.address(offline))
 
 	last := object[closed](n.closeWith(n.threeDesks(), "--expect", "USD=1000").exits(1, "is 1500, and 1000 was expected"))
