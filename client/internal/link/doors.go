@@ -85,6 +85,17 @@ func (d *doors) load(shelf Shelf, net *format.Network, holder format.Key) (lost 
 	return lost
 }
 
+// HasPass reports whether the shelf held a pass for the pool's token and key.
+func (p *Pool) HasPass() bool {
+	if p.doors == nil {
+		return false
+	}
+	name := p.passName()
+	p.doors.mu.Lock()
+	defer p.doors.mu.Unlock()
+	return slices.ContainsFunc(p.doors.seats, func(s seatDoor) bool { return s.HasPass(name) })
+}
+
 func (d *doors) save(net *format.Network, holder format.Key) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

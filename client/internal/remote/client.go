@@ -90,9 +90,6 @@ func New(network *format.Network, token format.Token, options Options) (*Conn, e
 	if options.Timeout < 0 || options.ResendEvery < 0 {
 		return nil, api.Invalid(errors.New("a timeout or an interval is negative"))
 	}
-	if err := token.Verify(network); err != nil {
-		return nil, api.Invalid(err)
-	}
 	if token.Bound() && (options.Holder == nil || options.Holder.Address() != token.Holder) {
 		return nil, api.Invalid(fmt.Errorf("the access token works only with the key of %v", token.Holder))
 	}
@@ -119,6 +116,13 @@ func New(network *format.Network, token format.Token, options Options) (*Conn, e
 		if options.Memory != nil {
 			c.Pool.Remember(options.Holder.Address(), options.Memory)
 		}
+	}
+	if c.Pool.HasPass() { // so an earlier client has checked this token
+		return c, nil
+	}
+	if err := token.Verify(network); err != nil {
+		c.Close()
+		return nil, api.Invalid(err)
 	}
 	return c, nil
 }

@@ -41,6 +41,9 @@ func (k *Known) Trusted(holder *format.Tenure, now time.Time) bool {
 	return k.card != nil && k.asks == 0 && k.card.Lasts(holder, now)
 }
 
+// HasPass reports whether the door has given one for the token and the key that checked names. It may have expired.
+func (k *Known) HasPass(checked format.Hash) bool { return k.pass != nil && k.checked == checked }
+
 // Doubt follows a visit that got no greeting.
 func (k *Known) Doubt() {
 	const mostMisses = 7
@@ -70,7 +73,7 @@ func (k *Known) setClock(door Time, now time.Time) { k.offset = uint64(door) - u
 func (k *Known) Knock(checked format.Hash, now time.Time) (_ *Guest, passed bool, err error) {
 	var pass seal.PSK
 	date := Time(uint64(now.UnixMilli()) + k.offset)
-	passed = k.pass != nil && k.checked == checked && date+2*FreshFor < k.pass.Until
+	passed = k.HasPass(checked) && date+2*FreshFor < k.pass.Until
 	if passed {
 		pass = seal.PSK{ID: k.pass.Sealed, Secret: k.secret[:]}
 	}
