@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -192,4 +193,46 @@ func TestALostSweepIsNotSentAgain(t *testing.T) {
 	a.reconcileAll(desk)
 	a.closes(fmt.Sprint(2*deposit+100, " = ", 2*deposit, " + ", 100), client.CloseOptions{AcceptOpenings: true}, a.desks...)
 	a.expectAccount(wallet, 100, desk)
+}
+
+func TestALostNoteIsWrittenOffAndHoldsUpNoLaterClose(t *testing.T) {
+	a, ctx := newHalvedAudited(t, 2, spared, restored, spared), t.Context()
+	payer, payee := a.desks[0], a.desks[1]
+	a.closesWith(2*deposit, 0)
+	a.losingWithoutTellers(func() {
+		a.pay(payer, usd(payee, 40))
+		a.awaitWaiting(payee, 1)
+	})
+	a.reconcileAll(payer)
+	a.eventually("the amount", func() bool {
+		a.answer(a.desks...)
+		verdict, report, err := a.client.CloseBooks(ctx, a.auditor, a.account, client.CloseOptions{})
+		if err != nil || report != nil {
+			t.Fatalf("a close that accepts nothing ends with %+v, %v", verdict, err)
+		}
+		return len(verdict.Missing) == 1 && verdict.Missing[0].Amount.String() == "40"
+	})
+	a.closes(fmt.Sprint(2*deposit-40, " = ", 2*deposit-40, " + 0"), client.CloseOptions{AcceptOpenings: true}, a.desks...)
+	a.pay(payer, usd(payee, 40))
+	a.closesWith(2*deposit-40, 0)
+	var saved client.Report
+	try.OK(t, codec.Decode(codec.Encode(a.report), &saved))
+	if losses := try.Value(saved.Verify(a.Network)).Losses; len(losses) != 1 || losses[0].Amount.String() != "40" {
+		t.Errorf("a later report has the losses %+v", losses)
+	}
+}
+
+func TestALoneKeysLastMessageIsNoSignOfALoss(t *testing.T) {
+	w := newWorld(t)
+	payer, payee := w.funded(100), client.GenerateKey()
+	message := client.Payment{To: payee.Address(), Memo: []byte("thanks")}
+	expect(t, w.payOnce(payer, "tea", usd(payee, 7)), client.Saved)
+	expect(t, w.payOnce(payer, "thanks", message), client.Saved)
+	w.awaitWaiting(payee, 2)
+	w.markRecovery()
+	expect(t, w.payOnce(payer, "again", message), client.InDoubt, client.ErrUnreconciled) // or it could take a lost payment's number
+	if done := w.reconcile(payer); len(done.Rebooked) > 0 {
+		t.Errorf("it rebooks %+v", done.Rebooked)
+	}
+	expect(t, w.payOnce(payer, "again", message), client.Saved)
 }

@@ -113,11 +113,15 @@ func (d *Draft) rebookOrder(from format.Address, o *slip.Order) {
 	if key := verdictKey(a.wallet, o.Ref); d.get(key) == nil {
 		d.put(key, &pastVerdict{order: bareFingerprint(from, o), entry: a.Number + 1}) // its time is lost
 	}
+	d.loseGuard(a)
 	a.Holder, a.Funded, a.Latest = &from, true, max(a.Latest, o.Ref.Time())
 	d.enter(a, nil, slip.Advice{
 		Event: slip.Paid, Ref: o.Ref, Party: o.Payee, Asset: o.Asset, Amount: ledger.Sum{Lo: o.Amount}, Terms: o.Terms(),
 	})
 }
+
+// loseGuard has the next entry count as the order of a device of its own, since its guard is not known.
+func (d *Draft) loseGuard(a *account) { d.put(guardKey(a.wallet), &guarded{last: a.Number + 1}) }
 
 // bareFingerprint is that of a rebooked order, whose enclosure only its payee could open.
 func bareFingerprint(from format.Address, o *slip.Order) fingerprint {

@@ -106,6 +106,7 @@ func (d *Draft) refill(taker format.Address, t *slip.Take, got uint64) {
 	if _, decided := d.verdictOn(a, t.Ref); !decided {
 		d.put(verdictKey(a.wallet, t.Ref), v)
 	}
+	d.loseGuard(a)
 	d.conclude(a, taker, v, v.advice(t, t.Digest()))
 }
 

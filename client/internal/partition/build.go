@@ -13,6 +13,7 @@ import (
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/money"
+	"noterelay.example/noterelay/internal/stack"
 )
 
 // ConsumeEvery spaces out a desk's transitions that only consume.
@@ -58,9 +59,9 @@ func (w host) Draft() writer.Draft {
 	if d.Teller { // first, since the mark ends offers
 		w.draftAnswer(d)
 	}
-	w.prefetch(d)
+	expected := w.prefetch(d)
 	if takesNotes && !w.Leaving.final {
-		p.Received = slices.Grow(p.Received, min(w.maxConsumed(), w.intake.WaitingCount()))
+		p.Received = slices.Grow(p.Received, expected)
 		taken := w.intake.Take(w.maxConsumed(), func(note *api.Incoming) money.Verdict {
 			w.SealAhead(d, &p.Ahead)
 			return d.Consume(note)
@@ -155,6 +156,7 @@ func (w host) Store(t *writer.Transition, refusals []*writer.Payment) {
 	earlier, ended := w.lastWrite, make(chan error, 1)
 	w.lastWrite = ended
 	go func() {
+		stack.Reserve()
 		signed, err := w.prepare(p, tip, account, stores)
 		if err == nil {
 			w.Post(func() { w.signed(t) })

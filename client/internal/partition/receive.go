@@ -17,6 +17,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/pause"
+	"noterelay.example/noterelay/internal/stack"
 )
 
 // pollEvery spaces out the polls of a busy mailbox, so that pages fill.
@@ -42,6 +43,7 @@ func (w *Writer) Receive(ctx context.Context) error {
 }
 
 // Follow consumes notes as they arrive, through any outage, until ctx ends or the writer stops.
+// Behind a backlog, a desk takes new purchases first.
 // A second Follow of one writer returns ErrInvalid at once.
 func (w *Writer) Follow(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -144,18 +146,15 @@ func (w *Writer) receivePass(ctx context.Context, follow bool, some selection) (
 	defer cancel()
 	defer context.AfterFunc(pass, cancel)()
 
-	pages := make(chan *booking.Arrivals)
+	sealed, pages := make(chan *booking.Arrivals), make(chan *booking.Arrivals)
 	go func() {
-		defer close(pages)
-		err = w.fetch(ctx, pass, box, follow, pages)
+		defer close(sealed)
+		err = w.fetch(ctx, pass, box, follow, sealed)
 	}()
-	opener, silent := w.Wallet.Seals.Knowing(w.Wallet.Copy().Seen), new(remote.Silences)
+	go w.unsealEach(sealed, pages)
+	silent := new(remote.Silences)
 	for a := range pages {
-		err := w.open(ctx, a, opener, silent)
-		if err == nil {
-			err = w.shunReplacedKeys(ctx, a.Opened, silent)
-		}
-		if err != nil {
+		if err := w.judge(ctx, a, silent); err != nil {
 			if pass.Err() != nil {
 				err = nil
 			}
@@ -199,12 +198,17 @@ func receives(p *folder.Pending) bool {
 
 // fetch keeps one page ahead of the one being opened.
 func (w *Writer) fetch(ctx, pass context.Context, box *mailbox.Reader, follow bool, pages chan<- *booking.Arrivals) error {
+	var lane passingLane
+	defer lane.close()
 	for {
 		floor := w.intake.AwaitRoom(ctx)
 		began := time.Now()
 		page, err := box.Next(ctx, follow, floor)
 		if err != nil {
 			return err
+		}
+		if follow {
+			lane.steer(ctx, pass, w, box, page)
 		}
 		a := w.intake.Sift(pass, page)
 		if w.isTeller() {
@@ -231,9 +235,8 @@ func (w *Writer) fetch(ctx, pass context.Context, box *mailbox.Reader, follow bo
 	}
 }
 
-// open fills in a.opened for notes that are yet to be judged.
-func (w *Writer) open(ctx context.Context, a *booking.Arrivals, opener *api.NoteOpener, silent *remote.Silences) error {
-	w.unseal(a, opener)
+// judge finds out all that a draft must know of some unsealed notes.
+func (w *Writer) judge(ctx context.Context, a *booking.Arrivals, silent *remote.Silences) error {
 	if err := wallets.CheckNoAdvice(w.Client, a.Opened); err != nil && w.account.Load() == nil {
 		return err
 	}
@@ -243,7 +246,21 @@ func (w *Writer) open(ctx context.Context, a *booking.Arrivals, opener *api.Note
 			return err
 		}
 	}
-	return w.interpret(ctx, a)
+	if err := w.interpret(ctx, a); err != nil {
+		return err
+	}
+	return w.shunReplacedKeys(ctx, a.Opened, silent)
+}
+
+// unsealEach keeps the cores busy with the next page, while judging the last one waits for an operator.
+func (w *Writer) unsealEach(sealed <-chan *booking.Arrivals, unsealed chan<- *booking.Arrivals) {
+	stack.Reserve()
+	defer close(unsealed)
+	opener := w.Wallet.Seals.Knowing(w.Wallet.Copy().Seen)
+	for a := range sealed {
+		w.unseal(a, opener)
+		unsealed <- a
+	}
 }
 
 func (w *Writer) unseal(a *booking.Arrivals, opener *api.NoteOpener) {
@@ -270,7 +287,9 @@ func (w *Writer) interpret(ctx context.Context, a *booking.Arrivals) error {
 			}
 		}
 		if w.options.Accept != nil && note.Discarded == "" && !api.BookingOf(note).Postponed {
+			w.accepting.Lock()
 			w.decide(note)
+			w.accepting.Unlock()
 		}
 		if w.options.Opaque {
 			note.Memo = nil

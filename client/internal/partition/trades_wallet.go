@@ -14,6 +14,7 @@ import (
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/offerlink"
 	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/stack"
 )
 
 // NewOfferID draws an idempotency key under which this key can make o, and nothing else.
@@ -73,6 +74,7 @@ func (w *Writer) orderDeal(ctx context.Context, id string, treasury format.Hash,
 	case source.Treasury != treasury: // the key's own balance has used it
 		return api.KeyReused(id)
 	}
+	stack.Reserve()
 	try := func() slip.Slip { return api.DealAt(terms, source.Ref, slip.At(c.Now())) }
 	deal := api.DealAt(terms, source.Ref, 0)
 	result, left := w.askVerdict(ctx, source, try, func(a *slip.Advice) bool { return a.Decides(deal) })

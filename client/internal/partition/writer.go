@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/booking"
 	"noterelay.example/noterelay/client/internal/folder"
@@ -26,6 +28,7 @@ import (
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/stack"
 )
 
 // A Writer's decisions are made by internal/clientcore/writer, which knows nothing of money, disks or sockets:
@@ -37,6 +40,7 @@ import (
 //	snapshot.go  repeating those, so that a wallet's next writer reads little
 //	archive.go   summing them up for a desk's; skip.go starts from there, and lookup.go finds what that left out
 //	receive.go   fetching (mailbox.go) and opening notes, which wait in intake.go; turns.go says which call may
+//	passing.go   a shop's new purchases, which do not wait for its backlog
 //	policy.go    whom to credit; duties.go records that
 //	returns.go   how fast returns leave, and sending those that were held
 //	pay.go       taking payments, and the outcomes of earlier ones
@@ -117,7 +121,7 @@ type WriterOptions struct {
 
 // A Writer is the one writer of a partition, a desk's, a teller's or a wallet's. It is safe for concurrent use.
 //
-// One goroutine, the loop, owns the chain and never waits for the network or,
+// One goroutine at a time, the loop, owns the chain and never waits for the network or,
 // while all is well, the disk. Everything else reaches it through post.
 type Writer struct {
 	Client    *remote.Conn
@@ -138,17 +142,20 @@ type Writer struct {
 	refs     func() cipher.Block
 
 	bookmarking sync.Mutex
+	accepting   sync.Mutex // so that Accept sees one note at a time
 
-	Life     context.Context // ends when the writer stops writing
-	halt     context.CancelCauseFunc
-	crashed  atomic.Bool
-	exited   chan struct{} // closed when the loop has released the state
-	closeErr error
+	Life      context.Context // ends when the writer stops writing
+	endLife   context.CancelCauseFunc
+	leavePool func() bool // after which closing the client no longer halts the writer
+	crashed   atomic.Bool
+	exited    chan struct{} // closed when the loop has released the state
+	closeErr  error
 
-	mu     sync.Mutex
-	jobs   []func()
-	gone   bool // the loop takes no more jobs
-	posted chan struct{}
+	mu      sync.Mutex
+	jobs    []func()
+	running bool // a goroutine has the loop
+	gone    bool // the loop takes no more jobs
+	posted  chan struct{}
 
 	// account is the latest known version of a desk's. Only the loop stores it.
 	account   atomic.Pointer[format.Account]
@@ -220,10 +227,11 @@ func OpenWriter(ctx context.Context, c *remote.Conn, key format.Key, options Wri
 	if err := w.load(s); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	w.Life, w.halt = context.WithCancelCause(context.Background())
+	w.Life, w.endLife = context.WithCancelCause(context.Background())
 	w.ordering.life, w.ordering.crash = context.WithCancelCause(context.Background())
+	w.ordering.places = semaphore.NewWeighted(ordersAtOnce)
 	s.OnFailure(func(err error) { w.halt(fmt.Errorf("write the state folder: %w", err)) })
-	go w.loop()
+	w.leavePool = context.AfterFunc(c.Pool.Life(), func() { w.halt(link.ErrClosed) })
 	return w, nil
 }
 
@@ -273,19 +281,38 @@ func (o *WriterOptions) check(key format.Key) error {
 
 // Post gives the loop a job, which may be nil to wake it. It reports false after Close.
 func (w *Writer) Post(job func()) bool {
+	taken, resting := w.offer(job)
+	if resting {
+		go func() { stack.Reserve(); w.loop() }()
+	}
+	return taken
+}
+
+// offer is Post, except that the caller must run the loop if that was resting.
+func (w *Writer) offer(job func()) (taken, resting bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.gone {
-		return false
+		return false, false
 	}
 	if job != nil {
 		w.jobs = append(w.jobs, job)
+	}
+	if !w.running {
+		w.running = true
+		return true, true
 	}
 	select {
 	case w.posted <- struct{}{}:
 	default:
 	}
-	return true
+	return true, false
+}
+
+// halt stops the writer from writing.
+func (w *Writer) halt(cause error) {
+	w.endLife(cause)
+	w.Post(nil)
 }
 
 // InLoop has the loop run a job, and waits for it. It reports false after Close.
@@ -315,28 +342,43 @@ func (w *Writer) runJobs(last bool) {
 // never is how soon a part of the loop with nothing to do wants to run again.
 const never = writer.Never
 
+// loop runs until it has nothing to wait for, and the next job starts it again. So a process's idle wallets have no goroutines.
 func (w *Writer) loop() {
-	defer close(w.exited)
-	defer context.AfterFunc(w.Client.Pool.Life(), func() { w.halt(link.ErrClosed) })()
 	timer := time.NewTimer(never)
 	defer timer.Stop()
-	for halted := w.Life.Done(); !w.finished(); {
+	for {
+		w.runJobs(false)
+		wait := never
+		if !w.crashed.Load() {
+			wait = min(w.Core.Step(), w.watch())
+		}
+		if w.finished() {
+			w.release()
+			return
+		}
+		if wait >= never && w.rest() {
+			return
+		}
+		timer.Reset(wait)
 		select {
 		case <-w.posted:
 		case <-timer.C:
-		case <-halted:
-			halted = nil
-		}
-		w.runJobs(false)
-		if w.crashed.Load() {
-			continue
-		}
-		if wait := min(w.Core.Step(), w.watch()); wait < never {
-			timer.Reset(wait)
-		} else {
-			timer.Stop() // or the timers of a process's idle wallets would slow all its others
 		}
 	}
+}
+
+// rest reports whether the loop may return, because nothing has been posted since it last looked.
+func (w *Writer) rest() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.running = len(w.posted) > 0
+	return !w.running
+}
+
+// release is the loop's last act.
+func (w *Writer) release() {
+	defer close(w.exited)
+	w.leavePool()
 	w.halt(link.ErrClosed)
 	w.runJobs(true)
 	w.Core.Abandon()
@@ -406,17 +448,21 @@ func (w *Writer) Err() error { return context.Cause(w.Life) }
 // Close waits for the outcomes of open payments, stops the writer and releases its state.
 func (w *Writer) Close() error {
 	w.ordering.close()
-	w.Post(func() {
-		w.Wallet.Mu.Lock()
-		defer w.Wallet.Mu.Unlock()
-		if w.Wallet.Changed && !w.Wallet.Purse.Desk {
-			w.Unstored = append(w.Unstored, layout.Put(layout.PurseKey, w.Wallet.Purse.Code))
-			w.Unstored = append(w.Unstored, w.Wallet.Seals.SaveLines()...)
-		}
-	})
-	w.Post(w.Core.Close)
+	if _, resting := w.offer(w.beginClosing); resting {
+		w.loop()
+	}
 	<-w.exited
 	return w.closeErr
+}
+
+func (w *Writer) beginClosing() {
+	w.Core.Close()
+	w.Wallet.Mu.Lock()
+	defer w.Wallet.Mu.Unlock()
+	if w.Wallet.Changed && !w.Wallet.Purse.Desk {
+		w.Unstored = append(w.Unstored, layout.Put(layout.PurseKey, w.Wallet.Purse.Code))
+		w.Unstored = append(w.Unstored, w.Wallet.Seals.SaveLines()...)
+	}
 }
 
 // Crash is Close as a kill would do it, for tests: nothing more is stored or
@@ -427,7 +473,6 @@ func (w *Writer) Crash() {
 	w.ordering.crash(link.ErrClosed)
 	w.ordering.mu.Unlock()
 	w.halt(link.ErrClosed)
-	w.Post(nil)
 	<-w.exited
 	w.ordering.close()
 }

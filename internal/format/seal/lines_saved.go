@@ -1,10 +1,6 @@
 package seal
 
 import (
-	"crypto/rand"
-	"maps"
-	"slices"
-
 	"noterelay.example/noterelay/internal/format/codec"
 )
 
@@ -19,28 +15,15 @@ func SaveLines(s *Sealer, o *Opener) []byte {
 	if !s.lines.hasAdded() && !o.lines.hasAdded() {
 		return nil
 	}
-	salt := make([]byte, saltBytes)
-	_, _ = rand.Read(salt) // documented never to fail
-	return s.savingBox(salt).seal(salt, codec.Encode(savedLines{s, o}))
+	return SealOwn(s.net, s.key, linesPurpose, savedLines{s, o}.Code)
 }
 
 // RestoreLines gives a new sealer and opener what SaveLines returned. It ignores anything else.
 func RestoreLines(s *Sealer, o *Opener, saved []byte) {
-	if len(saved) < saltBytes {
-		return
-	}
-	if plain, err := s.savingBox(saved[:saltBytes]).open(saved[saltBytes:]); err == nil {
-		_ = codec.Decode(plain, savedLines{s, o}) // this key has written it
-	}
+	OpenOwn(s.net, s.key, linesPurpose, saved, savedLines{s, o}.Code)
 }
 
-func (s *Sealer) savingBox(salt []byte) *box {
-	seed := s.key.Seed()
-	return newBox(s.net.Digest("saved lines", func(c *codec.Coder) {
-		c.Fixed(seed[:])
-		c.Fixed(salt)
-	}), secret{})
-}
+const linesPurpose = "saved lines"
 
 type savedLines struct {
 	sealer *Sealer
@@ -66,23 +49,9 @@ func (r *recent[K, V]) hasAdded() bool {
 	return r.added
 }
 
-// code writes the young entries first, and reads all as old. So those that a run has not used give way.
-func (r *recent[K, V]) code(c *codec.Coder, entry func(*K, *V)) {
+// code codes the latest entries, in order. So those that a run has not used give way.
+func (r *recent[K, V]) code(c *codec.Coder, each func(*K, *V)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	keys := slices.AppendSeq(slices.Collect(maps.Keys(r.young)), maps.Keys(r.old))
-	keys = keys[:min(len(keys), maxSaved)]
-	if c.Decoding() {
-		r.old = map[K]V{}
-	}
-	codec.Each(c, &keys, maxSaved, func(_ *codec.Coder, key *K) {
-		value, isYoung := r.young[*key]
-		if !isYoung {
-			value = r.old[*key]
-		}
-		entry(key, &value)
-		if c.Decoding() {
-			r.old[*key] = value
-		}
-	})
+	codec.Each(c, &r.latest, maxSaved, func(_ *codec.Coder, e *entry[K, V]) { each(&e.key, &e.value) })
 }
