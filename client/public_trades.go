@@ -97,3 +97,6 @@ func (w *Writer) NewOfferID(o Offer) string { return w.writer.NewOfferID(o) }
 
 // NewTakeID is the same for a take.
 func (w *Writer) NewTakeID(t Take) string { return w.writer.NewTakeID(t) }
+
+// LegsOf returns a note's Movement as the chain records it. The verdict on a take that was filled has a second, for what the wallet got.
+func LegsOf(m Movement) []Movement { return api.AppendLegs(nil, m) }

@@ -57,7 +57,7 @@ func (n *network) deposit(desk string, amount uint64) {
 }
 
 func TestTheBusinessDayGuide(t *testing.T) {
-	runGuide(t, "docs/business-day.md", "NOT CLOSED", "900 USD in total", "700 USD of that held by desks", "200 USD of that owed to wallets", "signed by the auditor")
+	runGuide(t, "docs/business-day.md", "NOT CLOSED", "900 USD in total", "700 USD of that held by desks", "200 USD of that at tellers", "signed by the auditor")
 }
 
 // Desk 0 credits 500 that no bank sent, and pays them to a desk that is offline. The desks' balances still add up to the deposits.
@@ -137,7 +137,7 @@ func TestLivePageShowsMembersTheLastClose(t *testing.T) {
 	n.closeWith(n.threeDesks(), "--expect", "USD=12500").exits(0)
 	for name, b := range map[string]*browser{"phone": phone, "screen": screen} {
 		b.shows("#outcome.good", "The books balance")
-		b.shows("#totals", "USD\nin total\n12,500\nheld by desks\n12,200\nowed to wallets\n300")
+		b.shows("#totals", "USD\nin total\n12,500\nheld by desks\n12,200\nat tellers\n300")
 		b.screenshot(name)
 	}
 	served := eval[json.RawMessage](phone, `{

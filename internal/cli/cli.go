@@ -72,6 +72,7 @@ Exit status: 0 done or saved, 1 failed, 2 bad usage or input,
 	addGroup(root, "Send and receive:", holder.KeygenCommand(), holder.AddressCommand(),
 		holder.SendCommand(), holder.PayCommand(), holder.InboxCommand(), holder.ReceiveCommand(), holder.BalanceCommand(),
 		holder.StatementCommand(), holder.FateCommand(), holder.RecallCommand(), holder.ReconcileCommand(), holder.OutboxCommand())
+	addGroup(root, "Trade:", holder.OfferCommand(), holder.RepriceCommand(), holder.OffersCommand(), holder.TakeCommand(), holder.CancelCommand())
 	addGroup(root, "Run a till:", holder.RequestCommand(), holder.SaleCommand(), holder.RefundCommand())
 	addGroup(root, "Run a treasury:", account.Command(), account.DeskCommand(), account.TellerCommand(), account.DirectoryCommand(), auditor.ProveCommand(), auditor.DiscloseCommand())
 	addGroup(root, "Watch and verify:", operator.StatusCommand(), account.CheckupCommand(), operator.LiveCommand(), auditor.RootCommand(), auditor.AuditCommand(), auditor.CloseCommand(), auditor.SaveCommand(), auditor.VerifyCommand())

@@ -197,3 +197,11 @@ func (e *Event) codeTrades(c *codec.Coder) {
 		codec.Option(c, &e.Received[i].Trade)
 	}
 }
+
+// Maker returns whose offer an output of KindTake buys from. It is zero for any other.
+func (out *Outgoing) Maker() format.Address {
+	if take, is := DealIn(out).(*slip.Take); is {
+		return take.Maker
+	}
+	return format.Address{}
+}

@@ -148,7 +148,7 @@ func describeTotal(t books.Total) string {
 	if t.Lost.Sign() != 0 {
 		rows = append(rows, row{t.Lost.String(), "lost in recoveries"})
 	}
-	rows = append(rows, row{t.Total.String(), "in total"}, row{t.Held.String(), "of that held by desks"}, row{t.Owed.String(), "of that owed to wallets"})
+	rows = append(rows, row{t.Total.String(), "in total"}, row{t.Held.String(), "of that held by desks"}, row{t.Owed.String(), "of that at tellers"})
 	width, text := len(slices.MaxFunc(rows, func(a, b row) int { return len(a.amount) - len(b.amount) }).amount), ""
 	for _, r := range rows {
 		text += fmt.Sprintf("  %*s %s %s\n", width, r.amount, t.Asset, r.what)

@@ -54,7 +54,7 @@ func emitTotal(cmd *cobra.Command, set *evidence.Set, expected map[string]string
 	if total.Tellers > 0 {
 		members += fmt.Sprint(" and ", total.Tellers, " tellers")
 	}
-	text := fmt.Sprintf("\nThe total of all %s, at height %d:\n  ASSET\tHELD BY DESKS\tOWED TO WALLETS\tTOTAL%s\n", members, total.Height, onItsWay("ON ITS WAY"))
+	text := fmt.Sprintf("\nThe total of all %s, at height %d:\n  ASSET\tHELD BY DESKS\tAT TELLERS\tTOTAL%s\n", members, total.Height, onItsWay("ON ITS WAY"))
 	for _, asset := range slices.Sorted(maps.Keys(total.Assets)) {
 		sum := total.Assets[asset]
 		text += fmt.Sprintf("  %s\t%s\t%s\t%s%s\n", command.Printable(asset), sum.Held, sum.Owed, sum.Total, onItsWay(sum.OnItsWay))

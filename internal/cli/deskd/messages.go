@@ -58,11 +58,8 @@ func (o *terms) payment() (p client.Payment, err error) {
 	if err != nil {
 		return p, fmt.Errorf(`"amount" is %.40q: give a whole number of the asset's smallest unit, below 2^64, such as "125"`, o.Amount)
 	}
-	p.To, err = client.ParseAddress(o.To)
-	if err != nil {
-		return p, fmt.Errorf(`"to": %w`, err)
-	}
-	return p, nil
+	p.To, err = addressIn("to", o.To)
+	return p, err
 }
 
 // An answer tells how a payment ended, or why a request failed.
@@ -74,6 +71,7 @@ type answer struct {
 	Ref     client.Ref      `json:"ref,omitzero"`
 	Code    string          `json:"code,omitempty"`
 	Error   string          `json:"error,omitempty"`
+	Dealt
 }
 
 var (
@@ -202,7 +200,8 @@ type Received struct {
 	Suspended bool           `json:"suspended,omitempty"`
 	Payee     client.Address `json:"payee,omitzero"` // to whom
 	Route
-	MemoUnproved bool `json:"memo_unproved,omitempty"` // only Via says that From wrote it
+	MemoUnproved bool   `json:"memo_unproved,omitempty"` // only Via says that From wrote it
+	Trade        *Trade `json:"trade,omitempty"`
 
 	Advised *client.Movement `json:"-"` // what a wallet's advice says of its account
 }
@@ -214,7 +213,7 @@ func ReceivedOf(n *client.Incoming, trusted ...client.Hash) Received {
 		Note: noteOf(n.ID, n.Ref, n.Amount, n.Asset, n.Memo), From: n.Payer(trusted...), Direct: n.Direct(),
 		Credited: n.Discarded == "", Reason: n.Discarded, Returned: n.Returned, PassedOn: n.PassedOn(), Suspended: n.Suspended(), Route: routeOf(n.Kind, n.Route),
 	}
-	r.MemoUnproved = n.MemoUnproved
+	r.MemoUnproved, r.Trade = n.MemoUnproved, tradeIn(n)
 	if n.Advice != nil {
 		r.Advised = new(n.Movement())
 	}
@@ -247,6 +246,7 @@ type Paid struct {
 	Note
 	ID    string         `json:"id"`
 	To    client.Address `json:"to"`
+	Trade *Trade         `json:"trade,omitempty"`
 	Parts []client.Part  `json:"-"` // only a wallet's payment of an earlier release has any
 	Via   client.Address `json:"-"`
 }
@@ -264,10 +264,13 @@ func EventOf(e *client.Event, trusted ...client.Hash) *Event {
 		}
 	}
 	for _, n := range e.Relayed {
+		if n.Kind == client.KindList { // prices, and no money
+			continue
+		}
 		event.Relayed = append(event.Relayed, Relayed{noteOf(n.NoteID, n.Ref, n.Amount, n.Asset, n.Memo), n.To, routeOf(n.Kind, n.Route)})
 	}
-	for i, n := range e.Paid {
-		event.Paid[i] = Paid{noteOf(n.NoteID, n.Ref, n.Amount, n.Asset, n.Memo), n.ID, n.To, n.Parts, n.Via}
+	for i := range e.Paid {
+		event.Paid[i] = paidOf(e.Partition, &e.Paid[i])
 	}
 	return event
 }

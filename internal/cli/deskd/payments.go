@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 
 	"noterelay.example/noterelay/client"
 )
@@ -84,11 +83,11 @@ func (a *api) tell(w http.ResponseWriter, s client.Settlement) error {
 }
 
 func (a *api) lookUp(w http.ResponseWriter, r *http.Request) error {
-	query, err := url.ParseQuery(r.URL.RawQuery)
-	if err != nil || len(query) != 1 || len(query["id"]) != 1 || query.Get("id") == "" {
-		return invalid(errors.New("give one id, escaped as in a URL, such as ?id=trade-1"))
+	id, err := soleParameter(r, "id", "trade-1")
+	if err != nil {
+		return err
 	}
-	settlement, err := a.writer.Lookup(query.Get("id"))
+	settlement, err := a.writer.Lookup(id)
 	if errors.Is(err, client.ErrClosed) {
 		return fmt.Errorf("%w: the desk is stopping, so ask the next one", client.ErrInDoubt)
 	} else if err != nil {

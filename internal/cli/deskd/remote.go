@@ -109,8 +109,14 @@ func (r *Remote) Pay(ctx context.Context, id string, p client.Payment) (client.R
 
 // write makes a request that has one of the three outcomes.
 func (r *Remote) write(ctx context.Context, path string, body any) (client.Result, error) {
+	result, _ := r.change(ctx, http.MethodPost, path, body)
+	return result, result.Err
+}
+
+// change is write with any method. It also returns what a request about a trade has done.
+func (r *Remote) change(ctx context.Context, method, path string, body any) (client.Result, Dealt) {
 	var saved answer
-	err := r.call(ctx, http.MethodPost, path, body, &saved)
+	err := r.call(ctx, method, path, body, &saved)
 	result := client.Result{Outcome: client.Saved, NoteID: saved.NoteID, Number: saved.Number, Ref: saved.Ref}
 	if f, answered := errors.AsType[*failure](err); answered {
 		result = client.Result{Outcome: client.InDoubt, NoteID: f.NoteID, Err: err}
@@ -120,7 +126,7 @@ func (r *Remote) write(ctx context.Context, path string, body any) (client.Resul
 	} else if err != nil {
 		result = client.Result{Outcome: client.InDoubt, Err: fmt.Errorf("%w: %w", client.ErrInDoubt, err)}
 	}
-	return result, result.Err
+	return result, saved.Dealt
 }
 
 // Knows reports whether the desk says that it has paid or refused an id, or works on it.

@@ -33,6 +33,8 @@ on this machine or another.
             So is a wallet's payment from before the operators last recovered from lost disks
 
 A payment from or to a wallet passes a teller, and stays arrived unless it is returned.
+An offer or a take is consumed once a teller has it. Repeat 'take' for its result, and
+ask 'offers' what is left of an offer.
 A batch has a line for each note, and a payment is partly_returned if only some of it came back.
 
 If a payment is saved, but only another state folder knows its mailbox, this says so and exits with 1.`,

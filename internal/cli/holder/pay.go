@@ -79,22 +79,32 @@ func refusedUntried(cause error) (client.Result, error) {
 	return client.Result{Outcome: client.Refused}, fmt.Errorf("%w: %w", client.ErrRefused, cause)
 }
 
-func payAsWriter(s *session.Session, o *order, accountFile string) (client.Result, error) {
+// openPayer opens a writer for an order. If it cannot, it returns the order's outcome.
+func openPayer(s *session.Session, o *order, accountFile string) (_ *client.Writer, unopened client.Result, err error) {
 	unspared := s.SpareRunningDesk()
 	switch {
 	case errors.Is(unspared, session.ErrDeskRunsElsewhere):
-		return client.Result{}, notAttempted{unspared}
+		return nil, unopened, notAttempted{unspared}
 	case unspared != nil && o.drawn:
-		return refusedUntried(unspared)
+		unopened, err = refusedUntried(unspared)
+		return nil, unopened, err
 	case unspared != nil: // a desk may run elsewhere, and only the operators can answer a repeat
-		return client.Result{}, idUnchecked(unspared)
+		return nil, unopened, idUnchecked(unspared)
 	}
 	writer, err := s.OpenToTrade(accountFile, func(options *client.WriterOptions) error {
 		options.PrivateIDs = o.drawn // a drawn id is not printed if it is refused
 		return nil
 	})
 	if err != nil {
-		return client.Result{}, notAttempted{err}
+		return nil, unopened, notAttempted{err}
+	}
+	return writer, unopened, nil
+}
+
+func payAsWriter(s *session.Session, o *order, accountFile string) (client.Result, error) {
+	writer, unopened, err := openPayer(s, o, accountFile)
+	if err != nil {
+		return unopened, err
 	}
 	defer func() { _ = writer.Close() }() // what matters was synced before Pay returned
 	if o.drawn {                          // a wallet's names its source

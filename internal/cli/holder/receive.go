@@ -70,6 +70,8 @@ type printedNote struct {
 	MemoUnproved bool       `json:"memo_unproved,omitempty"`
 
 	BeforeRecovery bool `json:"before_recovery,omitempty"`
+
+	Trade *deskd.Trade `json:"trade,omitempty"`
 }
 
 // emitBounce prints a waiting bounce, so that a script knows to receive it. Only receiving opens it, so its amount is 0.
@@ -101,7 +103,7 @@ func emitNote(cmd *cobra.Command, note deskd.Received, wallet bool) error {
 		command.Progress(cmd, "%s", mention+doubt)
 		return nil
 	}
-	printed := printedNote{note.NoteID, note.Amount, note.Asset, string(note.Raw()), note.From, note.Direct, note.Route, 0, false, note.Ref, note.MemoUnproved, mayBeLost}
+	printed := printedNote{note.NoteID, note.Amount, note.Asset, string(note.Raw()), note.From, note.Direct, note.Route, 0, false, note.Ref, note.MemoUnproved, mayBeLost, note.Trade}
 	text := fmt.Sprintf("%d %s  %s", note.Amount, command.Printable(note.Asset), describeOrigin(note))
 	if !note.Credited {
 		mentionUncredited(cmd, note)
@@ -127,6 +129,8 @@ func emitNote(cmd *cobra.Command, note deskd.Received, wallet bool) error {
 
 func describeOrigin(note deskd.Received) string {
 	switch {
+	case note.Trade != nil:
+		return describeTrade(note)
 	case note.Direct:
 		return fmt.Sprintf("direct from %v", note.From)
 	case note.Declines != (client.NoteID{}):

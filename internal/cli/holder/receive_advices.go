@@ -24,8 +24,11 @@ var adviceTexts = map[client.MovementKind]string{
 // mentionOf returns the words for such an advice, and otherwise "".
 func mentionOf(note deskd.Received) string {
 	m := note.Advised
-	if m == nil || adviceTexts[m.Kind] == "" {
+	if m == nil {
 		return ""
+	}
+	if words := mentionOfTrade(m); words != "" || adviceTexts[m.Kind] == "" {
+		return words
 	}
 	return strings.TrimSuffix(fmt.Sprintf(adviceTexts[m.Kind]+": %v", m.Amount, command.Printable(m.Asset), m.Party, m.Reason), ": ")
 }

@@ -71,22 +71,24 @@ type notAttempted struct{ error }
 
 func (e notAttempted) Unwrap() error { return e.error }
 
-// An order is what 'send' or 'pay' was asked to do.
+// An order is what 'send', 'pay', 'offer' or 'take' was asked to do.
 type order struct {
 	client.Payment
 	id    string
 	drawn bool   // no --id was given, so the write draws one that nobody else has
 	file  string // that keeps a drawn id until some run has its outcome
+
+	emit func(client.Result) // prints the outcome, if it is not a payment's
 }
 
 // asPayer gives cmd the flags of a payment, and reports the outcome of write.
 func asPayer(cmd *cobra.Command, write func(*session.Session, *order) (client.Result, error)) *cobra.Command {
-	var to, amount, asset, memo, id string
+	var to, amount, asset, memo string
 	cmd.Flags().StringVar(&to, "to", "", "the recipient's `address` (required)")
 	cmd.Flags().StringVar(&amount, "amount", "", "a whole `number` of the asset's smallest unit (required)")
 	cmd.Flags().StringVar(&asset, "asset", "", "the asset's `name`, such as USD (required)")
 	cmd.Flags().StringVar(&memo, "memo", "", "`text` that only the recipient can read")
-	cmd.Flags().StringVar(&id, "id", "", "an idempotency `key`: the same one means the same note (default a new one, so each run pays)")
+	cmd.Flags().String("id", "", "an idempotency `key`: the same one means the same note (default a new one, so each run pays)")
 	command.Require(cmd, "to", "amount", "asset")
 	return session.AsWalletOrDesk(cmd, "the sender", func(s *session.Session) error {
 		if source := givenPaySource(cmd); source != nil {
@@ -96,22 +98,28 @@ func asPayer(cmd *cobra.Command, write func(*session.Session, *order) (client.Re
 		if err != nil {
 			return err
 		}
-		o := &order{Payment: payment, id: id, drawn: !cmd.Flags().Changed("id")}
-		if !o.drawn && id == "" {
-			return command.FlagError("id", errors.New("it is empty, as from a variable that is not set: give one, or leave the flag out"))
-		}
-		if keyed.IsVoid(id) {
-			return reportOutcome(cmd, o, client.Result{Outcome: client.Refused}, errors.New("refused: so was the run that printed this id"))
-		}
-		result, err := write(s, o)
-		if !o.drawn && errors.As(err, &notAttempted{}) && command.HidesOutcome(err) { // an earlier run may have used the id
-			return reportOutcome(cmd, o, client.Result{Outcome: client.InDoubt}, fmt.Errorf("%w: %w", client.ErrInDoubt, err))
-		}
-		if hasNoOutcome(err) {
-			return err
-		}
-		return reportOutcome(cmd, o, result, err)
+		return (&order{Payment: payment}).place(s, write)
 	})
+}
+
+// place gives the order the command's --id, and reports the outcome of write.
+func (o *order) place(s *session.Session, write func(*session.Session, *order) (client.Result, error)) error {
+	cmd := s.Cmd
+	o.id, o.drawn = cmd.Flag("id").Value.String(), !cmd.Flags().Changed("id")
+	if !o.drawn && o.id == "" {
+		return command.FlagError("id", errors.New("it is empty, as from a variable that is not set: give one, or leave the flag out"))
+	}
+	if keyed.IsVoid(o.id) {
+		return reportOutcome(cmd, o, client.Result{Outcome: client.Refused}, errors.New("refused: so was the run that printed this id"))
+	}
+	result, err := write(s, o)
+	if !o.drawn && errors.As(err, &notAttempted{}) && command.HidesOutcome(err) { // an earlier run may have used the id
+		return reportOutcome(cmd, o, client.Result{Outcome: client.InDoubt}, fmt.Errorf("%w: %w", client.ErrInDoubt, err))
+	}
+	if hasNoOutcome(err) {
+		return err
+	}
+	return reportOutcome(cmd, o, result, err)
 }
 
 // hasNoOutcome reports whether err ended a command before its write.
@@ -136,7 +144,11 @@ func reportOutcome(cmd *cobra.Command, o *order, result client.Result, cause err
 	if o.drawn && result.Outcome == client.Refused {
 		o.id = keyed.DrawVoidID() // another folder would pay the drawn one, so nobody gets that
 	}
-	emitOutcome(cmd, o.id, result)
+	if o.emit != nil {
+		o.emit(result)
+	} else {
+		emitOutcome(cmd, o.id, result)
+	}
 	switch result.Outcome {
 	case client.Saved:
 		if result.BeforeRecovery {
@@ -163,8 +175,12 @@ func emitOutcome(cmd *cobra.Command, id string, result client.Result) {
 	if result.NoteID != (client.NoteID{}) {
 		report.NoteID, report.Ref = result.NoteID.String(), result.Ref
 	}
-	// The exit status tells the outcome even if this line is lost.
-	if err := command.Emit(cmd, report, fmt.Sprintf("%v\t%s", result.Outcome, report.NoteID)); err != nil {
+	emitOrMention(cmd, report, fmt.Sprintf("%v\t%s", result.Outcome, report.NoteID))
+}
+
+// emitOrMention prints an outcome. The exit status tells that even if this line is lost.
+func emitOrMention(cmd *cobra.Command, value any, text string) {
+	if err := command.Emit(cmd, value, text); err != nil {
 		command.Progress(cmd, "Could not print the outcome: %v", err)
 	}
 }

@@ -32,6 +32,10 @@ const (
 	kindPaid       = "paid"
 	kindRefused    = "refused"
 	kindTakenBack  = "taken_back"
+	kindOffered    = "offered"
+	kindReleased   = "released"
+	kindTradedOut  = "traded_out"
+	kindTradedIn   = "traded_in"
 	kindRaised     = "raised"
 	kindLowered    = "lowered"
 	kindGap        = "gap"
@@ -51,6 +55,7 @@ type entry struct {
 	Party     string         `json:"counterparty,omitempty"`
 	Payee     client.Address `json:"payee,omitzero"`
 	ID        string         `json:"id,omitempty"`
+	TradeID   string         `json:"trade_id,omitempty"` // the same for both legs, and for both parties
 	Direct    bool           `json:"direct,omitempty"`
 	Reason    string         `json:"reason,omitempty"`
 	Returned  bool           `json:"returned,omitempty"`
@@ -63,9 +68,10 @@ type entry struct {
 	BeforeRecovery bool `json:"before_recovery,omitempty"` // of the operators, which may have lost it, or its other half
 	Untold         bool `json:"undated,omitempty"`         // no advice told the wallet of this money, so Time is only the latest that it can have
 
-	undated bool   // its Time is not by the clock of its chain or its account
-	refund  bool   // it is from the chain, and brings back a payment of this key
-	advice  uint64 // its entry in that account
+	undated bool             // its Time is not by the clock of its chain or its account
+	refund  bool             // it is from the chain, and brings back a payment of this key
+	advice  uint64           // its entry in that account
+	leg     *client.Movement // that gives its TradeID
 
 	sweptUntold bool // it is Untold, and stands for a sweep before the account's first advice
 }
@@ -88,7 +94,7 @@ func entriesOf(event *deskd.Event) (entries []entry) {
 	}
 	for _, n := range event.Received {
 		if n.Advised != nil {
-			entries = append(entries, advisedEntry(event.Number, &n))
+			entries = append(entries, advisedEntries(event.Number, &n)...)
 			continue
 		}
 		e := entryOf(kindReceived, &n.Note, n.From)
@@ -101,24 +107,29 @@ func entriesOf(event *deskd.Event) (entries []entry) {
 		} else if !n.Credited {
 			e.Kind = kindUncredited
 		}
+		e.takeTrade(n.Trade)
 		entries = append(entries, e)
 	}
 	for _, n := range event.Paid {
 		e := entryOf(kindPaid, &n.Note, n.To)
 		e.ID = n.ID
+		e.takeTrade(n.Trade)
 		entries = append(entries, e)
 	}
 	return entries
 }
 
-// advisedEntry returns the entry of a wallet's advice. It is the one that the chain gives, with the note and all of its memo.
-func advisedEntry(number uint64, n *deskd.Received) entry {
-	e := postedEntry(&client.Posting{Number: number}, n.Advised)
-	e.NoteID, e.Sent, e.FromChain = n.NoteID, n.Time, false
-	if !e.refund {
-		e.Note = &n.Note
+// advisedEntries returns the entries of a wallet's advice. They are those that the chain gives, with the note and all of its memo.
+func advisedEntries(number uint64, n *deskd.Received) (entries []entry) {
+	for i, m := range client.LegsOf(*n.Advised) {
+		e := postedEntry(&client.Posting{Number: number}, &m)
+		e.NoteID, e.Sent, e.FromChain = n.NoteID, n.Time, false
+		if !e.refund && i == 0 {
+			e.Note = &n.Note
+		}
+		entries = append(entries, e)
 	}
-	return e
+	return entries
 }
 
 // postedEntry returns the entry of a movement that the chain records.
@@ -151,6 +162,8 @@ func postedEntry(p *client.Posting, m *client.Movement) entry {
 		e.Kind = kindSuspended
 	case client.MovementSentBack:
 		e.Returned = true
+	default:
+		e.takeLeg(m)
 	}
 	return e
 }
@@ -171,7 +184,7 @@ func adjustment(p *client.Posting, asset string) entry {
 
 // remark says in words what JSON says in fields.
 func (e entry) remark() string {
-	remarks := []string{e.verdict()}
+	remarks := []string{e.verdict(), e.tradeRemark()}
 	if e.Waiting {
 		remarks = slices.Insert(remarks, 0, "waiting: it comes again under a later number")
 	}
@@ -181,7 +194,7 @@ func (e entry) remark() string {
 	if e.Untold {
 		remarks = append(remarks, "undated: it came into the account at this time or earlier")
 	}
-	if e.Via != (client.Address{}) {
+	if e.Via != (client.Address{}) && e.TradeID == "" {
 		remarks = append(remarks, describePassedOn(e.Route))
 	}
 	if e.MemoUnproved {
@@ -215,7 +228,7 @@ func (e entry) verdict() string {
 	return e.Reason
 }
 
-var csvColumns = []string{"number", "kind", "time", "amount", "asset", "counterparty", "direct", "id", "note_id", "memo", "reason", "sent", "payee", "ref"}
+var csvColumns = []string{"number", "kind", "time", "amount", "asset", "counterparty", "direct", "id", "note_id", "memo", "reason", "sent", "payee", "ref", "trade_id"}
 
 // formula matches where a spreadsheet would start to calculate, also one that splits cells at semicolons.
 var formula = regexp.MustCompile(`(^|[;,])([\s"]*[=+\-@＝＋－＠])`)
@@ -226,7 +239,7 @@ func cell(text string) string { return formula.ReplaceAllString(command.Printabl
 func (e entry) record() []string {
 	number := strconv.FormatUint(e.Number, 10)
 	if e.Note == nil {
-		return []string{number, e.Kind, "", "", "", "", "", "", "", "", cell(e.Reason), "", "", ""}
+		return []string{number, e.Kind, "", "", "", "", "", "", "", "", cell(e.Reason), "", "", "", ""}
 	}
 	var noteID, sent, ref string
 	if e.Ref != (client.Ref{}) {
@@ -239,7 +252,7 @@ func (e entry) record() []string {
 		sent = e.Sent.Format(command.TimeLayout)
 	}
 	return []string{number, e.Kind, e.Time.Format(command.TimeLayout), strconv.FormatUint(e.Amount, 10), cell(e.Asset),
-		e.Party, strconv.FormatBool(e.Direct), cell(e.ID), noteID, cell(string(e.Raw())), cell(e.remark()), sent, textOf(e.Payee), ref}
+		e.Party, strconv.FormatBool(e.Direct), cell(e.ID), noteID, cell(string(e.Raw())), cell(e.remark()), sent, textOf(e.Payee), ref, e.TradeID}
 }
 
 func (e entry) String() string {
@@ -273,6 +286,9 @@ Until something later than --to is saved, the period can still gain rows. Its cl
 rows then say provisional, and the exit status is 4. A running desk, or a wallet's
 teller, is asked to save something, so that happens if they are down, or --to
 is yet to come.
+
+A trade's rows are traded_out and traded_in, with the same trade_id for both parties.
+A maker has no traded_out, since that money left with its offered row.
 
 In CSV, control characters are escaped, and text that a spreadsheet would take for a
 formula gets an apostrophe in front. JSON has the exact text.`,

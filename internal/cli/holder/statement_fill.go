@@ -222,7 +222,10 @@ func explains(entries []entry, before, after map[string]string) bool {
 	return expected != nil && maps.Equal(expected, after)
 }
 
-var signs = map[string]int64{kindReceived: 1, kindRaised: 1, kindPaid: -1, kindLowered: -1, kindTakenBack: -1}
+var signs = map[string]int64{
+	kindReceived: 1, kindRaised: 1, kindPaid: -1, kindLowered: -1, kindTakenBack: -1,
+	kindOffered: -1, kindReleased: 1, kindTradedOut: -1, kindTradedIn: 1,
+}
 
 // fill writes the transitions up to a number. It has some entries of the last already.
 func (st *statement) fill(upTo uint64, own []entry, reason string) error {
@@ -356,6 +359,9 @@ func (st *statement) list(e entry) error {
 		return nil
 	}
 	st.entries++
+	if e.leg != nil {
+		e.TradeID = e.leg.TradeID(st.key.Address())
+	}
 	e.BeforeRecovery = e.Note != nil && e.Time.Before(st.recovered)
 	e.Untold = st.purse != nil && e.Kind == kindRaised && e.advice == 0
 	return st.out(e)

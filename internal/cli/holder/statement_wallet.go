@@ -83,7 +83,7 @@ func (st *statement) waitingAdvices() (entries []entry) {
 			return nil
 		}
 		if note.Advice != nil && !note.Silent() {
-			entries = append(entries, advisedEntry(0, new(deskd.ReceivedOf(&note))))
+			entries = append(entries, advisedEntries(0, new(deskd.ReceivedOf(&note)))...)
 		}
 	}
 	slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(a.advice, b.advice) })
