@@ -186,9 +186,10 @@ func (cs *Chains) OnTip(from host.Source, m *wire.Tip) {
 	if p.Missing(from.Shard)(from.Operator) { // a later answer would only move the goal
 		p.Add(from, m.Tail)
 	}
-	if cs.passed(p, cs.lastCertified(name)) {
+	certified := cs.lastCertified(name)
+	if cs.passed(p, certified) {
 		cs.tips.Finish(m.Nonce)
-	} else if m.Tail.Number > 0 {
+	} else if slices.ContainsFunc(p.Replies(p.Shard), beyond(certified)) { // otherwise only answers are missing, and the chain may rest
 		if c := cs.get(from.Shard, name); !slices.Contains(c.barriers, m.Nonce) {
 			c.barriers = append(c.barriers, m.Nonce)
 		}
@@ -197,10 +198,14 @@ func (cs *Chains) OnTip(from host.Source, m *wire.Tip) {
 
 // passed reports whether the logs of a majority are each committed here, or outranked by what is.
 func (cs *Chains) passed(p *host.Poll[format.Ballot], certified *format.Ballot) bool {
-	open := func(tail format.Ballot) bool {
+	return len(slices.DeleteFunc(p.Replies(p.Shard), beyond(certified))) >= cs.h.Net.Majority()
+}
+
+// beyond returns the test for a log that a certificate neither covers nor outranks.
+func beyond(certified *format.Ballot) func(tail format.Ballot) bool {
+	return func(tail format.Ballot) bool {
 		return tail.Number > certified.Number && tail.Term.Compare(certified.Term) >= 0
 	}
-	return len(slices.DeleteFunc(p.Replies(p.Shard), open)) >= cs.h.Net.Majority()
 }
 
 func (c *chain) checkBarriers() {

@@ -19,7 +19,7 @@ var notes = []breakage{
 	broken("a fetch asks nobody for notes", "TestAFetchThroughAnOperatorThatMissedTheNoteHasIt", "note skipped",
 		edit{"protocol/lane/barrier.go", "answered && l.Holds(p.Shard, lengths...) {", "answered && (l.Holds(p.Shard, lengths...) || true) {"}),
 	broken("a fetch asks nobody for commits", "TestAFetchThroughAnOperatorThatMissedTheCommitOmitsItsNotes", "stale read",
-		edit{"protocol/chain/read.go", "if cs.passed(p, cs.lastCertified(name)) {", "if true {"}),
+		edit{"protocol/chain/read.go", "if cs.passed(p, certified) {", "if true {"}),
 	broken("notes are delivered before they are on a majority", "TestANoteOnAMinorityIsNotDelivered", "note lost",
 		edit{"protocol/lane/lane.go", "return p.Seq <= ln.stable", "return true"}),
 	broken("the news of two holders is enough", "TestAFollowerGetsNoNoteThatOnlyTwoHold", "note lost",
