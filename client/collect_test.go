@@ -3,6 +3,7 @@ package client_test
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -96,5 +97,48 @@ func TestALookKeepsAPaymentThatIsMadeMeanwhile(t *testing.T) {
 		if got := try.Value(phone.Collect(t.Context())); !got.Balances.Of("USD").Equals64(99 - paid) {
 			t.Fatalf("after %d payments it has %+v", paid+1, got.State)
 		}
+	}
+}
+
+// The operators skip only filed notes, so each step is repeated until they have.
+func TestAWalletIsNotSentTheAdvicesThatItHasUnlessItRebuildsItsPurse(t *testing.T) {
+	try.Long(t)
+	tr := newTreasury(newWorld(t), 1)
+	wallet, c := tr.paidWallet(100), tr.connect(client.Options{})
+	var named, whole, moved, inquiries atomic.Uint64
+	c.WatchCalls(func(body codec.Value) {
+		if _, is := body.(*wire.Send); is {
+			inquiries.Add(1)
+		}
+		switch fetch, is := body.(*wire.Fetch); {
+		case !is:
+		case fetch.Seen == nil:
+			whole.Add(1)
+		default:
+			named.Store(uint64(len(fetch.Seen.Marks)))
+			fetch.Seen.Number = moved.Load() // as if the chain had moved only after the page
+		}
+	})
+	phone, laptop := tr.open(c, wallet, client.WriterOptions{}), tr.device(wallet)
+	try.Value(phone.Collect(t.Context()))
+	collectsAll := func() bool {
+		whole.Store(0)
+		got := try.Value(phone.Collect(t.Context()))
+		if len(got.Advices) > 0 || got.Balances.Of("USD").Big().Uint64() != 100 {
+			t.Fatalf("it gave %+v", got)
+		}
+		return whole.Load() > 0
+	}
+	tr.eventually("it names what it has", func() bool {
+		inquiries.Store(0)
+		return !collectsAll() && named.Load() > 0 && inquiries.Load() == 0
+	})
+	tr.eventually("it fetches what was skipped", func() bool {
+		try.Value(laptop.Pay(t.Context(), "", usd(tr.desks[0], 0)))
+		moved.Store(tr.head(wallet))
+		return collectsAll()
+	})
+	if inquiries.Load() > 0 {
+		t.Error("it lost its balance, and had to ask its teller")
 	}
 }

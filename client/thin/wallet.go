@@ -3,7 +3,6 @@ package thin
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"maps"
 	"slices"
 	"sync"
@@ -30,19 +29,14 @@ type Wallet struct {
 	reading sync.Mutex // held while it reads or clears its mailbox
 
 	mu       sync.Mutex
-	seen     map[mark]bool       // the advices that wait, as far as it knows
-	answered map[client.Ref]bool // has each open order
-	writer   *Writer             // nil until it writes
+	seen     map[format.NoteMark]bool // the advices that wait, as far as it knows
+	answered map[client.Ref]bool      // has each open order
+	writer   *Writer                  // nil until it writes
 }
-
-// A mark is the end of a note's id.
-type mark uint64
-
-func markOf(id format.NoteID) mark { return mark(binary.LittleEndian.Uint64(id[len(id)-8:])) }
 
 // Wallet returns a device whose key is new. It calls onCredit once for each payout that a collection finds.
 func (t *Treasury) Wallet(key format.Key, onCredit func(Gist)) *Wallet {
-	return &Wallet{chain: t.Chain(key), onCredit: onCredit, seen: map[mark]bool{}, answered: map[client.Ref]bool{}}
+	return &Wallet{chain: t.Chain(key), onCredit: onCredit, seen: map[format.NoteMark]bool{}, answered: map[client.Ref]bool{}}
 }
 
 // open returns the wallet's writer. It replaces one that has stopped, or uses another client.
@@ -131,11 +125,11 @@ func (w *Wallet) isAnswered(ref client.Ref) bool {
 }
 
 // see takes a page's advices, and adds them to waiting unless that is nil.
-func (w *Wallet) see(page *wire.Page, waiting map[mark]bool) {
+func (w *Wallet) see(page *wire.Page, waiting map[format.NoteMark]bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, n := range wallets.NotesOf(page, isAdvice) {
-		m := markOf(n.ID)
+		m := n.ID.Mark()
 		if waiting != nil {
 			waiting[m] = true
 		}
@@ -200,19 +194,23 @@ func keeping(page *wire.Page, wanted func(*format.Note) bool) *wire.Page {
 
 // look reads the mailbox, and returns it if one page holds it all. The caller holds reading.
 func (w *Wallet) look(ctx context.Context, conn *remote.Conn) (whole *wire.Page, _ error) {
-	box, waiting := mailbox.NewReader(conn.Pool, w.chain.key), make(map[mark]bool, wallets.ClearAt)
+	box, waiting := mailbox.NewReader(conn.Pool, w.chain.key), make(map[format.NoteMark]bool, wallets.ClearAt)
 	defer box.Close()
+	box.Seen = w.skippable()
 	for first := true; ; first = false {
 		page, err := box.Next(ctx, false, w.chain.number.Load())
 		if err != nil {
 			return nil, err
+		}
+		for _, m := range box.Seen.Skipped(page) {
+			waiting[m] = true
 		}
 		w.see(page, waiting)
 		if page.More {
 			continue
 		}
 		w.mu.Lock()
-		maps.DeleteFunc(w.seen, func(m mark, _ bool) bool { return !waiting[m] })
+		maps.DeleteFunc(w.seen, func(m format.NoteMark, _ bool) bool { return !waiting[m] })
 		w.mu.Unlock()
 		if first {
 			whole = page
@@ -220,6 +218,15 @@ func (w *Wallet) look(ctx context.Context, conn *remote.Conn) (whole *wire.Page,
 		_, err = wallets.ConsumedBy(ctx, conn, w.chain.key, page)
 		return whole, err
 	}
+}
+
+func (w *Wallet) skippable() *wire.Seen {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !wallets.WorthSkipping(len(w.seen)) {
+		return nil
+	}
+	return &wire.Seen{Number: w.chain.number.Load(), Marks: slices.Collect(maps.Keys(w.seen))}
 }
 
 // Collect reads the wallet's advices, and consumes them once client.ClearAt wait.
@@ -261,12 +268,15 @@ func (w *Wallet) clear(ctx context.Context, c *client.Client, whole *wire.Page) 
 	if !w.isClearingDue() {
 		return
 	}
-	var taken []mark
+	if whole != nil && whole.Skipped != 0 {
+		whole = nil
+	}
+	var taken []format.NoteMark
 	filter := func(page *wire.Page) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		keeping(page, func(n *format.Note) bool {
-			m := markOf(n.ID)
+			m := n.ID.Mark()
 			if w.seen[m] {
 				taken = append(taken, m)
 			}

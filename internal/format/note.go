@@ -40,6 +40,22 @@ func (id NoteID) Time() time.Time {
 	return time.UnixMilli(int64(binary.BigEndian.Uint64(id[:]) >> (64 - 8*timeBytes)))
 }
 
+// A NoteMark is the end of a note's id, which is enough to tell it from the others in one mailbox.
+type NoteMark uint64
+
+// Code implements codec.Value.
+func (m *NoteMark) Code(c *codec.Coder) {
+	var end [8]byte
+	binary.LittleEndian.PutUint64(end[:], uint64(*m))
+	c.Fixed(end[:])
+	if c.Decoding() {
+		*m = NoteMark(binary.LittleEndian.Uint64(end[:]))
+	}
+}
+
+// Mark returns the id's last eight bytes.
+func (id NoteID) Mark() NoteMark { return NoteMark(binary.LittleEndian.Uint64(id[len(id)-8:])) }
+
 // A Stamp marks a note as an output, and names the transition that paid it.
 type Stamp struct {
 	Account   Hash // that the paying chain is bound to; zero for a lone partition

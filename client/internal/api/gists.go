@@ -1,7 +1,6 @@
 package api
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"noterelay.example/noterelay/client/internal/layout"
@@ -13,11 +12,6 @@ import (
 )
 
 // A wallet reads an advice when it comes, and again when it clears it. Opening is most of its work, so it keeps what it read.
-
-// A Mark is enough of a note's id to tell it from the others that tellers have sent to one mailbox.
-type Mark uint64
-
-func MarkOf(id format.NoteID) Mark { return Mark(binary.LittleEndian.Uint64(id[len(id)-8:])) }
 
 // A Gist is the encoded slip of an opened note, with the memo in place of its enclosure.
 type Gist []byte
@@ -53,7 +47,7 @@ func IsFromTeller(net *format.Network, n *format.Note) bool {
 
 // openUnknown is openAll that takes what it can from the gists.
 func (o *NoteOpener) openUnknown(notes []*format.Note) []Incoming {
-	if !slices.ContainsFunc(notes, func(n *format.Note) bool { return len(o.known[MarkOf(n.ID)]) > 0 }) {
+	if !slices.ContainsFunc(notes, func(n *format.Note) bool { return len(o.known[n.ID.Mark()]) > 0 }) {
 		return OpenAll(o.Knowing(nil), notes)
 	}
 	incoming := make([]Incoming, len(notes))
@@ -62,7 +56,7 @@ func (o *NoteOpener) openUnknown(notes []*format.Note) []Incoming {
 	for i, n := range notes {
 		var says slip.Any
 		var memo []byte
-		if g := o.known[MarkOf(n.ID)]; len(g) == 0 || !IsFromTeller(o.net, n) || codec.Decode(g, codeGist(&says, &memo)) != nil {
+		if g := o.known[n.ID.Mark()]; len(g) == 0 || !IsFromTeller(o.net, n) || codec.Decode(g, codeGist(&says, &memo)) != nil {
 			unknown, places = append(unknown, n), append(places, i)
 			continue
 		}

@@ -33,6 +33,7 @@ type Reader struct {
 	setback   error     // why it last left an operator, since then
 
 	Fetched *wire.Page       // serves as the first page, unless the chain has moved on since
+	Seen    *wire.Seen       // what pages may skip
 	Filter  func(*wire.Page) // set for a desk that is leaving its account
 }
 
@@ -58,7 +59,7 @@ func (r *Reader) fetch(ctx context.Context, wait bool, floor uint64) (*wire.Page
 	if r.drain != nil {
 		through = r.drain
 	}
-	fetch := &wire.Fetch{Cursor: r.cursor, Wait: wait, MaxBytes: uint32(r.size.Bytes())}
+	fetch := &wire.Fetch{Cursor: r.cursor, Wait: wait, MaxBytes: uint32(r.size.Bytes()), Seen: r.Seen}
 	began := time.Now()
 	call := link.Call{Body: fetch, Key: &r.key, Prefer: &r.Operator, Setback: &r.setback}
 	page, operator, err := link.Do(ctx, through, call, func(page *wire.Page) error { return r.check(page, floor) })
@@ -141,7 +142,7 @@ func (r *Reader) whyStuck() error { return cmp.Or(r.setback, errStartsOver) }
 func (r *Reader) Found() { r.restarted, r.setback = time.Time{}, nil }
 
 func (r *Reader) check(page *wire.Page, floor uint64) error {
-	if page.Number < floor && len(page.Runs) > 0 {
+	if page.Number < floor && page.HasNotes() {
 		return ErrBehind
 	}
 	for i := range page.Runs {

@@ -17,15 +17,17 @@ func (w *Writer) clear(ctx context.Context, fetched *wire.Page) {
 	if !w.isClearingDue() {
 		return
 	}
-	seen, taken := w.Wallet.Copy().Seen, map[api.Mark]bool{}
+	seen, taken := w.Wallet.Copy().Seen, map[format.NoteMark]bool{}
 	keep := func(n *format.Note) bool {
-		m := api.MarkOf(n.ID)
+		m := n.ID.Mark()
 		clears := api.IsFromTeller(w.Client.Net, n) && len(seen[m]) > 0
 		taken[m] = taken[m] || clears
 		return clears
 	}
 	if w.receiveOnly(ctx, selection{keep, fetched}) == nil { // or else they wait for the next time
-		w.Wallet.With(func(p *wallets.Purse) { maps.DeleteFunc(p.Seen, func(m api.Mark, _ api.Gist) bool { return taken[m] }) })
+		w.Wallet.With(func(p *wallets.Purse) {
+			maps.DeleteFunc(p.Seen, func(m format.NoteMark, _ api.Gist) bool { return taken[m] })
+		})
 	}
 }
 

@@ -3,6 +3,7 @@ package wallets
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -101,18 +102,30 @@ func (g *Glance) mayLackAdvices() bool { return g.Partial || g.heldBack || g.byt
 
 // Look reads about so many bytes of the mailbox, or for 0 all, and the chain if that has moved. The caller holds w.Reading.
 // It takes in each advice that waits or is on its way, whether or not the application has had that.
-func (w *Wallet) Look(ctx context.Context, limit int, atLeast uint64) (g Glance, err error) {
+func (w *Wallet) Look(ctx context.Context, limit int, atLeast uint64) (Glance, error) {
 	defer w.early.hold()()
-	c, before, waiting := w.Client, w.Copy(), map[api.Mark]bool{}
+	before := w.Copy()
+	g, err := w.look(ctx, limit, atLeast, &before, w.skippable(&before))
+	if errors.Is(err, errSkippedTooMuch) {
+		return w.look(ctx, limit, atLeast, &before, nil)
+	}
+	return g, err
+}
+
+func (w *Wallet) look(ctx context.Context, limit int, atLeast uint64, before *Purse, seen *wire.Seen) (g Glance, err error) {
+	c, waiting, skipped := w.Client, map[format.NoteMark]bool{}, false
 	var notes, fromDesks []*format.Note
-	last, err := Skim(ctx, c, w.Key, limit, func(page *wire.Page) {
+	last, err := skimBesides(ctx, c, w.Key, limit, seen, func(page *wire.Page) {
+		for _, mark := range seen.Skipped(page) {
+			waiting[mark], skipped, g.bytes = true, true, g.bytes+len(before.Seen[mark])
+		}
 		g.Whole, g.bytes = cmp.Or(g.Whole, page), g.bytes+mailbox.SizeOf(page)
 		g.crowded, g.Recovered = g.crowded || page.Crowded, max(g.Recovered, slip.Time(page.Recovered))
 		for _, n := range NotesOf(page, func(n *format.Note) bool { return n.Stamp != nil }) {
-			if api.IsFromTeller(c.Net, n) && !waiting[api.MarkOf(n.ID)] {
-				notes, waiting[api.MarkOf(n.ID)] = append(notes, n), true
-			} else if slices.Contains(c.Net.Trusted, n.Stamp.Account) && !waiting[api.MarkOf(n.ID)] {
-				fromDesks, waiting[api.MarkOf(n.ID)] = append(fromDesks, n), true
+			if api.IsFromTeller(c.Net, n) && !waiting[n.ID.Mark()] {
+				notes, waiting[n.ID.Mark()] = append(notes, n), true
+			} else if slices.Contains(c.Net.Trusted, n.Stamp.Account) && !waiting[n.ID.Mark()] {
+				fromDesks, waiting[n.ID.Mark()] = append(fromDesks, n), true
 				if !seal.IsSlip(n) && !slices.Contains(g.Earlier, n.Stamp.Account) {
 					g.Earlier = append(g.Earlier, n.Stamp.Account)
 				}
@@ -122,7 +135,7 @@ func (w *Wallet) Look(ctx context.Context, limit int, atLeast uint64) (g Glance,
 	if err != nil {
 		return g, err
 	}
-	if g.Whole != last || last.More {
+	if g.Whole != last || last.More || skipped {
 		g.Whole = nil
 	}
 	consumed, err := ConsumedBy(ctx, c, w.Key, last) // an advice moves from the mailbox into the chain, so they are read in that order
@@ -132,8 +145,12 @@ func (w *Wallet) Look(ctx context.Context, limit int, atLeast uint64) (g Glance,
 	g.Partial, g.Begun, atLeast = last.More, consumed > 0, max(atLeast, consumed)
 	chain, moved := w.Written(ctx, max(atLeast, before.Number+1))
 	// An advice that is gone, although the chain has not moved, may have been lost with the operators' disks.
-	gone := !g.Partial && slices.ContainsFunc(slices.Collect(maps.Keys(before.Seen)), func(m api.Mark) bool { return !waiting[m] })
-	if !moved && (atLeast > before.Number || gone) {
+	gone := !g.Partial && slices.ContainsFunc(slices.Collect(maps.Keys(before.Seen)), func(m format.NoteMark) bool { return !waiting[m] })
+	stale := atLeast > before.Number || gone
+	if skipped && (moved || stale) {
+		return g, errSkippedTooMuch
+	}
+	if !moved && stale {
 		moved = true
 		chain, err = readPurse(ctx, c, w.Key, atLeast)
 		if err != nil {
@@ -142,7 +159,7 @@ func (w *Wallet) Look(ctx context.Context, limit int, atLeast uint64) (g Glance,
 	}
 	heard := before.heard && !moved
 	if heard {
-		notes = slices.DeleteFunc(notes, func(n *format.Note) bool { return len(before.Seen[api.MarkOf(n.ID)]) > 0 })
+		notes = slices.DeleteFunc(notes, func(n *format.Note) bool { return len(before.Seen[n.ID.Mark()]) > 0 })
 	}
 	opened := api.OpenAll(w.Seals.Knowing(before.Seen), notes)
 	var carried []api.Incoming
@@ -156,7 +173,7 @@ func (w *Wallet) Look(ctx context.Context, limit int, atLeast uint64) (g Glance,
 		}
 		p.hear(c, w.Key, opened...)
 		p.hear(c, w.Key, w.early.besides(waiting)...)
-		g.Fresh = slices.DeleteFunc(opened, func(n api.Incoming) bool { _, seen := p.Seen[api.MarkOf(n.ID)]; return seen })
+		g.Fresh = slices.DeleteFunc(opened, func(n api.Incoming) bool { _, seen := p.Seen[n.ID.Mark()]; return seen })
 		for m := range before.Seen {
 			if !waiting[m] && !g.Partial {
 				delete(p.Seen, m)

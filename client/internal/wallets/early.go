@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -51,11 +52,17 @@ func (e *earlyAnswers) dropSettled() {
 	}
 }
 
-// besides drops the answers that a look has found, and returns the others.
-func (e *earlyAnswers) besides(found map[api.Mark]bool) (notes []api.Incoming) {
+func (e *earlyAnswers) has(mark format.NoteMark) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.list = slices.DeleteFunc(e.list, func(a earlyAnswer) bool { return found[api.MarkOf(a.note.ID)] })
+	return slices.ContainsFunc(e.list, func(a earlyAnswer) bool { return a.note.ID.Mark() == mark })
+}
+
+// besides drops the answers that a look has found, and returns the others.
+func (e *earlyAnswers) besides(found map[format.NoteMark]bool) (notes []api.Incoming) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.list = slices.DeleteFunc(e.list, func(a earlyAnswer) bool { return found[a.note.ID.Mark()] })
 	for _, answer := range e.list {
 		notes = append(notes, *answer.note)
 	}

@@ -28,7 +28,7 @@ type Purse struct {
 	Own     ledger.Balances
 	Records records // of the register, only those that a balance needs, as the advices in seen leave them
 	// seen has the waiting notes from tellers that the application has been given.
-	Seen map[api.Mark]api.Gist
+	Seen map[format.NoteMark]api.Gist
 	// heard says that Records has taken in all of those. A look that rebuilds it and stops short leaves some out.
 	heard bool
 	// carried has the messages of carry-overs that waited at the last look.
@@ -41,7 +41,7 @@ type records map[string][]byte
 // Get implements money.Register.
 func (r records) Get(key string) ([]byte, error) { return r[key], nil }
 
-func NewPurse() Purse { return Purse{Records: records{}, Seen: map[api.Mark]api.Gist{}} }
+func NewPurse() Purse { return Purse{Records: records{}, Seen: map[format.NoteMark]api.Gist{}} }
 
 func (p *Purse) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Number)
@@ -52,7 +52,7 @@ func (p *Purse) Code(c *codec.Coder) {
 		*key = string(name)
 		c.Bytes(value, layout.AnyLength)
 	})
-	layout.CodeMap(c, p.Seen, func(m *api.Mark, g *api.Gist) {
+	layout.CodeMap(c, p.Seen, func(m *format.NoteMark, g *api.Gist) {
 		codec.Uint(c, m)
 		c.Bytes((*[]byte)(g), layout.AnyLength)
 	})
@@ -172,7 +172,7 @@ func (p *Purse) hear(c *remote.Conn, key format.Key, notes ...api.Incoming) {
 }
 
 // See records that the application has a note from a teller.
-func (p *Purse) See(note *api.Incoming) { p.Seen[api.MarkOf(note.ID)] = api.GistOf(note) }
+func (p *Purse) See(note *api.Incoming) { p.Seen[note.ID.Mark()] = api.GistOf(note) }
 
 // Clearable counts the notes that the library may consume by itself.
 func (p *Purse) Clearable() (count int) {
@@ -224,7 +224,7 @@ func IsNothing(balances ledger.Balances) bool {
 // ConsumedBy returns a transition by which key had consumed each note that a pass lacks, given the last page of that pass.
 // An empty page's number is only one operator's word, which may have missed both a note and the transition that took it.
 func ConsumedBy(ctx context.Context, c *remote.Conn, key format.Key, last *wire.Page) (uint64, error) {
-	if len(last.Runs) > 0 {
+	if last.HasNotes() {
 		return last.Number, nil
 	}
 	head, err := c.Head(ctx, key, key.Address())
@@ -240,8 +240,13 @@ const SkimBytes = 1 << 20
 // Skim visits the pages of key's mailbox until they hold so many bytes, or for 0 all. It returns the last.
 // If that missed an answer which this client has just had, it visits them again.
 func Skim(ctx context.Context, c *remote.Conn, key format.Key, limit int, visit func(*wire.Page)) (*wire.Page, error) {
+	return skimBesides(ctx, c, key, limit, nil, visit)
+}
+
+// skimBesides is Skim whose pages may skip what was seen.
+func skimBesides(ctx context.Context, c *remote.Conn, key format.Key, limit int, seen *wire.Seen, visit func(*wire.Page)) (*wire.Page, error) {
 	missed := c.Answers.Of(key.Address())
-	last, err := skimOnce(ctx, c, key, limit, func(page *wire.Page) {
+	last, err := skimOnce(ctx, c, key, limit, seen, func(page *wire.Page) {
 		missed = slices.DeleteFunc(missed, func(a mailbox.LastAnswer) bool {
 			found := NotesOf(page, func(n *format.Note) bool { return n.ID == a.ID }) != nil
 			if found { // so it is on a majority, and a later page lacks it only once it is consumed
@@ -255,11 +260,12 @@ func Skim(ctx context.Context, c *remote.Conn, key format.Key, limit int, visit 
 		return last, err
 	}
 	c.AwaitOwnAnswers(ctx, key.Address())
-	return skimOnce(ctx, c, key, limit, visit)
+	return skimOnce(ctx, c, key, limit, seen, visit)
 }
 
-func skimOnce(ctx context.Context, c *remote.Conn, key format.Key, limit int, visit func(*wire.Page)) (*wire.Page, error) {
-	box, seen := mailbox.NewReader(c.Pool, key), map[format.NoteID]struct{}{}
+func skimOnce(ctx context.Context, c *remote.Conn, key format.Key, limit int, seen *wire.Seen, visit func(*wire.Page)) (*wire.Page, error) {
+	box, found := mailbox.NewReader(c.Pool, key), map[format.NoteID]struct{}{}
+	box.Seen = seen
 	defer box.Close()
 	for read := 0; ; {
 		page, err := box.Next(ctx, false, 0)
@@ -267,7 +273,7 @@ func skimOnce(ctx context.Context, c *remote.Conn, key format.Key, limit int, vi
 			return nil, err
 		}
 		read += mailbox.SizeOf(page)
-		mailbox.Unseen(page, seen, func(int, *format.Note) { box.Found() })
+		mailbox.Unseen(page, found, func(int, *format.Note) { box.Found() })
 		visit(page)
 		if !page.More || limit > 0 && read >= limit {
 			return page, nil

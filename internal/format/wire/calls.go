@@ -111,13 +111,44 @@ type Fetch struct {
 	Cursor   Cursor
 	MaxBytes uint32 // 0, or too much, means MaxPageBytes
 	Wait     bool   // hold an empty page for up to FetchWait
+	Seen     *Seen  // counts only without Wait
 }
 
 // Code implements codec.Value.
 func (m *Fetch) Code(c *codec.Coder) {
 	m.Cursor.Code(c)
 	codec.Uint(c, &m.MaxBytes)
-	c.Bool(&m.Wait)
+	seen := m.Seen != nil
+	codeFlags(c, &m.Wait, &seen)
+	if seen {
+		codec.Ref(c, &m.Seen)
+	}
+}
+
+// MaxSeen is the most marks in a Seen, so that a number has a bit for each.
+const MaxSeen = 64
+
+// Seen lists the waiting notes that a reader has already, and would need again only if its chain has moved.
+// A wallet lets advices wait until it has enough for one transition, and each is in another part of the disk.
+type Seen struct {
+	Number uint64 // of the chain
+	Marks  []format.NoteMark
+}
+
+// Code implements codec.Value.
+func (m *Seen) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Number)
+	codec.List(c, &m.Marks, MaxSeen)
+}
+
+// Skipped returns the marks of the notes that a page has left out.
+func (m *Seen) Skipped(page *Page) (marks []format.NoteMark) {
+	for i := 0; m != nil && i < len(m.Marks); i++ {
+		if page.Skipped>>i&1 != 0 {
+			marks = append(marks, m.Marks[i])
+		}
+	}
+	return marks
 }
 
 // A Page holds waiting notes, oldest first. A note may come more than once, in
@@ -128,6 +159,10 @@ type Page struct {
 	Cursor Cursor
 	More   bool
 	Number uint64
+
+	// Skipped has a bit for each of the Fetch's marks whose note is in the mailbox, and is left out.
+	// Those count as the page's notes, except that one may be consumed and not yet deleted.
+	Skipped uint64
 
 	// A fetch's page spares its reader an AskStanding.
 	Crowded   bool   // an output has lately waited for room in the mailbox, so Standing.Blocked may be set
@@ -141,11 +176,15 @@ const MaxPageRuns = 4096
 func (m *Page) Code(c *codec.Coder) {
 	codec.List(c, &m.Runs, MaxPageRuns)
 	m.Cursor.Code(c)
-	recovered := m.Recovered > 0
-	codeFlags(c, &m.More, &m.Crowded, &recovered)
+	recovered, skipped := m.Recovered > 0, m.Skipped > 0
+	codeFlags(c, &m.More, &m.Crowded, &recovered, &skipped)
 	codec.Uint(c, &m.Number)
-	codeFlaggedTime(c, recovered, &m.Recovered)
+	codeFlaggedNumber(c, recovered, &m.Recovered)
+	codeFlaggedNumber(c, skipped, &m.Skipped)
 }
+
+// HasNotes counts those that are skipped too.
+func (m *Page) HasNotes() bool { return len(m.Runs) > 0 || m.Skipped != 0 }
 
 // Claim makes the caller the only writer of the chain of the request's Key.
 // It is answered by Claimed, or by Fenced with the claim to outrank. Repeating it is safe.

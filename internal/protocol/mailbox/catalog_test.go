@@ -87,7 +87,7 @@ func TestAReaderNeedNotWaitForAColdDisk(t *testing.T) {
 	var read func()
 	read = func() {
 		runs = 0
-		if stop, cold := m.boxes.ScanWarm(wallet(7), 0, m.boxes.Usage(wallet(7)).End, func(*Stored) bool { runs++; return true }); cold {
+		if stop, cold := m.boxes.ScanWarm(wallet(7), 0, m.boxes.Usage(wallet(7)).End, nil, func(*Stored) bool { runs++; return true }); cold {
 			m.boxes.WhenWarm(wallet(7), stop, read)
 		}
 	}

@@ -21,7 +21,8 @@ const (
 // list counts a run that is filed and in the index.
 func (b *Boxes) list(s *shard, r *format.Run, ref Ref) {
 	c := &b.catalog
-	s.entries[s.find(r.Position)].digest = c.digest(&r.Notes[0].To, r.Position, len(r.Notes), func(i int) *format.NoteID { return &r.Notes[i].ID })
+	digest := c.digest(&r.Notes[0].To, r.Position, len(r.Notes), func(i int) *format.NoteID { return &r.Notes[i].ID })
+	s.entries[s.find(r.Position)].filing = filing{digest, markOf(r)}
 	number, _ := blockOf(ref.Arrival)
 	c.listed = listed{c.listed.runs + 1, c.listed.bytes + ref.Bytes, (number + 1) * kv.BlockSlots}
 	if c.stepping {
@@ -113,7 +114,7 @@ func (s *shard) appendMailboxRows(rows []row, boxes []namedBox, before uint64) [
 		}
 		for i := box.first; i != 0 && s.entries[i].arrival < before; i = s.entries[i].next {
 			e := &s.entries[i]
-			rows = append(rows, row{rowKey{group{mailboxesOf(s.id).kind, box.name}, e.arrival}, e.arrival, e.digest, uint32(e.notes), e.bytes})
+			rows = append(rows, row{rowKey{group{mailboxesOf(s.id).kind, box.name}, e.arrival}, e.arrival, e.digest, e.mark, uint32(e.notes), e.bytes})
 		}
 		if shared {
 			slices.SortFunc(rows[start:], func(x, y row) int { return cmp.Compare(x.order, y.order) })

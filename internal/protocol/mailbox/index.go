@@ -17,7 +17,7 @@ var hashSeed = maphash.MakeSeed()
 type id uint32
 
 // An index finds one shard's runs by position and by mailbox. It is a few arrays
-// without pointers, so a run costs 52 bytes, and the collector nothing.
+// without pointers, so a run costs 60 bytes, and the collector nothing.
 type index struct {
 	entries []entry
 	boxes   []box
@@ -31,12 +31,18 @@ type index struct {
 
 // An entry is a run. Those of a mailbox are linked in the order of their arrival.
 type entry struct {
-	arrival, seq   uint64
-	digest         uint64 // once it is filed
+	arrival, seq uint64
+	filing
 	bytes          uint32
 	notes          uint16
 	lane, box      id
 	previous, next id
+}
+
+// A filing is what stands for a run's ids once it has left memory. It is zero until then.
+type filing struct {
+	digest uint64
+	mark   format.NoteMark
 }
 
 // A box is a mailbox that has entries.
@@ -258,7 +264,7 @@ func (x *index) growBuckets() {
 
 type keptRun struct {
 	mailbox format.Address
-	digest  uint64
+	filing
 	Ref
 }
 
@@ -272,7 +278,7 @@ func (x *index) keepFrom(arrival uint64, kept []keptRun) []keptRun {
 	for lane := range x.lanes {
 		l := &x.lanes[lane]
 		for at := len(l.ids) - 1; at >= 0 && x.entries[l.ids[at]].arrival >= arrival; at-- {
-			kept = append(kept, keptRun{*x.mailbox(l.ids[at]), x.entries[l.ids[at]].digest, x.ref(l.ids[at])})
+			kept = append(kept, keptRun{*x.mailbox(l.ids[at]), x.entries[l.ids[at]].filing, x.ref(l.ids[at])})
 		}
 		l.ids = l.ids[:0]
 	}
@@ -284,7 +290,7 @@ func (x *index) keepFrom(arrival uint64, kept []keptRun) []keptRun {
 	*x = index{entries: x.entries[:0], boxes: x.boxes[:0], buckets: x.buckets, lanes: x.lanes}
 	for i := range kept {
 		added := x.add(&kept[i].mailbox, kept[i].Ref)
-		x.entries[added].digest = kept[i].digest
+		x.entries[added].filing = kept[i].filing
 	}
 	return kept
 }

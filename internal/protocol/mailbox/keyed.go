@@ -99,29 +99,23 @@ func (b *Boxes) follow(arrival uint64, value []byte) Stored {
 	return r
 }
 
-// A runKey is the key of a run in its mailbox.
-type runKey struct {
-	arrival uint64
-	value   []byte
-}
-
 // runKeys returns the first few keys of a mailbox's runs that arrived in [from, to).
-func (b *Boxes) runKeys(s *shard, mailbox format.Address, from, to uint64) []runKey {
+func (b *Boxes) runKeys(s *shard, mailbox format.Address, from, to uint64) []listing {
 	const few = 16
 	u := b.keyed(s, mailbox)
 	from, to = max(from, u.Front), min(to, u.End)
 	if from >= to {
 		return nil
 	}
-	var keys []runKey
+	var keys []listing
 	prefix := b.key(host.TableRun, mailbox)
 	if from+1 < to {
 		b.h.Disk.Scan(prefix.Uint(from), prefix.Uint(to), func(key, value []byte) bool {
-			keys = append(keys, runKey{host.LastUint(key), slices.Clone(value)})
+			keys = append(keys, listing{arrival: host.LastUint(key), keyed: slices.Clone(value)})
 			return len(keys) < few
 		})
 	} else if value := b.h.Disk.Get(prefix.Uint(from)); value != nil { // as in most wallets, and a lookup costs far less than a scan
-		keys = append(keys, runKey{from, value})
+		keys = append(keys, listing{arrival: from, keyed: value})
 	}
 	return keys
 }

@@ -317,15 +317,19 @@ func (b *Boxes) ScanLane(shard format.Shard, after format.Position, visit func(*
 // Scan visits a mailbox's runs that arrived in [from, to), until visit returns false.
 // It must not change their notes, or read another mailbox.
 func (b *Boxes) Scan(mailbox format.Address, from, to uint64, visit func(*Stored) bool) {
-	b.scan(mailbox, from, to, patient, visit)
+	b.scan(mailbox, from, to, patient, nil, visit)
 }
 
-func (b *Boxes) scan(mailbox format.Address, from, to uint64, p patience, visit func(*Stored) bool) (stop uint64, cold bool) {
+func (b *Boxes) scan(mailbox format.Address, from, to uint64, p patience, skip Skip, visit func(*Stored) bool) (stop uint64, cold bool) {
 	var r Stored
-	b.scanArrivals(b.shardOf(mailbox), mailbox, from, to, func(arrival uint64, keyed []byte) bool {
+	b.scanArrivals(b.shardOf(mailbox), mailbox, from, to, func(l listing) bool {
+		if skip != nil && l.mark != 0 && skip(l.mark) {
+			return true
+		}
+		arrival := l.arrival
 		number, slot := blockOf(arrival)
 		if k := b.look(number); k.fresh != nil || !k.live.Has(slot) {
-			r = b.follow(arrival, keyed)
+			r = b.follow(arrival, l.keyed)
 		} else if record, read := b.record(k.place, slot, p); read {
 			r = Stored{decodeRecord(record, kv.Body).Run, arrival}
 		} else {
@@ -337,16 +341,15 @@ func (b *Boxes) scan(mailbox format.Address, from, to uint64, p patience, visit 
 	return stop, cold
 }
 
-// scanArrivals also gives the value of a run's key, if it has one.
-func (b *Boxes) scanArrivals(s *shard, mailbox format.Address, from, to uint64, visit func(arrival uint64, keyed []byte) bool) {
+func (b *Boxes) scanArrivals(s *shard, mailbox format.Address, from, to uint64, visit func(listing) bool) {
 	for keys := b.runKeys(s, mailbox, from, to); len(keys) > 0; keys = b.runKeys(s, mailbox, keys[len(keys)-1].arrival+1, to) {
 		for _, k := range keys {
-			if !visit(k.arrival, k.value) {
+			if !visit(k) {
 				return
 			}
 		}
 	}
-	b.scanMailboxRows(s, &mailbox, from, to, func(arrival uint64) bool { return visit(arrival, nil) })
+	b.scanMailboxRows(s, &mailbox, from, to, visit)
 }
 
 // Remove deletes runs that are held and wholly consumed. No run that stays arrived before front.

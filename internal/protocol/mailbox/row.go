@@ -41,11 +41,12 @@ func (k *rowKey) less(other *rowKey) bool {
 	return k.before(other.group)
 }
 
-// A row leads from a place to a run. Each run has two, and only its mailbox's has the last three fields.
+// A row leads from a place to a run. Each run has two, and only its mailbox's has the last four fields.
 type row struct {
 	rowKey
 	arrival      uint64
 	digest       uint64
+	mark         format.NoteMark // see markOf
 	notes, bytes uint32
 }
 
@@ -53,6 +54,7 @@ type row struct {
 //
 //	the first of a group: | 0 | kind | name 8 | order |    a later one: | the rise in order |
 //	then, in a mailbox:   | notes | bytes | digest 8 |     in a lane:   | the rise in arrival |
+//	or, with a mark:      | 0 | bytes | digest 8 | mark 8 |
 func appendRow(page []byte, last, r *row) []byte {
 	arrival := r.arrival
 	if len(page) > 0 && r.group == last.group {
@@ -64,8 +66,24 @@ func appendRow(page []byte, last, r *row) []byte {
 	if !r.isMailbox() {
 		return binary.AppendUvarint(page, arrival)
 	}
-	page = binary.AppendUvarint(binary.AppendUvarint(page, uint64(r.notes)), uint64(r.bytes))
-	return binary.LittleEndian.AppendUint64(page, r.digest)
+	notes := uint64(r.notes)
+	if r.mark != 0 {
+		notes = 0
+	}
+	page = binary.AppendUvarint(binary.AppendUvarint(page, notes), uint64(r.bytes))
+	page = binary.LittleEndian.AppendUint64(page, r.digest)
+	if r.mark != 0 {
+		page = binary.LittleEndian.AppendUint64(page, uint64(r.mark))
+	}
+	return page
+}
+
+// markOf returns the mark of a run that is one output, as most of a wallet's are, and otherwise 0.
+func markOf(r *format.Run) format.NoteMark {
+	if len(r.Notes) > 1 || r.Notes[0].Stamp == nil {
+		return 0
+	}
+	return r.Notes[0].ID.Mark()
 }
 
 // decodePage appends a page's rows. The page has passed its checksum.
@@ -87,6 +105,10 @@ func decodePage(rows []row, page []byte) []row {
 			bytes, at = uvarint(page, at)
 			r.arrival, r.notes, r.bytes, r.digest = order, uint32(notes), uint32(bytes), binary.LittleEndian.Uint64(page[at:])
 			at += 8
+			if notes == 0 {
+				r.notes, r.mark = 1, format.NoteMark(binary.LittleEndian.Uint64(page[at:]))
+				at += 8
+			}
 		} else {
 			rise, at = uvarint(page, at)
 			arrival += rise

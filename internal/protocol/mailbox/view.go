@@ -10,7 +10,7 @@ import (
 // cachedViews is enough that few share a place, among the mailboxes whose fetches or transitions are under way.
 const cachedViews = 4096
 
-// viewedRows is how many rows all views may have room for, at 48 bytes each.
+// viewedRows is how many rows all views may have room for, at 56 bytes each.
 const viewedRows = 64 * cachedViews
 
 // A view is what the sheets say of one mailbox. Making it reads a page of each, so only a mailbox that is read has one.
@@ -74,28 +74,39 @@ func (b *Boxes) addSheets(u *Usage, v *view) {
 
 func (r *row) usage() Usage { return Usage{r.arrival, r.arrival + 1, uint64(r.notes), uint64(r.bytes)} }
 
-// scanMailboxRows visits the arrivals in [from, to) of a mailbox's runs that have no keys. The visit must ask for no other view.
-func (b *Boxes) scanMailboxRows(s *shard, mailbox *format.Address, from, to uint64, visit func(arrival uint64) bool) {
+// A listing is what is known of a mailbox's run without reading it.
+type listing struct {
+	arrival uint64
+	mark    format.NoteMark // or 0
+	keyed   []byte          // the value of its key, if it has one
+}
+
+func (r *row) listing() listing { return listing{arrival: r.arrival, mark: r.mark} }
+
+// scanMailboxRows visits a mailbox's runs that arrived in [from, to), and have no keys. The visit must ask for no other view.
+func (b *Boxes) scanMailboxRows(s *shard, mailbox *format.Address, from, to uint64, visit func(listing) bool) {
 	if from < s.covered && !b.scanView(b.view(s, mailbox, patient), from, to, visit) {
 		return
 	}
 	if box := s.box(mailbox); box != nil {
-		for i := s.seek(box, from); i != 0 && s.entries[i].arrival < to && visit(s.entries[i].arrival); {
-			i = s.entries[i].next
+		for i := s.seek(box, from); i != 0 && s.entries[i].arrival < to; i = s.entries[i].next {
+			if e := &s.entries[i]; !visit(listing{arrival: e.arrival, mark: e.mark}) {
+				return
+			}
 		}
 	}
 }
 
-func (b *Boxes) scanView(v *view, from, to uint64, visit func(arrival uint64) bool) bool {
+func (b *Boxes) scanView(v *view, from, to uint64, visit func(listing) bool) bool {
 	rows := v.rows
 	scan := sheetScan{Boxes: b, from: rowKey{v.group, from}, to: rowKey{v.group, to}, patience: patient}
-	visitRow := func(r row) bool { return visit(r.arrival) }
+	visitRow := func(r row) bool { return visit(r.listing()) }
 	for i, sh := range v.sheets {
 		if t := v.tallies[i]; t != nil && t.Notes > 0 && from < t.End && t.Front < to && !scan.through(sh, visitRow) {
 			return false
 		}
 		for ; len(rows) > 0 && rows[0].arrival < sh.to; rows = rows[1:] {
-			if arrival := rows[0].arrival; from <= arrival && arrival < to && b.lives(arrival) && !visit(arrival) {
+			if arrival := rows[0].arrival; from <= arrival && arrival < to && b.lives(arrival) && !visit(rows[0].listing()) {
 				return false
 			}
 		}

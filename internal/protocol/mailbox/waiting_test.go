@@ -113,7 +113,7 @@ func BenchmarkWaiting(b *testing.B) {
 	b.ReportMetric(float64(len(w.catalog.sheets)), "sheets")
 	try.OK(b, w.store.Close())
 	w.report("start-µs", 1, func() { w.open(dir) })
-	read := func() { w.ScanWarm(anyWallet(), 0, w.Arrived(), func(*Stored) bool { return true }) }
+	read := func() { w.ScanWarm(anyWallet(), 0, w.Arrived(), nil, func(*Stored) bool { return true }) }
 	w.report("first-mailboxes-µs", 20_000, read)
 	w.report("usage-µs", 20_000, func() { w.Usage(anyWallet()) })
 	w.report("mailbox-µs", 20_000, read)

@@ -71,7 +71,7 @@ func (b *Boxes) Warm(mailbox format.Address, from uint64) bool {
 	if b.view(s, &mailbox, impatient) == nil {
 		return false
 	}
-	b.scanArrivals(s, mailbox, from, b.Arrived(), func(arrival uint64, _ []byte) bool { return w.add(arrival) })
+	b.scanArrivals(s, mailbox, from, b.Arrived(), func(l listing) bool { return w.add(l.arrival) })
 	w.fetch()
 	return !w.cold
 }
@@ -94,9 +94,12 @@ func (b *Boxes) lookAgain(after time.Duration, warm func() bool, read func()) {
 	b.h.After(after, func() { b.lookAgain(2*after, warm, read) })
 }
 
-// ScanWarm is Scan, but stops at a run that would have to come from the disk, and returns its arrival.
-func (b *Boxes) ScanWarm(mailbox format.Address, from, to uint64, visit func(*Stored) bool) (stop uint64, cold bool) {
-	return b.scan(mailbox, from, to, impatient, visit)
+// A Skip is asked about some of the runs that are one output, before they are read. It reports whether to pass over that.
+type Skip func(format.NoteMark) bool
+
+// ScanWarm is Scan, but stops at a run that would have to come from the disk, and returns its arrival. skip may be nil.
+func (b *Boxes) ScanWarm(mailbox format.Address, from, to uint64, skip Skip, visit func(*Stored) bool) (stop uint64, cold bool) {
+	return b.scan(mailbox, from, to, impatient, skip, visit)
 }
 
 // WarmLane begins to fetch a lane's runs past a position.

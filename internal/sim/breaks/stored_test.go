@@ -1,11 +1,16 @@
 package breaks
 
 const (
-	filing  = "TestWaitingNotesOutlastACrashAtEveryMomentOfTheirFiling"
-	merging = "TestWaitingNotesOutlastACrashAtEveryMomentOfAMerge"
+	skipping = "TestAFetchLeavesOutWhatItsReaderHasSeenUntilTheChainMoves"
+	filing   = "TestWaitingNotesOutlastACrashAtEveryMomentOfTheirFiling"
+	merging  = "TestWaitingNotesOutlastACrashAtEveryMomentOfAMerge"
 )
 
 var stored = []breakage{
+	broken("a page does not say what it skips", skipping, "note skipped",
+		edit{"protocol/read/read.go", "page.Skipped = f.skipped", ""}),
+	broken("a page skips notes although the chain has moved", skipping, "gets all",
+		edit{"protocol/read/read.go", " && f.Seen.Number == page.Number", ""}),
 	broken("a restart stores a kept run twice", "TestARestartKeepsARunOnceAndDropsItsCopies", "which is there",
 		edit{"protocol/mailbox/blocks.go", "k := b.change(number)", "k := b.look(number)"}),
 	broken("a segment goes before the round that lets go of it", filing, "is missing or short",

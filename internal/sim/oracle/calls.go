@@ -211,6 +211,9 @@ func (c *Call) page(m *wire.Page) {
 			}
 		}
 	}
+	for _, mark := range c.body.(*wire.Fetch).Seen.Skipped(m) {
+		c.skipped(mark, m.Number)
+	}
 	if c.pass == nil {
 		return
 	}
@@ -223,4 +226,18 @@ func (c *Call) page(m *wire.Page) {
 			Fail("note skipped", "a fetch lacks note %s, which was saved before it began", Short(n.ID))
 		}
 	}
+}
+
+// skipped judges a page's word that a note which the caller has seen is still in the mailbox.
+func (c *Call) skipped(mark format.NoteMark, number uint64) {
+	c.fresh("the number of a mailbox's page", number)
+	for id, n := range c.o.notes {
+		if n.To == c.key && id.Mark() == mark {
+			if c.pass != nil {
+				c.pass.seen[id] = true
+			}
+			return
+		}
+	}
+	Fail("wrong note delivered", "a page skips %x, which is no note of its mailbox", mark)
 }

@@ -52,3 +52,14 @@ func (o *Oracle) Latest(mailbox format.Address) (id format.NoteID, found bool) {
 	}
 	return id, false
 }
+
+// SomeSeen returns what a reader could have seen: about half of the notes that wait in a mailbox, and one that never did.
+func (o *Oracle) SomeSeen(mailbox format.Address) *wire.Seen {
+	seen := &wire.Seen{Number: o.Head(mailbox), Marks: []format.NoteMark{1}}
+	for _, n := range o.saved {
+		if mark := n.ID.Mark(); n.To == mailbox && n.consumer == 0 && mark%2 == 0 && len(seen.Marks) < wire.MaxSeen {
+			seen.Marks = append(seen.Marks, mark)
+		}
+	}
+	return seen
+}

@@ -80,7 +80,7 @@ func (r *run) look(d *role) {
 			c.Call(n, &wire.Search{Address: c.Address, Note: id})
 		}
 	default:
-		r.fetchOnce(c, n, &wire.Fetch{MaxBytes: pick[uint32](r.Rand, 0, 1, 600)})
+		r.fetchOnce(c, n, &wire.Fetch{MaxBytes: pick[uint32](r.Rand, 0, 1, 600), Seen: r.Oracle.SomeSeen(c.Address)})
 	}
 }
 
@@ -88,9 +88,13 @@ func (r *run) fetchOnce(c *sim.Client, n *sim.Node, m *wire.Fetch) {
 	call := c.Call(n, m)
 	call.OnReply = func(reply codec.Value) {
 		call.OnReply = nil
-		if page, ok := reply.(*wire.Page); ok && page.More {
+		page, ok := reply.(*wire.Page)
+		if ok && page.Skipped != 0 {
+			r.Counts["seen note skipped"]++
+		}
+		if ok && page.More {
 			r.Counts["fetch of several pages"]++
-			r.fetchOnce(c, n, &wire.Fetch{Cursor: page.Cursor, MaxBytes: m.MaxBytes})
+			r.fetchOnce(c, n, &wire.Fetch{Cursor: page.Cursor, MaxBytes: m.MaxBytes, Seen: m.Seen})
 		}
 	}
 }

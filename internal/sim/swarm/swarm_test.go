@@ -28,7 +28,7 @@ var paths = []string{
 	"ailment: slow", "Overloaded",
 	"InDoubt", "NoMajority", "NotReady", "MailboxFull", "DiskFull", "Invalid", "Fenced", "Gap", "Spent", "UnknownNote",
 	"note sent again", "note refused", "payment refused", "payment in doubt", "desk fenced", "desk rebuilt", "head presumed", "transition recovered", "rival takeover",
-	"transition beaten", "fetch of several pages", "Runs", "Delivered", "Root", "Fate", "History", "KeptPage", "leaver paid",
+	"transition beaten", "fetch of several pages", "seen note skipped", "Runs", "Delivered", "Root", "Fate", "History", "KeptPage", "leaver paid",
 }
 
 func TestSeeds(t *testing.T) { sweep(t, 1, *seeds, paths) }
