@@ -17,6 +17,7 @@
 //	closed.go  the chains of desks that have left
 //	room.go    which of them a low disk takes
 //	read.go    headers and barriers, for readers
+//	barriers.go those that wait for a commit
 //	copying.go what each token may make the node copy of them
 //	bound.go   which account each names, without reading it again
 //	sweep.go   deleting consumed notes
@@ -135,7 +136,7 @@ type chain struct {
 	queue    []*call // the writer's calls that are not admitted yet, in order
 	gated    bool    // the first of them waits for something that will resume the queue
 	waiters  []*call // those admitted
-	barriers []uint64
+	barriers barriers
 	pull     host.Slot
 
 	released uint64 // no sources are stored up to this transition; it only shortens a search

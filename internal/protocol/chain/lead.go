@@ -207,7 +207,7 @@ func (c *chain) nudge() {
 
 // orphaned reports whether a reader waits for a tail whose owner is gone. A writer with more to write has by then turned to another operator.
 func (c *chain) orphaned(still time.Duration) bool {
-	waits := len(c.barriers) > 0 && len(c.tail) > 0 && c.lead == nil && c.patience == firstPatience && still >= orphanedAfter
+	waits := c.barriers.any() && len(c.tail) > 0 && c.lead == nil && c.patience == firstPatience && still >= orphanedAfter
 	return waits && c.h.Others(c.Promise.Operator) && c.h.Gone(c.h.Home(c.Promise.Operator, c.shard.ID)) && !c.h.Lagging()
 }
 
@@ -216,7 +216,7 @@ func (c *chain) orphaned(still time.Duration) bool {
 func (c *chain) stranded(still time.Duration) bool {
 	sent := c.progress + strandedAfter/2
 	owner := c.h.Home(c.Promise.Operator, c.shard.ID)
-	mayWait := len(c.barriers) == 0 && still < wire.DoubtAfter
+	mayWait := !c.barriers.any() && still < wire.DoubtAfter
 	return c.h.Drained(c.shard, sent) && (!mayWait || !c.h.Behind(owner, sent))
 }
 

@@ -116,6 +116,9 @@ func (cs *Chains) Consumed(s *host.Replica, name format.Address) Test {
 	}
 	if cs.loaded[name] == nil && state.Merged == state.committed() { // a wallet that only looks has newer notes than it consumed, so its chain stays at rest
 		bound := state.bound()
+		if state.Plain && !s.Erased() {
+			cs.keepRecord(name, cs.record(name))
+		}
 		return func(id format.NoteID) (consumed, known bool) {
 			if id.Compare(bound) > 0 {
 				return false, true
@@ -190,9 +193,7 @@ func (cs *Chains) OnTip(from host.Source, m *wire.Tip) {
 	if cs.passed(p, certified) {
 		cs.tips.Finish(m.Nonce)
 	} else if slices.ContainsFunc(p.Replies(p.Shard), beyond(certified)) { // otherwise only answers are missing, and the chain may rest
-		if c := cs.get(from.Shard, name); !slices.Contains(c.barriers, m.Nonce) {
-			c.barriers = append(c.barriers, m.Nonce)
-		}
+		cs.get(from.Shard, name).awaitCommit(m.Nonce)
 	}
 }
 
@@ -205,19 +206,5 @@ func (cs *Chains) passed(p *host.Poll[format.Ballot], certified *format.Ballot) 
 func beyond(certified *format.Ballot) func(tail format.Ballot) bool {
 	return func(tail format.Ballot) bool {
 		return tail.Number > certified.Number && tail.Term.Compare(certified.Term) >= 0
-	}
-}
-
-func (c *chain) checkBarriers() {
-	barriers := c.barriers
-	c.barriers = nil
-	for _, nonce := range barriers {
-		switch p := c.tips.Get(c.shard, nonce); {
-		case p == nil:
-		case c.passed(p, &c.Certificate.Ballot):
-			c.tips.Finish(nonce)
-		default:
-			c.barriers = append(c.barriers, nonce)
-		}
 	}
 }

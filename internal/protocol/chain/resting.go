@@ -13,7 +13,7 @@ const (
 	restingBytes = 1280 // of memory for a record, most of it its certificate
 )
 
-// resting holds the records of the wallets that wrote last, just as the disk has them. Reading one from
+// resting holds the records of the wallets that were here last, just as the disk has them. Reading one from
 // the tables takes about as long as all else that the loop does for a write. A chain that is loaded has none here.
 // They stay encoded, since decoded ones would double the garbage collector's work.
 type resting = simplelru.LRU[format.Address, []byte]
@@ -29,7 +29,12 @@ func (c *chain) rest() {
 	c.raiseTop(c.name, &c.state)
 	c.forget()
 	if c.Plain {
-		c.resting.Add(c.name, codec.Encode(&c.state))
-		c.atHand.add(c.name)
+		c.keepRecord(c.name, codec.Encode(&c.state))
 	}
+}
+
+// keepRecord makes a record the last to leave memory. Its chain must not be loaded.
+func (cs *Chains) keepRecord(name format.Address, record []byte) {
+	cs.resting.Add(name, record)
+	cs.atHand.add(name)
 }
