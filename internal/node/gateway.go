@@ -86,9 +86,13 @@ func RunGateway(ctx context.Context, cfg GatewayConfig) error {
 	if len(cfg.Nodes) == 0 {
 		cfg.Nodes = cfg.Network.Seat(int(cfg.Appointment.Operator)).Seeds
 	}
-	workers, err := transport.NewWorkers(max(1, runtime.GOMAXPROCS(0)/coresPerWorker))
+	port, err := transport.OpenPort(cfg.Listen)
 	if err != nil {
 		return err
+	}
+	workers, err := transport.NewWorkers(max(1, runtime.GOMAXPROCS(0)/coresPerWorker))
+	if err != nil {
+		return errors.Join(err, port.Close())
 	}
 	g := gateway.New(gateway.Config{
 		Network: cfg.Network, Appointment: cfg.Appointment, Deputy: &transport.Deputy{Key: tlsKeyOf(cfg.Key)},
@@ -113,14 +117,10 @@ func RunGateway(ctx context.Context, cfg GatewayConfig) error {
 	})()
 	group.Go(func() error { return g.Run(running) })
 	entrance := transport.GatewayEntrance()
+	entrance.TakeVisits(port, g.Door, g.Receptions()...)
 	group.Go(func() error {
-		listener, err := transport.OpenPort(cfg.Listen)
-		if err != nil {
-			return err
-		}
 		cfg.Log.Info("serving", "operator", cfg.Appointment.Operator, "gateway", cfg.Appointment.Gateway, "listen", cfg.Listen, "max_connections", room.Clients)
-		entrance.TakeVisits(listener, g.Door, g.Receptions()...)
-		return entrance.ServeAs(running, g.Guard(listener), g.Deputy, room, g.Accept)
+		return entrance.ServeAs(running, g.Guard(port), g.Deputy, room, g.Accept)
 	})
 	group.Go(func() error {
 		return cfg.ports().serveWeb(running, entrance, room, g.Pages(), g.Accept, func(expires time.Time) { expiry.Set(float64(expires.Unix())) })

@@ -42,10 +42,11 @@ type Conn struct {
 	asksChallenge bool
 	sealed        bool // it is a sealed visit
 
-	users  atomic.Int32 // the server's call of its handler, and a worker
-	leave  func()       // gives up its place in a server, once both are done; or nil
-	hall   *hall        // nil unless an anonymous client has dialled it
-	placed bool         // it has been seated, or unseated
+	users       atomic.Int32 // the server's call of its handler, and a worker
+	leave       func()       // gives up its place in a server, once both are done; or nil
+	hall        *hall        // nil unless an anonymous client has dialled it
+	moreSockets int          // that it takes places for, besides its own
+	placed      bool         // it has been seated, or unseated
 
 	in       io.Reader
 	meter    Meter // or nil

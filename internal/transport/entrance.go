@@ -23,7 +23,7 @@ const (
 type Entrance struct {
 	computing turns
 	budget    *budget
-	openDoor  func(net.Listener, *hall) // or nil
+	ushers    []usher // one for each worker, if it takes sealed visits
 }
 
 // NodeEntrance leaves half of the cores to other work.

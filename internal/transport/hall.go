@@ -30,12 +30,12 @@ func (h *hall) receive(c *Conn, handle func(*Conn)) {
 // Seat moves an anonymous connection from the lobby to a client's place, and reports whether one was free.
 // Only its handler may call it, or else the Worker that serves it.
 func (c *Conn) Seat() bool {
-	places := c.hall.places
-	if !places.TryAcquire(1) {
+	places, count := c.hall.places, int64(1+c.moreSockets)
+	if !places.TryAcquire(count) {
 		return false
 	}
 	c.leave()
-	c.leave, c.placed = func() { places.Release(1) }, true
+	c.leave, c.placed = func() { places.Release(count) }, true
 	return true
 }
 
@@ -43,4 +43,11 @@ func (c *Conn) Seat() bool {
 func (c *Conn) Unseat() {
 	c.leave()
 	c.leave, c.placed = c.hall.lobby.Enter(c), true
+	for range c.moreSockets {
+		earlier, leave := c.leave, c.hall.lobby.Enter(c)
+		c.leave = func() {
+			earlier()
+			leave()
+		}
+	}
 }

@@ -43,6 +43,7 @@ type line struct {
 	readable bool // a poll has said so, and no read has come up short since
 	until    int  // the socket's cost at which this visit reads no more
 	skipping bool // all that it sends, after a frame that was too large
+	saidAll  bool // nothing more will be written
 	unsent   backlog
 
 	// Something that no poll would show the end of holds these up, so each pass tries again.
@@ -157,6 +158,7 @@ func (l *line) sendRest() error {
 	l.worker.unsent.Add(int64(-n))
 	if l.unsent.Len() == 0 {
 		l.handler.Drained()
+		l.endVisit()
 	}
 	return err
 }
@@ -209,7 +211,8 @@ func (l *line) takeFrames() error {
 			l.handler.Take(frame)
 			l.conn.takeBack()
 		case err == errSkip:
-			l.skipping = true
+			l.conn.Skip()
+			l.conn.SaidAll()
 		case err != errNoData && errors.Is(err, ErrTooLarge):
 			l.skipping = true
 			l.handler.Refuse(err)
@@ -267,4 +270,17 @@ func (c *Conn) Drop() { c.socket.stream.(*line).end(errUnread) }
 func (c *Conn) Skip() {
 	c.socket.stream.(*line).skipping = true
 	c.incoming = incoming{}
+}
+
+// SaidAll lets the other end of a sealed visit see that the last frame has come, since a POST's response ends only then. It is called as Skip is.
+func (c *Conn) SaidAll() {
+	l := c.socket.stream.(*line)
+	l.saidAll = true
+	l.endVisit()
+}
+
+func (l *line) endVisit() {
+	if l.saidAll && l.conn.sealed && l.unsent.Len() == 0 && !l.ended {
+		_ = unix.Shutdown(l.fd, unix.SHUT_WR) // it fails only if the other end has gone
+	}
 }

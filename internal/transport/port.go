@@ -3,7 +3,6 @@ package transport
 import (
 	"errors"
 	"net"
-	"os"
 	"sync"
 	"unsafe"
 
@@ -57,9 +56,7 @@ func (p *Port) Accept() (net.Conn, error) {
 		return nil, net.ErrClosed
 	case fd := <-p.others:
 		<-p.places
-		file := os.NewFile(uintptr(fd), "socket")
-		defer func() { _ = file.Close() }() // the connection has a copy
-		return net.FileConn(file)
+		return connOf(fd)
 	}
 }
 

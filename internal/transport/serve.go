@@ -58,8 +58,8 @@ func (e *Entrance) serveFrames(ctx context.Context, l net.Listener, config *tls.
 	s := &server{config, config.Clone(), newHall(room), semaphore.NewWeighted(int64(room.Peers))}
 	s.direct.NextProtos = []string{directProtocol}
 	config.ClientAuth = tls.RequestClientCert
-	if e.openDoor != nil {
-		e.openDoor(l, s.anonymous)
+	for _, u := range e.ushersTo(s.anonymous) {
+		u.watchPort(l)
 	}
 	return e.serve(ctx, l, s.anonymous.lobby, true, func(sock *socket) func() {
 		switch c, err := s.handshake(sock); {

@@ -42,18 +42,29 @@ type Reception struct {
 // A FaultyListener is how tests make a port's sealed visits Faulty.
 type FaultyListener interface{ NewFaulty() Faulty }
 
-// TakeVisits has the next Serve or ServeAs take sealed visits as well. Its listener must be the port, or wrap it.
+// TakeVisits has the entrance take sealed visits as well. Call it before it serves. The listener of Serve or ServeAs must be the port, or wrap it.
 func (e *Entrance) TakeVisits(port *Port, d *Door, receptions ...Reception) {
-	e.openDoor = func(l net.Listener, h *hall) {
-		faults, _ := l.(FaultyListener)
-		for _, r := range receptions {
-			usher := &usher{Reception: r, port: port, door: d, hall: h, budget: e.budget, faults: faults}
-			r.Worker.Post(func() {
-				r.Worker.usher = usher
-				_ = port.watch(r.Worker.anonymous) // it fails only for lack of the kernel's memory, and then the others accept
-			})
-		}
+	for _, r := range receptions {
+		e.ushers = append(e.ushers, usher{Reception: r, port: port, door: d, budget: e.budget})
 	}
+}
+
+// ushersTo returns ushers that seat their visits in a hall.
+func (e *Entrance) ushersTo(h *hall) (all []*usher) {
+	for _, u := range e.ushers {
+		u.hall = h
+		all = append(all, &u)
+	}
+	return all
+}
+
+// watchPort has the usher's worker accept the connections of the port that l is, or wraps.
+func (u *usher) watchPort(l net.Listener) {
+	u.faults, _ = l.(FaultyListener)
+	u.Worker.Post(func() {
+		u.Worker.usher = u
+		_ = u.port.watch(u.Worker.anonymous) // it fails only for lack of the kernel's memory, and then the others accept
+	})
 }
 
 // An usher accepts a port's connections in one worker.
@@ -88,13 +99,14 @@ func (u *usher) accept() (more bool) {
 		case wasBehind && hasHungUp(fd): // it gave up while it waited, and must not delay those behind it
 			_ = unix.Close(fd)
 		default:
-			u.receive(fd)
+			u.receive(fd, 1)
 		}
 	}
 	return true
 }
 
-func (u *usher) receive(fd int) {
+// receive begins a visit, which counts for so many sockets.
+func (u *usher) receive(fd, sockets int) {
 	s, host := newSocket(noConn), u.door.Host()
 	end := &hostEnd{Host: host, door: u.door}
 	c := newSealedConn(s, end, ws.StateServerSide)
@@ -104,6 +116,7 @@ func (u *usher) receive(fd int) {
 	}
 	s.stream, s.line, s.most = l, l, StrangerCost
 	c.hall, c.leave, end.conn = u.hall, func() {}, c
+	c.moreSockets = sockets - 1
 	c.users.Add(1)
 	u.budget.charge(visitSocketCost)
 	u.Worker.add(l)

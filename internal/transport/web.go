@@ -11,7 +11,7 @@ import (
 	"sync"
 )
 
-// RelayPath is where ServeWeb serves frames.
+// RelayPath is where ServeWeb serves frames: over a WebSocket, or in a sealed visit that comes by POST.
 const RelayPath = "/relay"
 
 // ServeWeb is Serve for browsers: it serves frames at RelayPath, and pages at
@@ -28,8 +28,11 @@ func (e *Entrance) ServeWeb(ctx context.Context, l net.Listener, secure *tls.Con
 		pages.ServeHTTP(w, r.WithContext(ctx))
 	})
 	mux.Handle(RelayPath, browsers(h, handle))
+	waiting := &httpLobby{lobby: h.lobby}
+	mux.Handle("POST "+RelayPath, &posts{ushers: e.ushersTo(h), budget: e.budget, leave: waiting.leaveFor})
 	server := &http.Server{
-		Handler: mux, MaxHeaderBytes: maxUpgradeBytes, ConnState: seat(h.lobby),
+		Handler: mux, MaxHeaderBytes: maxUpgradeBytes, ConnState: waiting.follow,
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    log.New(io.Discard, "", 0), // strangers' bad requests
 	}
@@ -80,18 +83,28 @@ func (l handedOn) Accept() (net.Conn, error) {
 // Close leaves the port to the Entrance, which takes anyone else's closing of it for a failure.
 func (handedOn) Close() error { return nil }
 
-// seat keeps an HTTP connection in the lobby until it carries frames. Each finished request renews its time.
-func seat(l *Lobby) func(net.Conn, http.ConnState) {
-	var seated sync.Map
-	return func(c net.Conn, state http.ConnState) {
-		if state == http.StateActive {
-			return
-		}
-		if leave, found := seated.LoadAndDelete(c); found {
-			leave.(func())()
-		}
-		if state == http.StateNew || state == http.StateIdle {
-			seated.Store(c, l.Enter(c))
-		}
+// An httpLobby keeps an HTTP connection in the lobby until it carries frames. Each finished request renews its time.
+type httpLobby struct {
+	lobby  *Lobby
+	leaves sync.Map
+}
+
+type connKey struct{}
+
+func (h *httpLobby) follow(c net.Conn, state http.ConnState) {
+	if state == http.StateActive {
+		return
+	}
+	h.leave(c)
+	if state == http.StateNew || state == http.StateIdle {
+		h.leaves.Store(c, h.lobby.Enter(c))
 	}
 }
+
+func (h *httpLobby) leave(c net.Conn) {
+	if leave, found := h.leaves.LoadAndDelete(c); found {
+		leave.(func())()
+	}
+}
+
+func (h *httpLobby) leaveFor(r *http.Request) { h.leave(r.Context().Value(connKey{}).(net.Conn)) }

@@ -87,7 +87,7 @@ func (c *Conn) Refuse(tooLarge error) { c.expel(wire.Problemf(wire.Invalid, "%v"
 
 func (c *Conn) expel(why *wire.Problem) {
 	c.session.Expel(why)
-	c.Finish()
+	c.stopReading()
 }
 
 // Take implements transport.Handler.
@@ -131,8 +131,14 @@ func (c *Conn) Write(frame []byte) bool {
 	return !c.ended
 }
 
-// Finish takes no more frames, and closes the connection once the client has had time to read why.
+// Finish follows the session's last frame.
 func (c *Conn) Finish() {
+	c.stopReading()
+	c.conn.SaidAll()
+}
+
+// stopReading takes no more frames, and closes the connection once the client has had time to read why.
+func (c *Conn) stopReading() {
 	if c.finished || c.ended {
 		return
 	}

@@ -78,6 +78,7 @@ func (v *visitor) dismiss(why *wire.Problem) {
 		return v.conn.Write(wire.Dismissal(why, v.counter.front.network.Handovers()))
 	})
 	v.conn.Skip()
+	v.conn.SaidAll()
 	v.conn.Unseat()
 	time.AfterFunc(lastWords, func() { _ = v.conn.Close() })
 }
