@@ -26,9 +26,9 @@ type Shelf interface {
 
 // doors is what a wallet knows of each operator. Any goroutine may use it.
 type doors struct {
-	mu      sync.Mutex
-	shelf   Shelf // or nil
-	seats   []seatDoor
+	mu    sync.Mutex
+	shelf Shelf // or nil
+	memory
 	used    uint32 // has a bit for each of the operators that this client has dialled
 	changed bool
 }
@@ -46,8 +46,16 @@ func (s *seatDoor) Code(c *codec.Coder) {
 	codec.Uint(c, &s.lostAt)
 }
 
-func codeSeats(seats *[]seatDoor) func(*codec.Coder) {
-	return func(c *codec.Coder) { codec.List(c, seats, format.MaxOperators) }
+// memory is what is saved.
+type memory struct {
+	seats []seatDoor
+	waits [2]uint32 // of the last two visits, in milliseconds. The shorter counts, so that one hiccup slows no failover.
+}
+
+func (m *memory) Code(c *codec.Coder) {
+	codec.List(c, &m.seats, format.MaxOperators)
+	codec.Uint(c, &m.waits[0])
+	codec.Uint(c, &m.waits[1])
 }
 
 // Remember has a wallet's pool begin with what is on the shelf, and leave there what it knows when it closes.
@@ -56,33 +64,39 @@ func (p *Pool) Remember(key format.Address, shelf Shelf) {
 	if p.doors == nil || key != p.access.Holder.Address() {
 		return
 	}
-	for operator, at := range p.doors.load(shelf, p.Network, *p.access.Holder) {
-		p.With(func(core *pool.Pool) { core.WasLost(operator, at) })
+	saved := p.doors.load(shelf, p.Network, *p.access.Holder)
+	if saved == nil {
+		return
 	}
+	p.With(func(core *pool.Pool) {
+		core.Expect(time.Duration(min(saved.waits[0], saved.waits[1])) * time.Millisecond)
+		for operator, seat := range saved.seats {
+			if seat.lostAt != 0 {
+				core.WasLost(operator, time.UnixMilli(int64(seat.lostAt)))
+			}
+		}
+	})
 }
 
-// load returns when each operator was lost, of those that were.
-func (d *doors) load(shelf Shelf, net *format.Network, holder format.Key) (lost map[int]time.Time) {
+// load returns what was on the shelf, or nil.
+func (d *doors) load(shelf Shelf, net *format.Network, holder format.Key) *memory {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.shelf != nil {
 		return nil
 	}
 	d.shelf = shelf
-	var seats []seatDoor
-	if !seal.OpenOwn(net, holder, savedDoors, shelf.LoadDoors(), codeSeats(&seats)) || len(seats) != len(d.seats) {
+	saved := new(memory)
+	if !seal.OpenOwn(net, holder, savedDoors, shelf.LoadDoors(), saved.Code) || len(saved.seats) != len(d.seats) {
 		return nil
 	}
-	lost = map[int]time.Time{}
-	for operator, seat := range seats {
+	for operator, seat := range saved.seats {
 		if d.used>>operator&1 == 0 {
 			d.seats[operator] = seat
 		}
-		if seat.lostAt != 0 {
-			lost[operator] = time.UnixMilli(int64(seat.lostAt))
-		}
 	}
-	return lost
+	d.waits = saved.waits
+	return saved
 }
 
 // HasPass reports whether the shelf held a pass for the pool's token and key.
@@ -101,7 +115,7 @@ func (d *doors) save(net *format.Network, holder format.Key) {
 	defer d.mu.Unlock()
 	if d.shelf != nil && d.changed {
 		d.changed = false
-		d.shelf.SaveDoors(seal.SealOwn(net, holder, savedDoors, codeSeats(&d.seats)))
+		d.shelf.SaveDoors(seal.SealOwn(net, holder, savedDoors, d.memory.Code))
 	}
 }
 
@@ -130,9 +144,16 @@ func (d *doors) learn(operator int, address string, known door.Known) {
 	d.seats[operator].address, d.seats[operator].Known, d.changed = address, known, true
 }
 
-// onLost is a pool.Config's OnLost.
-func (d *doors) onLost(operator int, at time.Time) {
+// Lost implements pool.Diary.
+func (d *doors) Lost(operator int, at time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.seats[operator].lostAt, d.changed = uint64(max(at.UnixMilli(), 0)), true
+}
+
+// Timed implements pool.Diary.
+func (d *doors) Timed(took time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.waits, d.changed = [2]uint32{uint32(took.Milliseconds()), d.waits[0]}, true
 }

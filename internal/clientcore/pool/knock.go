@@ -9,12 +9,46 @@ import (
 // That packet counts as a ping, with the grace of a newcomer's dial. Only one connection opens so: each further one
 // that is frozen would hold another copy of a write, and leave it in doubt.
 
-// rememberLost is how long a wallet's later visits pass over an operator that did not answer.
-const rememberLost = 30 * time.Second
+const (
+	// rememberLost is how long a wallet's later visits pass over an operator that did not answer.
+	rememberLost = 30 * time.Second
+	// longestHeadStart bounds what a wallet learns from slow visits.
+	longestHeadStart = 500 * time.Millisecond
+	// crowdBackoffs is how many a wallet lets pass before it dials again an operator that has failed, while it waits for another.
+	crowdBackoffs = 16
+)
+
+// A Diary takes what a wallet's next pool should know. Its methods must not block, or call the pool.
+type Diary interface {
+	// Lost is told when an operator has left a dial or a ping unanswered, and the zero time once it answers again.
+	Lost(operator int, at time.Time)
+	// Timed is told the longer of the first connection's two waits: to reach the machine, and for the node's first sign.
+	Timed(took time.Duration)
+}
+
+// Expect tells a new pool how long such a wait usually is. On a long line, or while the nodes are
+// busy, it then dials no second operator for what is only usual.
+func (p *Pool) Expect(usual time.Duration) { p.usualWait = usual }
+
+// headStart is how long a newcomer waits for either step, given the round trip of the first if that is known.
+func (p *Pool) headStart(roundTrip time.Duration) time.Duration {
+	return max(newcomerGrace, 3*roundTrip, min(2*p.usualWait, longestHeadStart))
+}
+
+func (c *Conn) reportFirstSign() {
+	if p := c.pool; p.Diary != nil {
+		p.Diary.Timed(max(c.roundTrip, p.since(c.began)-c.roundTrip))
+	}
+}
+
+// waitsInACrowd reports whether a wallet waits for a node that may be only slow. Thousands of others then do too.
+func (p *Pool) waitsInACrowd() bool {
+	return p.Diary != nil && p.visiting() && !p.searching() && slices.ContainsFunc(p.conns, (*Conn).unanswering)
+}
 
 // OpenUnheard is OpenEarly for a node that has not been heard at all. Greeted must follow its first sign.
 func (c *Conn) OpenUnheard() bool {
-	if !c.OpenEarly() {
+	if !c.openEarly() {
 		return false
 	}
 	c.unheard, c.asked = true, c.pool.Now
@@ -25,6 +59,7 @@ func (c *Conn) OpenUnheard() bool {
 func (c *Conn) Greeted() {
 	if c.unheard && !c.closed {
 		c.fastest = c.pool.since(c.began)
+		c.reportFirstSign()
 		c.hear()
 	}
 }
@@ -32,12 +67,12 @@ func (c *Conn) Greeted() {
 // silenceLimit is how long a ping may go unanswered.
 func (c *Conn) silenceLimit() time.Duration {
 	if c.unheard {
-		return max(newcomerGrace, 3*c.roundTrip)
+		return c.pool.headStart(c.roundTrip)
 	}
 	return c.owner.silenceLimit()
 }
 
-// WasLost tells a new pool what OnLost told an earlier one.
+// WasLost tells a new pool what an earlier one told its Diary.
 func (p *Pool) WasLost(operator int, at time.Time) {
 	if !slices.Contains(p.Operators, operator) {
 		return
@@ -53,11 +88,11 @@ func (p *Pool) WasLost(operator int, at time.Time) {
 func (o *operator) reportLost(lost bool) {
 	p := o.pool
 	switch {
-	case p.OnLost == nil:
+	case p.Diary == nil:
 	case lost:
-		p.OnLost(o.number, p.Now)
+		p.Diary.Lost(o.number, p.Now)
 	case o.reportedLost:
-		p.OnLost(o.number, time.Time{})
+		p.Diary.Lost(o.number, time.Time{})
 	}
 	o.reportedLost = lost
 }

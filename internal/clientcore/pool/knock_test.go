@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,10 +10,53 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
+type keptDiary struct {
+	lost map[int]time.Time
+	took time.Duration
+}
+
+func (d *keptDiary) Lost(operator int, at time.Time) { d.lost[operator] = at }
+func (d *keptDiary) Timed(took time.Duration)        { d.took = took }
+
+func newWalletRig(t *testing.T, timeout time.Duration) (*rig, *keptDiary) {
+	r, diary := newRig(t, 5, timeout), &keptDiary{lost: map[int]time.Time{}}
+	r.Diary = diary
+	return r, diary
+}
+
+func TestAWalletDialsOnceForAWaitThatIsUsual(t *testing.T) {
+	var usual time.Duration
+	for _, wantOne := range []bool{false, true} {
+		r, diary := newWalletRig(t, time.Second)
+		r.handshake = 200 * time.Millisecond
+		r.Expect(usual)
+		r.send()
+		usual = diary.took
+		if (len(r.sockets) == 1) != wantOne {
+			t.Errorf("it made %d dials, and timed %v", len(r.sockets), usual)
+		}
+	}
+}
+
+func TestAWalletThatWaitsForSlowNodesSeldomDialsADeadOne(t *testing.T) {
+	r, _ := newWalletRig(t, 30*time.Second)
+	r.off, r.frozen = 0b00011, 0b11100
+	r.Post([]format.Note{{}}, false, func(int, Verdict) {})
+	for range 5000 {
+		r.run(time.Millisecond)
+		if c := r.operator(0).dialing; c != nil {
+			c.Closed(errors.New("refused"))
+		}
+	}
+	if len(r.sockets) > 8 {
+		t.Errorf("it made %d dials in 5 s", len(r.sockets))
+	}
+}
+
 func TestAWriteAtANodeThatWasNeverHeardMovesOnAndStaysInDoubt(t *testing.T) {
 	for _, othersDecline := range []bool{false, true} {
-		r, lost := newRig(t, 5, time.Second), map[int]time.Time{}
-		r.OnLost = func(operator int, at time.Time) { lost[operator] = at }
+		r, diary := newWalletRig(t, time.Second)
+		lost := diary.lost
 		r.frozen = 1
 		if othersDecline {
 			r.reply = func(int, codec.Value) codec.Value { return wire.Problemf(wire.NoMajority, "no majority") }
@@ -37,10 +81,10 @@ func TestAWriteAtANodeThatWasNeverHeardMovesOnAndStaysInDoubt(t *testing.T) {
 
 func TestAnOperatorThatWasLostIsPassedOverForAWhile(t *testing.T) {
 	for age, want := range map[time.Duration]int{-time.Hour: 0, time.Second: 1, rememberLost: 0} {
-		r, found := newRig(t, 5, time.Second), false
-		r.OnLost = func(operator int, at time.Time) { found = operator == 0 && at.IsZero() }
+		r, diary := newWalletRig(t, time.Second)
 		r.WasLost(0, r.Now.Add(-age))
 		r.send()
+		_, found := diary.lost[0]
 		if len(r.conns) != 1 || r.conns[0].Operator != want || found != (want == 0) {
 			t.Errorf("%v after the loss, it went to operator %d first, and reported it as found: %v", age, r.conns[0].Operator, found)
 		}

@@ -128,6 +128,9 @@ func (o *operator) mayDial(backoffs time.Duration) bool {
 	case len(p.conns) >= p.mostSockets() && p.since(p.lastDial) < busyDialEvery && slices.ContainsFunc(p.operators, (*operator).upAndBusy):
 		return false
 	}
+	if p.waitsInACrowd() {
+		backoffs = max(backoffs, crowdBackoffs)
+	}
 	return p.since(o.dialEnded) > backoffs*retry.Backoff(p.random, o.failures+2)
 }
 

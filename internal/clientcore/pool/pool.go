@@ -48,8 +48,7 @@ type Config struct {
 	ResendEvery time.Duration
 	Resends     int
 	OnBusy      func(format.Address) // may be nil; is told whose request met a busy operator
-	// OnLost may be nil. It is told when an operator has left a dial or a ping unanswered, and the zero time once it answers again.
-	OnLost func(operator int, at time.Time)
+	Diary       Diary                // nil unless it is a wallet's
 
 	// Bulk is for a pool that only drains a backlog. It keeps no spare connection, and
 	// is slow to leave an operator, since a drain would start again from the front.
@@ -77,14 +76,15 @@ type Pool struct {
 	writes    bool // it has sent a write, or is about to
 	visit
 
-	hedges   float64 // the budget
-	lastDial time.Time
-	evicted  int // sockets closed to make room, since a dial last succeeded
-	nextTidy time.Time
-	races    races
-	reposts  reposts
-	blamed   error // the last failed attempt
-	blamedAt time.Time
+	hedges    float64 // the budget
+	lastDial  time.Time
+	usualWait time.Duration // from Expect
+	evicted   int           // sockets closed to make room, since a dial last succeeded
+	nextTidy  time.Time
+	races     races
+	reposts   reposts
+	blamed    error // the last failed attempt
+	blamedAt  time.Time
 
 	declined   error
 	declinedAt time.Time // when an operator last said that it cannot serve; a later "busy" or a saved note voids that

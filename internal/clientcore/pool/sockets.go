@@ -156,7 +156,7 @@ func (c *Conn) grace() time.Duration {
 	p, grace, hung := c.pool, reachGrace, c.hungBefore
 	switch {
 	case !p.opened: // a newcomer waits for no welcome, and may have met only operators that are down
-		grace, hung = max(newcomerGrace, 3*c.roundTrip), hung-max(p.minority()-1, 0)
+		grace, hung = p.headStart(c.roundTrip), hung-max(p.minority()-1, 0)
 	case c.roundTrip != 0:
 		grace = max(handshakeGrace, 6*c.roundTrip)
 	}
