@@ -99,6 +99,7 @@ func TestThroughAGateway(t *testing.T) {
 		"one forgery":        TestOneForgeryAmongManyRequestsIsDeclinedAlone,
 		"early login":        TestALoginBehindTheHelloWorksOnItsConnectionAlone,
 		"turned away":        TestNothingBehindAHelloThatIsTurnedAwayIsTaken,
+		"silent visits":      TestVisitsThatSayOnlyHelloCountAsTheirTokensConnections,
 		"pass":               TestAPassShowsOnlyItsHoldersKeyWithItsToken,
 		"pass and token":     TestAPassDoesNotOutlastItsToken,
 		"returning wallet":   TestAWalletReturnsWithItsPassAndGetsPastARestart,

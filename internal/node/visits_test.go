@@ -90,7 +90,6 @@ func TestAPassDoesNotOutlastItsToken(t *testing.T) {
 	w, token := r.first(3).newRegular(func(key format.Key) *format.Token { return r.signUp(issuer, key) })
 	l := w.visit(token, true)
 	as[*wire.Welcome](r, l.next())
-	as[*wire.Pong](r, l.call(nil, &wire.Ping{}))
 	_, err := r.first(0).admin().Revoke(t.Context(), access.Sign(r.net, r.Keys[0], access.Name{ID: format.IssuerID(issuer.Address())}))
 	r.ok(err)
 	r.refused(l.next(), wire.Denied, "revoked")
@@ -114,6 +113,18 @@ func TestAPassDoesNotOutlastItsToken(t *testing.T) {
 		problem, declined := l.call(unsigned(w.key), &wire.Fetch{}).(*wire.Problem)
 		return declined && problem.Reason == wire.RateLimited
 	})
+}
+
+func TestVisitsThatSayOnlyHelloCountAsTheirTokensConnections(t *testing.T) {
+	r := newRig(t, oneEach, alone)
+	w, token := r.first(1).newRegular(func(key format.Key) *format.Token {
+		delegation := format.Delegate(r.net, r.Keys[0], key.Address(), 1, inADay)
+		return new(delegation.Issue(r.net, key, key.Address(), inADay))
+	})
+	for range 15 {
+		as[*wire.Welcome](r, w.visit(token, true).next())
+	}
+	r.refused(w.visit(token, true).next(), wire.Overloaded, "16 connections")
 }
 
 func TestAPassEndsWithItsIssuersSeat(t *testing.T) {

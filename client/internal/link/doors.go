@@ -115,7 +115,7 @@ func (d *doors) save(net *format.Network, holder format.Key) {
 	defer d.mu.Unlock()
 	if d.shelf != nil && d.changed {
 		d.changed = false
-		d.shelf.SaveDoors(seal.SealOwn(net, holder, savedDoors, d.memory.Code))
+		d.shelf.SaveDoors(seal.SealOwn(net, holder, savedDoors, d.Code))
 	}
 }
 

@@ -19,8 +19,8 @@ func (c *Caller) Showed(k *format.Credential) bool {
 	return c.Holder != format.Address{} && *k == format.Credential{Address: c.Holder} || c.keys[*k]
 }
 
-// holdsToken reports whether its token is a bearer's, or its hello has shown the key.
-func (c *Caller) holdsToken() bool { return !c.Token.Bound() || c.Holder == c.Token.Holder }
+// HoldsToken reports whether its token is a bearer's, or its hello has shown the key.
+func (c *Caller) HoldsToken() bool { return !c.Token.Bound() || c.Holder == c.Token.Holder }
 
 // Holds reports whether a credential answers the challenge.
 func (c *Caller) Holds(net *format.Network, k *format.Credential) bool {

@@ -62,7 +62,7 @@ func (k *Counter) newConn(conn *transport.Conn, caller *Caller, open func(*Conn)
 
 // Begin implements transport.Handler.
 func (c *Conn) Begin() {
-	c.unproven = !c.holdsToken()
+	c.unproven = !c.HoldsToken()
 	if c.unproven {
 		c.setDeadline()
 	} else {

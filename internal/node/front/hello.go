@@ -103,7 +103,7 @@ func (g *Greeting) caller(login *format.Credential, pass *door.Checked) (*Caller
 	if err := g.front.prove(caller, login, pass); err != nil {
 		return nil, wire.Problemf(wire.Denied, "%v", err)
 	}
-	if caller.holdsToken() && !g.conn.Seat() { // a bound token counts only once its key is shown
+	if caller.HoldsToken() && !g.conn.Seat() { // a bound token counts only once its key is shown
 		return nil, noPlace()
 	}
 	return caller, nil
