@@ -68,7 +68,7 @@ func (o *operator) compare() {
 
 // outdone reports whether a connected operator has told of far shorter waits than this one did.
 //
-// An idle connection's grant may be from before a stall that all operators share, and one that is catching up has no waits because it serves nobody.
+// An idle connection's grant may be from before a stall that all operators share, or from before its own operator fell behind.
 // So an operator that looks better is pinged first, and only its answer counts.
 func (o *operator) outdone() bool {
 	delay := o.grant.Delay()

@@ -135,12 +135,15 @@ func (cs *Chains) OnAskChain(from host.Source, m *wire.AskChain) {
 type pageAsked struct {
 	by    wire.NodeID
 	asked wire.AskChain
-	after uint64
 }
 
 // serveSeries serves the page that follows a number, and then queues the next, while pages and bytes are left.
 func (cs *Chains) serveSeries(to host.Source, m *wire.AskChain, after uint64, pages, bytes int) {
-	cs.h.ServePage(to.NodeID, pageAsked{to.NodeID, *m, after}, func() int {
+	question := pageAsked{to.NodeID, *m}
+	if m.Series { // one at a time: the end of each of two would have the asker begin another
+		question.asked = wire.AskChain{OfChain: m.OfChain, Series: true}
+	}
+	cs.h.ServeGrowing(to.NodeID, question, func() int {
 		if to.Shard.Erased() {
 			return 0
 		}
@@ -226,6 +229,14 @@ func (cs *Chains) OnChainState(from host.Source, m *wire.ChainState) {
 		c.follow(&m.Tail, m.Uncommitted, m.Tail.Number, &from)
 	}
 	cs.h.Missed(c.shard, c.committed()-before)
+	if c.committed() > before {
+		cs.h.TookPage(from.NodeID)
+	}
+	if m.More && c.committed() > before { // the slot may have timed out in the peer's queue
+		c.pull.From = new(from.NodeID)
+		cs.pulls.Occupy(&c.pull, 1)
+		return
+	}
 	if m.More {
 		cs.pulls.Extend(&c.pull)
 		return

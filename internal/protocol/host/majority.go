@@ -36,6 +36,11 @@ func (h *Host) NeedsLaggard(s *Replica) bool {
 
 func (h *Host) level(p *peer) bool { return h.mayBeThere(p) && !p.lagging && !h.frozen(p) }
 
+// IsSpare reports whether this node lags, and a shard's other replicas have a level majority without it.
+func (h *Host) IsSpare(s *Replica) bool {
+	return h.Lagging() && h.countVoters(s, h.level) >= h.Net.Majority()
+}
+
 // NeedsVote reports whether a shard has no majority of level replicas without a node.
 func (h *Host) NeedsVote(s *Replica, id wire.NodeID) bool {
 	voter := h.peer(id)

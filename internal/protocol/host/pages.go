@@ -12,11 +12,13 @@ import (
 // credit, so they come as fast as it stores them, and wait here and not in its way.
 const maxPages = 1 << 16
 
+const pagesWithin = 500 * time.Millisecond
+
 // Pages at full speed take half a core. So a node whose cores are filling rests between them, until they take
-// about a sixteenth of its time. With less, busy chains could grow faster than they are sent. See journal/peak.md.
+// about a sixteenth of its time. But a debt grows while it is paid, so slow pages cost more in all. See journal/returns.md.
 const (
-	restsFrom   = 0.4 // of its cores in use
-	restsMostAt = 0.6
+	restsFrom   = 0.5 // of its cores in use
+	restsMostAt = 0.85
 	longestRest = 40 * time.Millisecond // with one core
 )
 
@@ -33,8 +35,21 @@ type pages struct {
 type page struct {
 	question any
 	serve    func() int
-	awaited  bool
+	warm     func() // begins to read what it needs; nil once called
+	rank     rank
 }
+
+// A page goes ahead of the same peer's pages of a lower rank.
+type rank uint8
+
+const (
+	inTurn rank = iota
+	growing
+	awaited
+)
+
+// warmAhead is how many of a peer's next pages are read from the disk beforehand. That is as many as one round can serve.
+const warmAhead = RoundBudget / KeyCost
 
 // ServePage queues a job that answers a peer's question, and returns its cost. It drops the
 // job if an equal question still waits, or too many do. The peer will ask again.
@@ -42,10 +57,25 @@ func (h *Host) ServePage(to wire.NodeID, question any, serve func() int) {
 	h.queuePage(to, page{question: question, serve: serve})
 }
 
+// ServeWarmed is ServePage that calls warm shortly before the page's turn. A queue may be seconds long, and hold more than any cache.
+func (h *Host) ServeWarmed(to wire.NodeID, question any, warm func(), serve func() int) {
+	h.queuePage(to, page{question: question, serve: serve, warm: warm})
+}
+
+// ServeGrowing is ServePage for a debt that grows until it is paid: a peer that lacks part of a chain drops all that follows.
+// So a laggard gets these first, unless the majority needs it. Then no page may wait for a stream of others.
+func (h *Host) ServeGrowing(to wire.NodeID, question any, serve func() int) {
+	asked := page{question: question, serve: serve}
+	if h.canWait(h.peer(to)) {
+		asked.rank = growing
+	}
+	h.queuePage(to, asked)
+}
+
 // ServeAwaited is ServePage for a page without which the peer cannot vote on a write that needs it.
 // That is part of the write. So it goes ahead of the peer's other pages, and is not held to their share of the credit.
 func (h *Host) ServeAwaited(to wire.NodeID, question any, serve func() int) {
-	h.queuePage(to, page{question: question, serve: serve, awaited: true})
+	h.queuePage(to, page{question: question, serve: serve, rank: awaited})
 }
 
 func (h *Host) queuePage(to wire.NodeID, asked page) {
@@ -57,14 +87,20 @@ func (h *Host) queuePage(to wire.NodeID, asked page) {
 		if !slices.Contains(all.askers, to) {
 			all.askers = append(all.askers, to)
 		}
-		place := len(p.pages)
-		if asked.awaited {
-			place = sort.Search(place, func(i int) bool { return !p.pages[i].awaited })
-		}
+		place := sort.Search(len(p.pages), func(i int) bool { return p.pages[i].rank < asked.rank })
 		all.asked[asked.question], p.pages = true, slices.Insert(p.pages, place, asked)
+		p.warm(place)
 	}
 	h.Probe(to)
 	h.wakePages(p)
+}
+
+// warm prepares the page at a place in the peer's queue, if its turn is near.
+func (p *peer) warm(place int) {
+	if place < min(len(p.pages), warmAhead) && p.pages[place].warm != nil {
+		p.pages[place].warm()
+		p.pages[place].warm = nil
+	}
 }
 
 // PageSize is the cost after which a page for a peer ends. A slow disk gets small ones.
@@ -112,7 +148,7 @@ func (h *Host) restAfter(cost int) {
 }
 
 func (h *Host) takesPage(p *peer) bool {
-	if len(p.pages) > 0 && p.pages[0].awaited {
+	if len(p.pages) > 0 && p.pages[0].rank == awaited {
 		return p.owed() < Overdraft*h.credit(p)
 	}
 	rests := h.Now < h.pages.restUntil && h.canWait(p)
@@ -153,9 +189,10 @@ func (h *Host) servePages() (spent int) {
 		next := p.pages[0]
 		p.pages[0], p.pages = page{}, p.pages[1:]
 		delete(all.asked, next.question)
+		p.warm(warmAhead - 1)
 		cost := max(next.serve(), KeyCost)
 		h.charge(id, p, cost)
-		if !next.awaited && h.canWait(p) {
+		if next.rank != awaited && h.canWait(p) {
 			h.restAfter(cost)
 		}
 		spent += cost
@@ -163,6 +200,12 @@ func (h *Host) servePages() (spent int) {
 	h.AfterSync(func() { h.Background(h.servePages) })
 	return spent
 }
+
+// TookPage notes that a node has answered a question for a page.
+func (h *Host) TookPage(from wire.NodeID) { h.peer(from).pagedAt = h.Now }
+
+// SendsPages reports whether it has just done so. A question that it has yet to answer is then most likely in its queue.
+func (h *Host) SendsPages(id wire.NodeID) bool { return h.Now-h.peer(id).pagedAt < pagesWithin }
 
 // dropPages forgets the questions of a process that has ended.
 func (h *Host) dropPages(p *peer) {

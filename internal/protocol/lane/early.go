@@ -12,8 +12,8 @@ import (
 // only what it missed, any holder can supply that, and the debt does not grow while it is being paid.
 // Nothing is vouched for until the run is stored, so dropping one costs only a longer page.
 const (
-	maxEarlyBytes = 128 << 20
-	keepEarlyFor  = time.Second // after a lane's last pull, since a gap may never be filled
+	maxEarlyBytes = 256 << 20
+	keepEarlyFor  = time.Second // after a lane's last pull, once the node is level, since a gap may never be filled
 )
 
 // An earlyRun is encoded, so that it does not keep the frame that it came in.
@@ -33,7 +33,7 @@ func (l *Lanes) keep(ln *lane, r *format.Run) {
 	l.earlyBytes += len(kept.encoded)
 	if last < 0 {
 		l.h.Repeat(keepEarlyFor, func() bool {
-			for len(ln.early) > 0 && !ln.slot.Busy() && !ln.storing {
+			for len(ln.early) > 0 && !ln.slot.Busy() && !ln.storing && (!l.h.Lagging() || ln.shard.Erased()) {
 				l.nextEarly(ln)
 			}
 			return len(ln.early) > 0
@@ -54,6 +54,9 @@ func (l *Lanes) addEarly(ln *lane) {
 		l.addEarly(ln)
 		if !ln.storing && ln.length < ln.wanted {
 			l.pullPages(ln, 1)
+		}
+		if l.h.IsSpare(ln.shard.Replica) { // nobody waits for its rounds, and new runs come about as fast as the usual share is stored
+			return bytes
 		}
 		return 4 * bytes // with their keys
 	})

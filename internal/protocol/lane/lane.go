@@ -44,7 +44,6 @@ type Lanes struct {
 	unsigned   []*confirmation
 	repaired   bool // in this round, so some of those may be held now
 	pulls      host.Window
-	pagedAt    []time.Duration // by operator, when it last sent a page
 	earlyBytes int
 	leftOut    wire.ShardSet // since the disk became full
 	places     places
@@ -84,8 +83,9 @@ type lane struct {
 	scarce bool       // another peer lacked it, so only that one is asked
 	early  []earlyRun // past a gap, in order
 
-	storing    bool   // background work will store those that it has reached
-	unanswered uint64 // questions since its last page
+	storing    bool         // background work will store those that it has reached
+	asked      *wire.NodeID // for its next page
+	unanswered uint64       // questions since its last page
 }
 
 // New opens the lanes, and starts comparing them with the peers'.
@@ -97,7 +97,6 @@ func New(h *host.Host, boxes *mailbox.Boxes) *Lanes {
 		news:      news{of: map[format.Hash]*holding{}},
 		salts:     map[wire.NodeID]uint64{},
 		receiving: map[host.Caller]receiver{},
-		pagedAt:   make([]time.Duration, h.Operators()),
 		pulls:     host.Window{Host: h, Size: maxPulls},
 	}
 	h.OnErase = append(h.OnErase, func(s *host.Replica) { l.shards[s.ID] = nil })

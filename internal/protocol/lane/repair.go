@@ -20,10 +20,7 @@ const (
 const seriesPages = 8
 
 // A lane is asked so often of a peer that has not sent any page lately, and then of the next.
-const (
-	questionsToOnePeer = 4
-	pagesWithin        = 500 * time.Millisecond
-)
+const questionsToOnePeer = 4
 
 // maxPulls is how many lanes are asked for at once. Their pages are paced by credit.
 const maxPulls = 1024
@@ -114,9 +111,10 @@ func (l *Lanes) pullPages(ln *lane, pages int) {
 		if !l.h.Reach(source) {
 			return false
 		}
-		if l.h.Now-l.pagedAt[source.Operator] >= pagesWithin { // otherwise the question may only be in a long queue
+		if !l.h.SendsPages(source) { // otherwise the question may only be in a long queue
 			ln.unanswered++
 		}
+		ln.asked = &source
 		l.h.SendShard(ln.shard.Replica, source, &wire.AskRuns{After: ln.end(), Through: ln.gapEnd(), Further: uint8(pages - 1)})
 		return true
 	})
@@ -127,6 +125,9 @@ func (l *Lanes) pullPages(ln *lane, pages int) {
 // But a peer may live and never answer, so after several the next has its turn.
 func (l *Lanes) sourceOf(ln *lane) wire.NodeID {
 	s := ln.shard.Replica
+	if ln.asked != nil && l.h.SendsPages(*ln.asked) && l.h.Lagging() {
+		return *ln.asked
+	}
 	passedOver := ln.unanswered / questionsToOnePeer
 	if passedOver == 0 && (ln.scarce || s.Current() && !l.h.Lagging()) || !l.h.Others(ln.source.Operator) {
 		return ln.source
@@ -145,8 +146,12 @@ type pageAsked struct {
 
 // OnAskRuns serves pages of a lane, behind live traffic.
 func (l *Lanes) OnAskRuns(from host.Source, m *wire.AskRuns) {
-	l.boxes.WarmLane(from.Shard.ID, m.After)
-	l.h.ServePage(from.NodeID, pageAsked{from.NodeID, from.Shard, m.After}, func() (cost int) {
+	warm := func() {
+		if !from.Shard.Erased() {
+			l.boxes.WarmLane(from.Shard.ID, m.After)
+		}
+	}
+	l.h.ServeWarmed(from.NodeID, pageAsked{from.NodeID, from.Shard, m.After}, warm, func() (cost int) {
 		s := from.Shard
 		if s.Erased() {
 			return 0
@@ -179,7 +184,8 @@ func (l *Lanes) OnAskRuns(from host.Source, m *wire.AskRuns) {
 // OnRuns merges a page of a lane.
 func (l *Lanes) OnRuns(from host.Source, m *wire.Runs) {
 	ln := l.of(from.Shard).lane(m.After.Lane)
-	l.pagedAt[from.Operator] = l.h.Now
+	l.h.TookPage(from.NodeID)
+	ln.asked = nil
 	grows := m.After.Seq <= ln.length && m.Through > ln.length
 	if grows && m.Through < ln.wanted {
 		ln.unanswered -= ln.unanswered % questionsToOnePeer // so the peer that answered is asked for the rest
