@@ -132,18 +132,21 @@ func (cs *Chains) OnAskChain(from host.Source, m *wire.AskChain) {
 	cs.serveSeries(from, m, m.Committed, pages, seriesBytes)
 }
 
+// A peer has one question about a chain in the queue. Of two series, the end of each would have it begin another.
 type pageAsked struct {
-	by    wire.NodeID
-	asked wire.AskChain
+	by   wire.NodeID
+	name format.Address
 }
 
 // serveSeries serves the page that follows a number, and then queues the next, while pages and bytes are left.
 func (cs *Chains) serveSeries(to host.Source, m *wire.AskChain, after uint64, pages, bytes int) {
-	question := pageAsked{to.NodeID, *m}
-	if m.Series { // one at a time: the end of each of two would have the asker begin another
-		question.asked = wire.AskChain{OfChain: m.OfChain, Series: true}
+	rank := host.InTurn
+	if after > m.Committed {
+		rank = host.Begun
+	} else if c := cs.loaded[m.Partition]; c != nil && !c.Plain {
+		rank = host.Growing
 	}
-	cs.h.ServeGrowing(to.NodeID, question, func() int {
+	cs.h.ServeRanked(to.NodeID, pageAsked{to.NodeID, m.Partition}, rank, func() int {
 		if to.Shard.Erased() {
 			return 0
 		}

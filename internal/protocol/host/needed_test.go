@@ -156,3 +156,44 @@ func TestALaggardThatIsNotNeededOwesLittleMoreThanItFinishes(t *testing.T) {
 		t.Error("a laggard is sent more")
 	}
 }
+
+func TestOnlyASpareLaggardGetsItsChainsFirst(t *testing.T) {
+	for laggards, want := range map[int][]string{1: {"chain", "lane"}, 2: {"lane", "chain"}} {
+		h, peers := firstOfThree(t)
+		h.flow.pacer = h.peer(peers[1])
+		for _, id := range peers[:laggards] {
+			h.peer(id).lagging = true
+		}
+		var served []string
+		h.ServePage(peers[0], "lane", func() int { served = append(served, "lane"); return KeyCost })
+		h.ServeRanked(peers[0], "chain", Growing, func() int { served = append(served, "chain"); return KeyCost })
+		h.RunBackground()
+		if !slices.Equal(served, want) {
+			t.Errorf("with %d laggards it served %v", laggards, served)
+		}
+	}
+}
+
+func TestAPageIsWarmedOnceAndShortlyBeforeItsTurn(t *testing.T) {
+	h, peers := firstOfThree(t)
+	h.peer(peers[0]).granted = mostCredit
+	warmed, served := map[int]int{}, 0
+	for i := range 6 * warmAhead {
+		question := i % (3 * warmAhead) // so each is asked twice
+		h.ServeWarmed(peers[0], question, func() { warmed[question]++ }, func() int {
+			if warmed[question] != 1 || len(warmed) > served+1+warmAhead {
+				t.Fatalf("page %d was warmed %d times, and %d pages in all", question, warmed[question], len(warmed))
+			}
+			served++
+			return KeyCost
+		})
+	}
+	for range 4 {
+		h.RunBackground()
+		h.Close()
+		h.Synced()
+	}
+	if served != 3*warmAhead {
+		t.Errorf("it served %d pages", served)
+	}
+}

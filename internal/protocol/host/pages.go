@@ -36,15 +36,19 @@ type page struct {
 	question any
 	serve    func() int
 	warm     func() // begins to read what it needs; nil once called
-	rank     rank
+	rank     Rank
 }
 
-// A page goes ahead of the same peer's pages of a lower rank.
-type rank uint8
+// A Rank puts a page ahead of the same peer's pages of a lower one.
+//
+// A peer that lacks part of a chain drops all that follows. So that debt grows until it is paid, and chains in use come first, one after another.
+type Rank uint8
 
+// The ranks, from the lowest.
 const (
-	inTurn rank = iota
-	growing
+	InTurn  Rank = iota
+	Growing      // of a chain that is being written
+	Begun        // the next of a series
 	awaited
 )
 
@@ -62,14 +66,12 @@ func (h *Host) ServeWarmed(to wire.NodeID, question any, warm func(), serve func
 	h.queuePage(to, page{question: question, serve: serve, warm: warm})
 }
 
-// ServeGrowing is ServePage for a debt that grows until it is paid: a peer that lacks part of a chain drops all that follows.
-// So a laggard gets these first, unless the majority needs it. Then no page may wait for a stream of others.
-func (h *Host) ServeGrowing(to wire.NodeID, question any, serve func() int) {
-	asked := page{question: question, serve: serve}
-	if h.canWait(h.peer(to)) {
-		asked.rank = growing
+// ServeRanked is ServePage for a page that may pass others. It does not if a client may be waiting for those.
+func (h *Host) ServeRanked(to wire.NodeID, question any, rank Rank, serve func() int) {
+	if !h.canWait(h.peer(to)) {
+		rank = InTurn
 	}
-	h.queuePage(to, asked)
+	h.queuePage(to, page{question: question, serve: serve, rank: rank})
 }
 
 // ServeAwaited is ServePage for a page without which the peer cannot vote on a write that needs it.
