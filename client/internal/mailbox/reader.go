@@ -56,7 +56,7 @@ func (r *Reader) Next(ctx context.Context, wait bool, floor uint64) (page *wire.
 
 func (r *Reader) fetch(ctx context.Context, wait bool, floor uint64) (*wire.Page, error) {
 	through := r.pool
-	if r.drain != nil {
+	if r.drain != nil && r.Behind { // those are slow to give up on a frozen operator
 		through = r.drain
 	}
 	fetch := &wire.Fetch{Cursor: r.cursor, Wait: wait, MaxBytes: uint32(r.size.Bytes()), Seen: r.Seen}
