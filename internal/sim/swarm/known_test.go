@@ -19,7 +19,7 @@ var (
 		"one-slow-node/6 goal": "the worst p99: 958.437656ms, which is over 29.668786ms",
 		"one-slow-node/7 aim":  "the worst p99: 60.011214ms, which is over 30.369748ms",
 		"one-slow-node/8 aim":  "the worst p99: 59.542582ms, which is over 30.664188ms",
-		"two-ailing/1 aim":     "the worst p99: 438.261778ms, which is over 300ms",
+		"two-ailing/1 aim":     "the worst p99: 441.106836ms, which is over 300ms",
 		"two-ailing/2 aim":     "the worst p99: 394.648691ms, which is over 300ms",
 		"two-ailing/4 aim":     "the worst p99: 302.416422ms, which is over 300ms",
 		"two-ailing/5 aim":     "the worst p99: 747.756238ms, which is over 300ms",
