@@ -97,19 +97,37 @@ func (f *fetch) covered(c *wire.Summary) bool {
 	return covers
 }
 
+// waitsForAnother reports whether a spare laggard is fetching the chains of another peer's page. Its peers list much the same ones, and each would send them.
+func (f *fetch) waitsForAnother() bool {
+	if first := f.r.fetching; first == nil || first.reading.page != first.page {
+		f.r.fetching = f
+	}
+	return f.r.fetching != f && len(f.ahead) > 0 && f.r.Current() && f.h.IsSpare(f.r.Replica)
+}
+
 func (f *fetch) step() (again bool) {
 	reading := f.reading
 	if reading.page != f.page {
 		return false
 	}
+	waits := f.waitsForAnother()
+	if waits || f.h.Lagging() && f.h.SendsPages(f.from.NodeID) { // the same page would only be listed again
+		f.giveUp = f.h.Now + wire.DoubtAfter
+	}
 	if f.r.Erased() || f.h.Silent(f.from.NodeID) || f.h.Now >= f.giveUp {
 		f.dropPage(reading, f.from.Operator)
 		return false
+	}
+	if waits {
+		return true
 	}
 	for len(f.ahead) > 0 && f.covered(f.ahead[0]) {
 		f.ahead, f.giveUp = f.ahead[1:], f.h.Now+wire.DoubtAfter
 	}
 	if len(f.ahead) == 0 {
+		if f.r.fetching == f {
+			f.r.fetching = nil
+		}
 		if reading == &f.r.peers[f.from.Operator] {
 			f.finishPage(f.r, f.from, f.page, f.leftOut)
 		} else {

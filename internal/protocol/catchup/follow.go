@@ -63,6 +63,7 @@ type shard struct {
 	readers   host.Tally[question] // how far each peer has read this replica's feed
 	peers     []reading            // by operator; this one's is the node that is handing over
 	queued    []question
+	fetching  *fetch // of the pages whose chains are awaited, the one that came first
 	paces     map[format.Address]*pace
 	listed    host.Tally[*peerState] // the last page of each peer's feed, in the latest comparison
 	level     bool

@@ -197,3 +197,27 @@ func TestAPageIsWarmedOnceAndShortlyBeforeItsTurn(t *testing.T) {
 		t.Errorf("it served %d pages", served)
 	}
 }
+
+func TestABusyNodeLevelsOneLaggardFirstAndKeepsTheOtherWaiting(t *testing.T) {
+	h, peers := firstOfThree(t)
+	h.SetBusy(1, 2)
+	served := map[wire.NodeID]int{}
+	for _, id := range peers {
+		h.peer(id).lagging, h.peer(id).granted = true, mostCredit
+		for question := range 100 {
+			h.ServePage(id, [2]any{id, question}, func() int {
+				served[id]++
+				return RoundBudget
+			})
+		}
+	}
+	for range 200 {
+		h.RunBackground()
+		h.Close()
+		h.Synced()
+		h.Advance(h.Now + 5*time.Millisecond)
+	}
+	if first, second := served[peers[0]], served[peers[1]]; second < int(time.Second/pagesWithin) || first < 5*second {
+		t.Errorf("in a second it served %d and %d pages", first, second)
+	}
+}

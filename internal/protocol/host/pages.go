@@ -165,11 +165,22 @@ func (h *Host) wakePages(p *peer) {
 	}
 }
 
+// givesWay reports whether a busy node's next page is for another laggard. All serve the lowest operator first: it is then level
+// in half the time, and helps with the clients and with the other's pages. That one gets just enough to show that its questions are not lost.
+func (h *Host) givesWay(id wire.NodeID) bool {
+	if p := h.peer(id); h.pages.rest == 0 || !h.canWait(p) || h.Now-p.servedAt >= pagesWithin/2 {
+		return false
+	}
+	return slices.ContainsFunc(h.pages.askers, func(other wire.NodeID) bool {
+		return other.Operator < id.Operator && h.canWait(h.peer(other)) && h.takesPage(h.peer(other))
+	})
+}
+
 // nextAsker returns the peer whose turn it is, and sends it to the back.
 func (h *Host) nextAsker() (id wire.NodeID, found bool) {
 	all := &h.pages
 	all.askers = slices.DeleteFunc(all.askers, func(id wire.NodeID) bool { return len(h.peer(id).pages) == 0 })
-	i := slices.IndexFunc(all.askers, func(id wire.NodeID) bool { return h.takesPage(h.peer(id)) })
+	i := slices.IndexFunc(all.askers, func(id wire.NodeID) bool { return h.takesPage(h.peer(id)) && !h.givesWay(id) })
 	if i < 0 {
 		return id, false
 	}
@@ -192,6 +203,7 @@ func (h *Host) servePages() (spent int) {
 		p.pages[0], p.pages = page{}, p.pages[1:]
 		delete(all.asked, next.question)
 		p.warm(warmAhead - 1)
+		p.servedAt = h.Now
 		cost := max(next.serve(), KeyCost)
 		h.charge(id, p, cost)
 		if next.rank != awaited && h.canWait(p) {

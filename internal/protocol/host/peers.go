@@ -31,6 +31,7 @@ type peer struct {
 	clock     uint64        // its latest, to echo
 	owesSince time.Duration // it was probed then, and has sent nothing since; or zero
 	pages     []page        // that it has asked for
+	servedAt  time.Duration // when it was last sent one
 	pagedAt   time.Duration // when it last sent one
 	keeping   keeping
 	pace
