@@ -17,6 +17,9 @@ import (
 // meetingLimit is how long a load process waits for the others.
 const meetingLimit = 30 * time.Minute
 
+// failedStage is where a load process says that it has failed.
+const failedStage = "failed"
+
 // meet hands a value to the run's other load processes, through a mailbox on the
 // network itself. It returns all their values, once each has come to this stage.
 func meet[T any](ctx context.Context, r *run, stage string, mine T) ([]T, error) {
@@ -35,12 +38,34 @@ func meet[T any](ctx context.Context, r *run, stage string, mine T) ([]T, error)
 	if err := r.tell(ctx, c, place, memo); err != nil {
 		return nil, fmt.Errorf("tell the other load processes: %w", err)
 	}
-	for pause.For(ctx, 50*time.Millisecond) {
+	for look := 1; pause.For(ctx, 50*time.Millisecond); look++ {
 		if all, err := attendance[T](ctx, c, place); err != nil || len(all) == r.Parts {
 			return all, err
 		}
+		if look%20 != 0 {
+			continue
+		}
+		if failed, _ := attendance[string](ctx, c, r.key(failedStage, 0)); len(failed) > 0 { // the stage itself shows a name that was used before
+			return nil, errors.New(failed[0])
+		}
 	}
 	return nil, fmt.Errorf("wait for the other load processes: %w", ctx.Err())
+}
+
+// giveUp tells the other load processes why this one will come to no further meeting.
+func (r *run) giveUp(ctx context.Context, why error) {
+	if r.Parts == 1 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	c, err := client.New(r.Network, r.Token, client.Options{}) // which may be what failed
+	if err != nil {
+		return
+	}
+	defer c.Close()
+	memo, _ := json.Marshal(fmt.Sprintf("part %d failed: %.1000v", r.Part, why)) // a string always encodes
+	r.trouble.warn("tell the other load processes", r.tell(ctx, c, r.key(failedStage, 0), memo))
 }
 
 func attendance[T any](ctx context.Context, c *client.Client, place client.Key) (all []T, _ error) {

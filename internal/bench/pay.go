@@ -7,6 +7,7 @@ import (
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/bench/figures"
 	"noterelay.example/noterelay/internal/bench/history"
+	"noterelay.example/noterelay/internal/bench/hops"
 	"noterelay.example/noterelay/internal/bench/workload"
 )
 
@@ -44,22 +45,32 @@ func (r *run) pay(q *request, timing figures.Timing, finish func()) {
 			if q.Kind == workload.DeskToWallet && r.hasTellers() {
 				t.ID = adviceOf(result.Ref)
 			}
-			if t.Outcome != history.Saved && s.doomed.Load() && !r.stopping.Load() {
-				r.leaveUntimed(&t)
-			} else {
-				r.time(&t)
+			timed := t.Outcome == history.Saved || !s.doomed.Load() || r.stopping.Load()
+			if timed {
+				r.watch.Ended(&t)
 				r.trouble.warn("pay", result.Err)
+			} else {
+				r.leaveUntimed(&t)
 			}
 			if q.Kind == workload.DeskToWallet {
-				r.paidOut(to, t.Outcome)
+				r.traceDue(result.Ref, hops.PayoutDue, &t, s.desk.number)
+				r.tellPayee(paidWallet{t, uint32(to), timed})
+			} else if timed {
+				r.traceDue(result.Ref, hops.TransferDue, &t, s.desk.number)
+				r.timings.Add(t)
 			}
 			finish()
 		})
 	}
 }
 
-// paidOut has a wallet that was paid come online, if it is one that does, and lets a shopper spend the money.
-func (r *run) paidOut(wallet int, outcome history.Outcome) {
+// paidOut times a payout in its wallet's process, which alone sees it settle. It has the wallet
+// come online, if it is one that does, and lets a shopper spend the money.
+func (r *run) paidOut(p paidWallet) {
+	wallet, outcome := int(p.Wallet), p.Outcome
+	if p.Timed {
+		r.timings.Add(p.Timing)
+	}
 	if outcome != history.Refused && r.Collects(wallet) {
 		r.collector.paid(wallet, outcome == history.Saved)
 	}

@@ -38,7 +38,9 @@ func (r *run) readRoot(ctx context.Context, c *client.Client, reader uint64) (*c
 	began := history.Now()
 	root, err := c.Root(ctx, r.keys[r.Part], r.Account)
 	if err == nil {
-		r.record.Roots.Add(history.RootReadOf(reader, began, history.Now(), root))
+		read := history.RootReadOf(reader, began, history.Now(), root)
+		r.record.Roots.Add(read)
+		r.tracer.rooted(&read)
 	}
 	return root, err
 }

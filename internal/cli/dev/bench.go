@@ -36,6 +36,7 @@ type benchFlags struct {
 	gateways                      int
 	loops                         []int
 	history, plot, profiles, dir  string
+	hops, listen                  string
 	duration                      time.Duration
 	seed                          uint64
 	rate                          float64
@@ -71,6 +72,7 @@ acknowledged, no violation, and an ack p99 within --p99 in every 5 s.`,
 	set.StringVar(&f.history, "history", "", "save the clients' record in this `file`, for 'noterelay check'")
 	set.StringVar(&f.plot, "plot", "", "draw the ack times in this SVG `file`")
 	set.StringVar(&f.profiles, "profile", "", "write CPU and heap profiles of the nodes and of this process in this `folder`")
+	set.StringVar(&f.hops, "hops", "", "follow one payment in 32, and write when it reached each hop in this `file`, for 'bench hops'")
 	set.StringVar(&f.dir, "dir", "", "work in this new `folder`, and keep it with the nodes' logs (default a temporary one)")
 	set.DurationVar(&f.duration, "duration", 0, "run for this long instead of the workload's duration_s")
 	set.Uint64Var(&f.seed, "seed", 0, "use this seed instead of the workload's")
@@ -90,6 +92,7 @@ acknowledged, no violation, and an ack p99 within --p99 in every 5 s.`,
 	set.IntVar(&f.parts, "parts", 1, "how many load processes drive the running network together")
 	set.IntVar(&f.part, "part", 0, "which of them this is, from 0")
 	set.StringVar(&f.run, "run", "", "a `name` that they share, new for each run")
+	set.StringVar(&f.listen, "listen", "", "the `host:port` at which the others reach this one (default a free port)")
 	cmd.MarkFlagsRequiredTogether("network", "token", "account", "keys")
 	cmd.MarkFlagsRequiredTogether("issuer", "delegation")
 	cmd.MarkFlagsRequiredTogether("parts", "part", "run")
@@ -97,13 +100,14 @@ acknowledged, no violation, and an ack p99 within --p99 in every 5 s.`,
 	cmd.MarkFlagsMutuallyExclusive("network", "gateways")
 	cmd.MarkFlagsMutuallyExclusive("network", "loops")
 	cmd.MarkFlagsMutuallyExclusive("network", "thin")
-	for _, ofOneWholeRun := range []string{"network", "history", "plot", "profile"} {
+	cmd.MarkFlagsMutuallyExclusive("hops", "thin")
+	for _, ofOneWholeRun := range []string{"network", "history", "plot", "profile", "hops"} {
 		cmd.MarkFlagsMutuallyExclusive("search", ofOneWholeRun)
 	}
 	cmd.MarkFlagsMutuallyExclusive("p99", "history")
 	cmd.MarkFlagsMutuallyExclusive("p99", "parts")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error { return f.bench(cmd, args[0]) }
-	cmd.AddCommand(benchDrawCommand(), benchPlotCommand())
+	cmd.AddCommand(benchDrawCommand(), benchHopsCommand(), benchPlotCommand())
 	return cmd
 }
 
@@ -155,7 +159,7 @@ func (f *benchFlags) options(cmd *cobra.Command) (bench.Options, error) {
 	if f.limit <= 0 && cmd.Flags().Changed("p99") {
 		return bench.Options{}, command.FlagError("p99", errors.New("give a time above 0, such as 50ms"))
 	}
-	options := bench.Options{Program: f.program, Limit: f.limit, Dir: f.dir, Profiles: f.profiles, Log: func(text string, args ...any) {
+	options := bench.Options{Program: f.program, Limit: f.limit, Dir: f.dir, Profiles: f.profiles, Hops: f.hops, Log: func(text string, args ...any) {
 		command.Progress(cmd, "%s", command.PrintableLines(fmt.Sprintf(text, args...)))
 	}}
 	var serverErr, clientErr, targetErr error
@@ -174,7 +178,7 @@ func (f *benchFlags) options(cmd *cobra.Command) (bench.Options, error) {
 }
 
 func (f *benchFlags) target() (*bench.Target, error) {
-	t := &bench.Target{Run: f.run, Part: f.part, Parts: f.parts}
+	t := &bench.Target{Run: f.run, Part: f.part, Parts: f.parts, Listen: f.listen}
 	if f.parts == 1 {
 		t.Run = rand.Text()
 	}

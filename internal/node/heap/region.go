@@ -37,12 +37,23 @@ func (r region) advise(advice uintptr) {
 // get huge pages when they are first touched. It is for a process that does not call Keep.
 //
 // Filling and freeing objects would not do: Go hands such pages back. These it takes to be handed back already.
-func Warm(size int64) {
-	whole, cores := reserve(2*size), uintptr(runtime.GOMAXPROCS(0))
-	share := (uintptr(size) / cores) &^ (hugePage - 1)
+// Go fills the gaps that earlier garbage left before it takes new pages, so those are warmed too. They lie above
+// the ballast, which the process allocated before that garbage, and which stays untouched.
+func Warm(size int64, ballast []byte) {
+	whole := reserve(2 * size)
+	region{whole.start, uintptr(size)}.populate()
+	used := (uintptr(unsafe.Pointer(unsafe.SliceData(ballast))) + uintptr(len(ballast)) + hugePage - 1) &^ (hugePage - 1)
+	if len(ballast) > 0 && used < whole.start {
+		region{used, min(whole.start-used, whole.size)}.populate()
+	}
+}
+
+func (r region) populate() {
+	cores := uintptr(runtime.GOMAXPROCS(0))
+	share := (r.size / cores) &^ (hugePage - 1)
 	var touching sync.WaitGroup
 	for i := range cores {
-		touching.Go(func() { region{whole.start + i*share, share}.advise(unix.MADV_POPULATE_WRITE) })
+		touching.Go(func() { region{r.start + i*share, share}.advise(unix.MADV_POPULATE_WRITE) })
 	}
 	touching.Wait()
 }
