@@ -26,7 +26,7 @@ type shoppers struct {
 	purses           purses // only if money is finite
 }
 
-func (r *run) hasShoppers() bool { return r.Mix.WalletPays > 0 || r.Money != nil }
+func (r *run) hasShoppers() bool { return r.Mix.Spending() > 0 || r.Money != nil }
 
 // wages returns how many desks pay a backed shopper before the clock starts, and how much each pays.
 func (r *run) wages() (desks int, amount uint64) {
@@ -49,7 +49,7 @@ func (r *run) openShoppers(ctx context.Context) error {
 	if !r.hasShoppers() {
 		return nil
 	}
-	s, stays := &r.shoppers, r.Visits == nil && r.Mix.WalletPays > 0
+	s, stays := &r.shoppers, r.Visits == nil && r.Mix.Spending() > 0
 	for i := r.Part; i < r.Unbacked(); i += r.Parts {
 		s.unbacked = append(s.unbacked, &wallet{run: r, key: r.key("shopper", i), line: i / r.Parts, stays: stays, forged: true})
 	}

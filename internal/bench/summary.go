@@ -35,6 +35,9 @@ func (result *Result) brief() string {
 	if len(result.PurchaseSeries) > 0 {
 		parts = append(parts, fmt.Sprintf("purchases p99 %.0f, window %.0f, verdict %.0f ms", result.Purchase.P99, result.WorstPurchaseP99, result.Verdict.P99))
 	}
+	if !math.IsNaN(float64(result.Trade.P99)) {
+		parts = append(parts, fmt.Sprintf("trades p50 %.0f, p99 %.0f, window %.0f ms", result.Trade.P50, result.Trade.P99, result.WorstTradeP99))
+	}
 	if c := result.Collections; c.Offered > 0 {
 		parts = append(parts, fmt.Sprintf("collections p99 %.0f ms (%.0f queued), %s", c.Took.P99, c.Queued.P99, fates(c)))
 	}

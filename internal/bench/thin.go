@@ -21,6 +21,8 @@ func CheckThin(w *workload.Workload) error {
 		return errors.New("a thin load stands in for sealed notes and tellers, and this workload has none")
 	case w.Visits != nil:
 		return errors.New("a thin load keeps its connections open, so it cannot make visits")
+	case w.Mix.WalletTakes > 0:
+		return errors.New("a thin load's tellers keep no books, so they cannot fill takes")
 	case w.History != nil:
 		return errors.New("a thin load's payments have no ids, so it cannot repeat a history")
 	}

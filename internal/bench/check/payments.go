@@ -38,6 +38,7 @@ func (c *checker) checkMoney() {
 	c.checkDebits(payments, booked[history.Debited])
 	purses := purses{}
 	c.checkCredits(orders, booked[history.Credited], purses)
+	c.checkTrades(payments, booked)
 	c.checkRecalls(booked, purses)
 	for _, b := range booked[history.PaidOut] {
 		purses.add(b.Wallet, change{b.in.At, int64(b.Amount), b.in})

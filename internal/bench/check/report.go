@@ -39,10 +39,12 @@ const (
 	Overcredited    Rule = "overcredited"     // a shop credited more for an order than was paid for it
 	Overspent       Rule = "overspent"        // shops and recalls took more from a wallet than it had been paid
 	WrongRecall     Rule = "wrong-recall"     // a payout was taken back twice, early, in part, or from an open account
+	WrongPrice      Rule = "wrong-price"      // a take was filled below its least, or not at its maker's price
 
 	RefusedAppeared Rule = "refused-appeared" // a refused write took effect
 	OutcomeChanged  Rule = "outcome-changed"  // one idempotency key was both saved and refused
 	HalfApplied     Rule = "half-applied"     // an output appeared, and its transition never committed
+	OneLeg          Rule = "one-leg"          // a party to a trade paid or got its leg without the other
 	NoMajority      Rule = "no-majority"      // a write was saved, or a root read, with no majority up
 	Stalled         Rule = "stalled"          // nothing was saved for a long time with a majority up
 )
@@ -52,8 +54,8 @@ var promiseOf = map[Rule]int{
 	Skipped: 2, ConsumedTwice: 2, Invented: 2, Altered: 2, Misdelivered: 2, PaidTwice: 2,
 	Fork: 3, Gap: 3, Unsigned: 3, Balance: 3,
 	UncommittedLeaf: 4, RootFork: 4, RootWentBack: 4, InconsistentCut: 4, WrongMarks: 4, NotConserved: 4, Unbacked: 4, Burned: 4,
-	Overcredited: 4, Overspent: 4, WrongRecall: 4,
-	RefusedAppeared: 5, OutcomeChanged: 5, HalfApplied: 5, NoMajority: 5, Stalled: 5,
+	Overcredited: 4, Overspent: 4, WrongRecall: 4, WrongPrice: 4,
+	RefusedAppeared: 5, OutcomeChanged: 5, HalfApplied: 5, OneLeg: 5, NoMajority: 5, Stalled: 5,
 }
 
 // A Violation is one breach of a rule.
@@ -84,11 +86,12 @@ type Checked struct {
 	Drained  int `json:"drained"` // saved notes in drained mailboxes
 	Commits  int `json:"commits"`
 	Fetches  int `json:"fetches"`
-	Roots    int `json:"roots"`    // distinct
-	Outages  int `json:"outages"`  // times that no majority was up
-	Payments int `json:"payments"` // distinct idempotency keys
-	Repeats  int `json:"repeats"`  // further tries under those
-	Credits  int `json:"credits"`  // of purchases or their parts, at shops
+	Roots    int `json:"roots"`            // distinct
+	Outages  int `json:"outages"`          // times that no majority was up
+	Payments int `json:"payments"`         // distinct idempotency keys
+	Repeats  int `json:"repeats"`          // further tries under those
+	Credits  int `json:"credits"`          // of purchases or their parts, at shops
+	Trades   int `json:"trades,omitempty"` // takes that were filled
 	// Undecided counts drained notes and roots that depend on a transition whose
 	// fate the record does not show. Reading each chain to its end leaves none.
 	Undecided int `json:"undecided"`

@@ -235,7 +235,7 @@ var breaches = []breach{
 
 func TestEachRuleFailsOnARecordThatBreaksIt(t *testing.T) {
 	untested := maps.Clone(promiseOf)
-	for _, breach := range slices.Concat(breaches, moneyBreaches) {
+	for _, breach := range slices.Concat(breaches, moneyBreaches, tradeBreaches) {
 		for _, rule := range breach.rules {
 			delete(untested, rule)
 		}

@@ -107,6 +107,7 @@ var allowed = map[string]story{
 
 func TestWhatACorrectNetworkMayDoPasses(t *testing.T) {
 	maps.Copy(allowed, moneyAllowed)
+	maps.Copy(allowed, tradesAllowed)
 	for name, play := range allowed {
 		if report := play.check(); report.Violations+report.Checked.Undecided > 0 {
 			t.Errorf("%s: %+v", name, report)

@@ -75,6 +75,9 @@ type Figures struct {
 	Verdict          Percentiles `json:"verdict_ms"`
 	PurchaseSeries   []Point     `json:"purchase_series"`
 
+	Trade         Percentiles `json:"trade_ms"`
+	WorstTradeP99 Millis      `json:"worst_window_trade_p99_ms"`
+
 	PaymentSeries     []Point `json:"payment_series"`
 	BusiestChainStall Millis  `json:"busiest_chain_stall_ms"`
 

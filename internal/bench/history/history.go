@@ -41,6 +41,8 @@ type Record struct {
 
 	Tries    Table[Try]
 	Bookings Table[Booking]
+	Takes    Table[Take]
+	Quotes   Table[Quote]
 }
 
 // New returns an empty record of a run on a network with this many operators.
@@ -73,7 +75,7 @@ func (r *Record) tables() []storedTable {
 	return []storedTable{
 		stored(&r.Sends), stored(&r.Deliveries), stored(&r.Fetches), stored(&r.Drained),
 		stored(&r.Signed), stored(&r.Verdicts), stored(&r.Commits), stored(&r.Starts), stored(&r.Ends),
-		stored(&r.Roots), stored(&r.Faults), stored(&r.Tries), stored(&r.Bookings),
+		stored(&r.Roots), stored(&r.Faults), stored(&r.Tries), stored(&r.Bookings), stored(&r.Takes), stored(&r.Quotes),
 	}
 }
 

@@ -50,6 +50,9 @@ const (
 	Credited              // a shop credited the order Ref, or a part of it
 	Opened                // Wallet opened its account, so its payouts are final
 	Recalled              // the payout Ref was taken back from Wallet
+	Bought                // Wallet got this by the take Ref. What it paid is Debited, and at the maker Credited.
+	Holds                 // Wallet then has this much of what it has bought
+	Sold                  // the maker gave this for the take Ref
 )
 
 // A Booking is a movement of money in a signed transition. It counts if that commits.

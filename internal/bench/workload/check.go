@@ -77,11 +77,15 @@ func (w *Workload) checkRate(p *problems) {
 
 func (w *Workload) checkNotes(p *problems) {
 	m := w.Mix
-	p.unless(min(m.WalletToDesk, m.DeskToWallet, m.DeskToDesk, m.WalletPays) >= 0 && m.WalletToDesk+m.DeskToWallet+m.DeskToDesk+m.WalletPays > 0,
+	p.unless(min(m.WalletToDesk, m.DeskToWallet, m.DeskToDesk, m.WalletPays, m.WalletTakes) >= 0 && m.WalletToDesk+m.DeskToWallet+m.DeskToDesk+m.Spending() > 0,
 		"mix needs a share above 0, and none below")
 	p.unless(m.DeskToDesk == 0 || w.Desks > 1, "mix.desk_to_desk needs two desks")
 	p.unless(m.WalletPays == 0 || w.Shoppers > 0 && !w.Opaque, "mix.wallet_pays needs shoppers, and sealed notes")
 	p.unless(m.WalletPays == 0 || w.ReconnectsPerS == 0 || w.Visits != nil, "mix.wallet_pays excludes reconnects_per_s, since shoppers keep their connections")
+	p.unless(m.WalletTakes == 0 || w.Shoppers > w.Unbacked() && !w.Opaque, "mix.wallet_takes needs backed shoppers, and sealed notes")
+	p.unless(m.WalletTakes == 0 || w.ReconnectsPerS == 0 || w.Visits != nil, "mix.wallet_takes excludes reconnects_per_s, since shoppers keep their connections")
+	p.unless(m.WalletTakes == 0 || w.History == nil, "mix.wallet_takes excludes history, in which the offers would expire")
+	p.unless(m.WalletTakes == 0 || w.Money == nil || w.Money.Price >= LeastTake, "mix.wallet_takes needs a money.price of %d or more", LeastTake)
 	within(p, "shoppers", w.Shoppers, 0, maxWallets)
 	within(p, "unbacked_share", w.UnbackedShare, 0, 1)
 	within(p, "desk_zipf", w.DeskZipf, 0, 10)

@@ -17,8 +17,12 @@ const (
 	WalletToDesk Kind = iota
 	DeskToWallet
 	DeskToDesk
-	WalletPays // from a shopper to a desk
+	WalletPays  // from a shopper to a desk
+	WalletTakes // a backed shopper buys from a desk's offer
 )
+
+// LeastTake is the smallest amount that buys something from an offer.
+const LeastTake = 2
 
 // A Request is the notes that one sender offers at one moment.
 type Request struct {
@@ -71,7 +75,7 @@ type Plan struct {
 
 // Plan prepares the workload's traffic.
 func (w *Workload) Plan() *Plan {
-	shares := []float64{w.Mix.WalletToDesk, w.Mix.DeskToWallet, w.Mix.DeskToDesk, w.Mix.WalletPays}
+	shares := []float64{w.Mix.WalletToDesk, w.Mix.DeskToWallet, w.Mix.DeskToDesk, w.Mix.WalletPays, w.Mix.WalletTakes}
 	return &Plan{
 		Workload: w,
 		kinds:    newWeights(len(shares), func(k int) float64 { return shares[k] / float64(w.batch(Kind(k))) }),
@@ -85,7 +89,7 @@ func (w *Workload) batch(k Kind) int {
 	switch k {
 	case WalletToDesk:
 		return w.NotesPerRequest
-	case WalletPays:
+	case WalletPays, WalletTakes:
 		return 1
 	}
 	return w.DeskNotesPerRequest
@@ -130,6 +134,8 @@ func (s *Source) Request() Request {
 		r.From = s.Wallet()
 	case WalletPays:
 		r.From = s.IntN(w.Shoppers)
+	case WalletTakes:
+		r.From = w.Unbacked() + s.IntN(w.Shoppers-w.Unbacked())
 	default:
 		r.From = s.Desk()
 	}
@@ -137,7 +143,7 @@ func (s *Source) Request() Request {
 	for i := range r.Notes {
 		r.Notes[i] = s.note(r)
 	}
-	if r.Kind == WalletPays {
+	if r.Kind == WalletPays || r.Kind == WalletTakes {
 		s.addMishap(&r)
 	}
 	return r
@@ -156,7 +162,7 @@ func (s *Source) Faultless() Request {
 // addMishap draws nothing for a workload that has none, so that a seed gives it the same traffic as ever.
 func (s *Source) addMishap(r *Request) {
 	w := s.plan
-	if w.Money != nil && s.Float64() < w.Money.TwiceShare && r.From >= w.Unbacked() {
+	if w.Money != nil && r.Kind == WalletPays && s.Float64() < w.Money.TwiceShare && r.From >= w.Unbacked() {
 		r.Rival = new(s.deskOtherThan(r.Notes[0].To))
 	} else if w.Visits != nil {
 		r.Dropped = s.Float64() < w.Visits.DropShare
@@ -196,7 +202,7 @@ func (s *Source) note(r Request) Note {
 		n.To = s.Desk()
 		n.Duplicate = s.Float64() < s.plan.DuplicateShare
 		n.Late = s.Float64() < s.plan.LateDuplicates.Share
-	case WalletPays:
+	case WalletPays, WalletTakes:
 		n.To = s.Desk()
 	case DeskToWallet:
 		n.To = s.Wallet()

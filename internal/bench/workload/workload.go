@@ -89,7 +89,11 @@ type Mix struct {
 	DeskToWallet float64 `json:"desk_to_wallet"`
 	DeskToDesk   float64 `json:"desk_to_desk"`
 	WalletPays   float64 `json:"wallet_pays,omitempty"`
+	WalletTakes  float64 `json:"wallet_takes,omitempty"`
 }
+
+// Spending is the share of the kinds by which shoppers spend.
+func (m *Mix) Spending() float64 { return m.WalletPays + m.WalletTakes }
 
 // A Payload is one size of note, and how often it is drawn.
 type Payload struct {
@@ -232,7 +236,7 @@ func (w *Workload) Offered() (notes float64) {
 // WalletWritesPerNote is about how many payments and collections of wallets there are for each note offered.
 func (w *Workload) WalletWritesPerNote() float64 {
 	m := w.Mix
-	return (m.WalletPays + m.DeskToWallet*w.WalletCollectShare) / (m.WalletToDesk + m.DeskToWallet + m.DeskToDesk + m.WalletPays)
+	return (m.Spending() + m.DeskToWallet*w.WalletCollectShare) / (m.WalletToDesk + m.DeskToWallet + m.DeskToDesk + m.Spending())
 }
 
 // HighestRate is that of the busiest step. It is 0 for a closed loop.
