@@ -41,7 +41,8 @@ func TestDemoChecksItselfAndCleansUp(t *testing.T) {
 	got := object[struct {
 		OK              bool
 		Saved, Consumed int
-	}](u.run("demo", "--json").exits(0, "4 of 5", "is now stopped", "its teller has paid 1250 cents, and says that 48750 are left"))
+	}](u.run("demo", "--json").exits(0, "4 of 5", "is now stopped", "its teller has paid 1250 cents, and says that 48750 are left",
+		"traded 2700 USD cents for 2500 EUR cents", "trades have both legs"))
 	if !got.OK || got.Saved == 0 || got.Consumed < got.Saved {
 		t.Fatalf("summary: %+v", got)
 	}

@@ -19,6 +19,8 @@ type book struct {
 	purchases  int
 	sentBack   int
 	cameBack   int
+	trades     int
+	sold       uint64 // by those
 	recent     window
 	failure    error
 }
@@ -69,6 +71,10 @@ func (b *book) committed(event *client.Event) {
 		case note.Kind == client.KindReturn:
 			b.cameBack++
 			continue
+		case note.Kind == client.KindOffers:
+			continue
+		case note.Kind == client.KindFill: // the taker's payment has arrived
+			b.trades, b.sold, note.Ref = b.trades+1, b.sold+note.Trade.Amount, note.Trade.Ref
 		case note.Kind == client.KindAdvice && note.Discarded != "": // it tells of no credit
 			continue
 		case note.Returned:
@@ -101,6 +107,8 @@ type totals struct {
 	unanswered          int
 	waiting             int // saved, and not yet consumed
 	purchases, sentBack int
+	trades              int
+	sold                uint64
 	failure             error // a client that stopped, or a broken promise
 }
 
@@ -108,6 +116,7 @@ func (b *book) totals() totals {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	t := totals{Summary: Summary{Consumed: len(b.consumed)}, unanswered: b.unanswered, purchases: b.purchases, sentBack: b.sentBack, failure: b.failure}
+	t.trades, t.sold = b.trades, b.sold
 	t.waiting = max(0, b.sentBack-b.cameBack)
 	for _, result := range b.outcomes {
 		times, allowed := b.consumed[result.of], 1

@@ -33,6 +33,9 @@ func (s *show) check(ctx context.Context) (Summary, error) {
 		return total.Summary, fmt.Errorf("the forger has %v of its %d made-up cents", left, deposit)
 	}
 	s.say("  ok  desks took %d purchases that tellers had paid, and sent all %d of a forger's back", total.purchases, total.sentBack)
+	if err := s.checkTrades(ctx, total); err != nil {
+		return total.Summary, err
+	}
 	return total.Summary, s.closeBooks(ctx)
 }
 
@@ -66,7 +69,7 @@ func (s *show) audit(ctx context.Context) (*client.Root, error) {
 
 func (s *show) closeBooks(ctx context.Context) error {
 	began, deposited := time.Now(), fmt.Sprint(deposit*len(s.desks))
-	verdict, _, err := s.watcher.CloseBooks(ctx, s.auditor, s.account, client.CloseOptions{Wait: patience, Expect: map[string]string{asset: deposited}})
+	verdict, _, err := s.watcher.CloseBooks(ctx, s.auditor, s.account, client.CloseOptions{Wait: patience, Expect: map[string]string{asset: deposited, euros.Asset: fmt.Sprint(deposit)}})
 	switch {
 	case err != nil:
 		return fmt.Errorf("close the books: %w", err)
@@ -76,7 +79,9 @@ func (s *show) closeBooks(ctx context.Context) error {
 		return fmt.Errorf("the close still waits for %v: %s", verdict.Waits[0].Member, verdict.Waits[0].Why)
 	}
 	s.say("  ok  the auditor closed the books of %d desks and %d tellers in %.1f s, and saw no desk's balance:", verdict.Desks, verdict.Tellers, time.Since(began).Seconds())
-	s.say("      of the %s cents that the bank paid in, desks hold %v and wallets are owed %v", deposited, verdict.Totals[0].Held, verdict.Totals[0].Owed)
+	for _, total := range verdict.Totals {
+		s.say("      of the %v %s cents that the bank paid in, desks hold %v and %v are at tellers", total.Total, total.Asset, total.Held, total.Owed)
+	}
 	return nil
 }
 

@@ -98,6 +98,9 @@ func (s *show) trade(ctx context.Context) error {
 	if err := s.showPurchase(ctx); err != nil {
 		return err
 	}
+	if err := s.showTrade(ctx); err != nil {
+		return err
+	}
 	s.book.takeRecent() // the opening is no part of the figures
 	defer s.startTraffic()()
 	s.began = time.Now()
@@ -105,7 +108,7 @@ func (s *show) trade(ctx context.Context) error {
 		title string
 		start func() error
 	}{
-		{fmt.Sprintf("Desks pay wallets, which spend that at any desk. One wallet has made its money up. Notes for desk %d wait.", payroll),
+		{fmt.Sprintf("Desks pay wallets, which spend that at any desk or buy euros. One wallet has made its money up. Notes for desk %d wait.", payroll),
 			func() error { return nil }},
 		{fmt.Sprintf("Killing operator %d with SIGKILL. There is no election to wait for.", victim),
 			func() error { return s.local.Kill(ctx, s.local.Operators(victim)...) }},

@@ -21,6 +21,7 @@ const (
 	wallets    = 100
 	tickEvery  = 20 * time.Millisecond
 	forgeEvery = 25 // ticks
+	takeEvery  = 10
 
 	// In cents.
 	deposit  = 100_000_000 // that the bank gives each desk
@@ -39,6 +40,7 @@ type market struct {
 	forger  wallet
 	bank    client.Key
 	book    *book
+	offer   *client.OfferLink
 
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -48,7 +50,7 @@ type market struct {
 
 type wallet struct {
 	*client.Writer
-	address client.Address
+	key client.Key
 }
 
 func openMarket(ctx context.Context, local *devnet.Net) (*market, error) {
@@ -85,37 +87,44 @@ func (m *market) open(local *devnet.Net) error {
 	if err := desks.Wait(); err != nil {
 		return err
 	}
+	if err := m.makeOffer(); err != nil {
+		return err
+	}
 	for range wallets {
 		key := client.GenerateKey()
 		writer, err := m.traders.OpenWriter(m.ctx, key, client.WriterOptions{OnCommit: m.book.committed})
 		if err != nil {
 			return err
 		}
-		m.wallets = append(m.wallets, wallet{writer, key.Address()})
+		m.wallets = append(m.wallets, wallet{writer, key})
 		m.follow(m.ctx, writer)
 		m.pay(m.desks[payroll], key.Address(), wages, "wages", time.Now())
 	}
 	key := client.GenerateKey()
 	writer, err := m.openFunded(key, key, &client.Policy{Senders: []client.Address{key.Address()}})
-	m.forger = wallet{writer, key.Address()}
+	m.forger = wallet{writer, key}
 	if err == nil {
 		m.follow(m.ctx, writer)
 	}
 	return err
 }
 
-// openFunded has a sender make a deposit, and opens a writer that takes it.
-func (m *market) openFunded(key, sender client.Key, credit *client.Policy) (*client.Writer, error) {
-	note, err := client.Seal(m.traders.Network(), sender, client.Payment{To: key.Address(), Asset: asset, Amount: deposit})
+func (m *market) deposit(sender, to client.Key, asset string) error {
+	note, err := client.Seal(m.traders.Network(), sender, client.Payment{To: to.Address(), Asset: asset, Amount: deposit})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	m.book.offer(1)
 	due := time.Now()
 	sent := m.traders.SendNotes(m.ctx, note)[0]
 	m.book.answered(sent, due)
-	if sent.Err != nil {
-		return nil, sent.Err
+	return sent.Err
+}
+
+// openFunded has a sender make a deposit, and opens a writer that takes it.
+func (m *market) openFunded(key, sender client.Key, credit *client.Policy) (*client.Writer, error) {
+	if err := m.deposit(sender, key, asset); err != nil {
+		return nil, err
 	}
 	writer, err := m.traders.OpenWriter(m.ctx, key, client.WriterOptions{Credit: credit, OnCommit: m.book.committed})
 	if err != nil {
@@ -193,11 +202,14 @@ func (m *market) payOnce(tick int, due time.Time) {
 	payer := m.desks[max(m.someDesk(), payroll+1)]
 	if tick%forgeEvery == 0 {
 		m.pay(m.forger.Writer, shop, amount, "a forged purchase", due)
+	} else if tick%takeEvery == 1 {
+		m.book.offer(1)
+		m.following.Go(func() { _, _ = m.take(shopper, amount+1, due) }) // the book has the outcome; a cent would buy nothing
 	} else {
 		m.pay(shopper.Writer, shop, amount, "a purchase", due)
 	}
 	if tick%2 == 0 {
-		m.pay(payer, shopper.address, 2*amount, "a refund", due)
+		m.pay(payer, shopper.key.Address(), 2*amount, "a refund", due)
 	} else {
 		m.pay(payer, shop, amount, "a settlement", due)
 	}

@@ -121,15 +121,15 @@ type Trade struct {
 
 // tradeIn returns nil unless a trade has brought the note's recipient money.
 func tradeIn(n *client.Incoming) *Trade {
-	if n.Trade == nil {
+	if n.Trade == nil && n.Advice == nil { // the advice of a release has no Trade
 		return nil
 	}
-	switch n.Movement().Kind {
-	case client.MovementGot:
+	switch kind := n.Movement().Kind; {
+	case kind == client.MovementGot && n.Trade != nil:
 		return &Trade{Kind: TradeFill, ID: n.TradeID(n.Payee), Taker: n.Trade.Taker, Gave: n.Trade.Amount, GaveAsset: n.Trade.Asset}
-	case client.MovementReleased:
+	case kind == client.MovementReleased:
 		return &Trade{Kind: TradeRelease, Reason: n.Reason.String()}
-	case client.MovementRefunded:
+	case kind == client.MovementRefunded && n.Trade != nil:
 		return &Trade{Kind: TradeRefusal, Taker: n.Trade.Taker, Reason: n.Reason.String()}
 	}
 	return nil

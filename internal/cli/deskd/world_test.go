@@ -43,10 +43,15 @@ func newWorld(t testing.TB, changes ...func(*node.Config)) *world {
 	account := &client.Account{Partitions: []client.Address{w.key.Address(), w.other.Address()}}
 	for _, key := range []client.Key{w.key, w.other} {
 		w.send(w.bank, key, 1000)
-		writer := try.Value(w.client.OpenWriter(t.Context(), key, client.WriterOptions{Recovery: client.GenerateKey().Address(), Account: account, Credit: &client.Policy{Senders: []client.Address{w.bank.Address()}}}))
-		try.OK(t, errors.Join(writer.Claim(t.Context()), writer.Receive(t.Context()), writer.Close()))
+		w.join(key, account)
 	}
 	return w
+}
+
+// join makes a key a desk, which credits the deposits that wait.
+func (w *world) join(key client.Key, account *client.Account) {
+	writer := try.Value(w.client.OpenWriter(w.Context(), key, client.WriterOptions{Recovery: client.GenerateKey().Address(), Account: account, Credit: &client.Policy{Senders: []client.Address{w.bank.Address()}}}))
+	try.OK(w, errors.Join(writer.Claim(w.Context()), writer.Receive(w.Context()), writer.Close()))
 }
 
 func usd(to client.Key, amount uint64) client.Payment {

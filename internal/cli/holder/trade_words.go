@@ -61,7 +61,7 @@ func describeTrade(note deskd.Received) string {
 	case deskd.TradeRelease:
 		return fmt.Sprintf("released from offer %v: %s", note.Ref, t.Reason)
 	default:
-		return fmt.Sprintf("came back from %v untraded: %s", note.Ref, t.Reason)
+		return fmt.Sprintf("return of %v, which was not traded", note.Ref) // its memo is the reason
 	}
 }
 
@@ -70,11 +70,10 @@ func mentionOfTrade(m *client.Movement) string {
 	switch paid := money(m.Amount, m.Asset); {
 	case m.Kind == client.MovementOffered:
 		return "Offered " + paid
-	case m.Trade == nil:
-	case m.Kind == client.MovementGave:
+	case m.Kind == client.MovementGave && m.Trade != nil:
 		return fmt.Sprintf("Traded with %v: paid %s, got %s", m.Party, paid, money(m.Trade.Amount, m.Trade.Asset))
-	case m.Kind == client.MovementRefused:
-		return fmt.Sprintf("Did not trade %s: %v", paid, m.Reason)
+	case m.Kind == client.MovementRefused && m.Party == client.Address{}: // any other reads as a payment's
+		return fmt.Sprintf("Did not offer %s: %v", paid, m.Reason)
 	}
 	return ""
 }
