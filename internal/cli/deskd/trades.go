@@ -140,6 +140,7 @@ func (a *api) offers(w http.ResponseWriter, r *http.Request) error {
 // tellDeal is tell, with what was done if it is saved.
 func (a *api) tellDeal(w http.ResponseWriter, result client.Result, done Dealt) error {
 	if result.Err != nil {
+		result.Number = 0 // a refused take has committed too, but no failure names a transition
 		return a.tell(w, client.Settlement{Result: result})
 	}
 	a.monitor.answered(result.Outcome)

@@ -17,7 +17,7 @@ func newMarket(t *testing.T) (maker, taker *running) {
 	desks, teller := []client.Key{client.GenerateKey(), client.GenerateKey()}, client.GenerateKey()
 	account := &client.Account{Partitions: []client.Address{desks[0].Address(), desks[1].Address(), teller.Address()}}
 	account.Tellers.Addresses = []client.Address{teller.Address()}
-	host := try.Value(w.client.OpenWriter(ctx, teller, client.WriterOptions{Account: account}))
+	host := try.Value(w.client.OpenWriter(ctx, teller, client.WriterOptions{Account: account, Recovery: client.GenerateKey().Address()}))
 	t.Cleanup(host.Crash)
 	try.OK(t, host.Claim(ctx))
 	go func() { _ = host.Follow(ctx) }() // a teller that stops fails whatever waits for it
