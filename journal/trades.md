@@ -23,7 +23,7 @@ This entry has what changed when it was built, and why. docs/internals/tellers.m
 | A desk's leg is a return with the reason `Traded`. | Any return about a trade has the tail, and the library calls fills and releases kinds of their own. | A refused take and a release must be told from a payment that came back. A program that treats each return as a refund would have misread fills. An outsider's return with a tail is dropped. |
 
 `desk recover` first sent its empty lists itself, and failed if they had no room. The test of a recovery on full disks showed that, and a thief could have caused it.
-Now each draft of the new key sends them until that has worked, and the recovery only commits one such draft.
+Now the recovery tries once, and the new key's writers go on trying with each transition that consumes notes. Low disks take those, and would refuse a statement of policy that had outputs.
 
 A list for a full mailbox is skipped, and not held. A held one would get its stamp when it left, and outrank a newer one.
 

@@ -145,9 +145,9 @@ func (d *Draft) Withdraw() Verdict {
 // disownedKey holds a tag of the last key that has forgotten the earlier keys' offers, and then 1 if every teller has had its list.
 const disownedKey = ListTable
 
-// Disown ends the offers of a recovered desk's earlier keys, and is Paid if it has sent the lists for that.
-// The new key's writers begin each draft with it. So lists that have no room go later, and hold up nothing.
-func (d *Draft) Disown() Verdict {
+// Disown has a recovered desk forget its earlier keys' offers, before it makes any. With send it also ends them, and is Paid if it has sent the lists.
+// Lists that have no room wait for a later call, and hold up nothing.
+func (d *Draft) Disown(send bool) Verdict {
 	f, tag := d.facts, sha256.Sum256(d.facts.SignerKey[:])
 	record := d.get(disownedKey)
 	if !f.hasTellers() || f.isTeller() || bytes.Equal(record, append(tag[:8:8], 1)) {
@@ -157,7 +157,7 @@ func (d *Draft) Disown() Verdict {
 		d.forgetOffers()
 		d.set(disownedKey, tag[:8])
 	}
-	if f.LowDisks || slices.ContainsFunc(f.Account.Tellers.Addresses, f.Full) {
+	if !send || f.LowDisks || slices.ContainsFunc(f.Account.Tellers.Addresses, f.Full) {
 		return Verdict{}
 	}
 	return d.sendLists(func() (_ []slip.Offer, all bool) {

@@ -108,15 +108,15 @@ func BenchmarkTakes(b *testing.B) {
 }
 
 func TestANewKeysListsWaitForRoomAndSpareItsOwnOffers(t *testing.T) {
-	maker, own := newChain(desk), eurosAt(2, 5)
+	maker, own, disown := newChain(desk), eurosAt(2, 5), func(d *Draft) Verdict { return d.Disown(true) }
 	maker.book(t, Credited, from(shop, &slip.Transfer{Payment: slip.Payment{Payer: shop, Payee: desk, Asset: "EUR", Amount: 1000}}))
 	maker.do(t, Paid, func(d *Draft) Verdict { return d.Deal(eurosAt(1, 5)) })
 	maker.SignerKey[0], maker.LowDisks = 1, true
-	maker.do(t, Read, (*Draft).Disown)
+	maker.do(t, Read, disown)
 	maker.do(t, Paid, func(d *Draft) Verdict { return d.Deal(own) })
 	maker.LowDisks = false
-	if list := only[*slip.List](t, maker.do(t, Paid, (*Draft).Disown)); len(list.Quotes) != 1 || list.Quotes[0].Offer != own.Ref.Handle() {
+	if list := only[*slip.List](t, maker.do(t, Paid, disown)); len(list.Quotes) != 1 || list.Quotes[0].Offer != own.Ref.Handle() {
 		t.Errorf("the list is %+v", list)
 	}
-	maker.do(t, Read, (*Draft).Disown)
+	maker.do(t, Read, disown)
 }

@@ -16,6 +16,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/offerlink"
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/money"
@@ -241,10 +242,10 @@ func (w *Writer) withdrawOffers(ctx context.Context) error {
 	return w.commitLists(ctx, func(d *booking.Draft) money.Verdict { return d.Withdraw() })
 }
 
-// draftDisowning comes before a draft's offers and lists.
+// draftDisowning begins each draft, and ends it. Only one that consumes notes gets the lists, since low disks refuse any other with outputs.
 func (w *Writer) draftDisowning(d *booking.Draft) {
 	if d.Facts.Recovered && !d.Opaque && !w.reconciling && !w.Leaving.final {
-		d.Disown()
+		d.Disown(len(d.Event.Received) > 0)
 	}
 }
 
@@ -255,11 +256,12 @@ func DisownOffers(ctx context.Context, c *remote.Conn, key format.Key) error {
 	if err != nil || account == nil || len(account.Tellers.Addresses) == 0 || account.IsTeller(key.Address()) || account.HasLeft(key.Address()) {
 		return err
 	}
-	err = withScratchWriter(ctx, c, key, func(w *Writer) error {
+	paysNobody := WriterOptions{ChoosePolicy: func(*ledger.Policy) *ledger.Policy { return nil }} // so it need not record whom the desk listed
+	err = withScratchWriterOf(ctx, c, key, paysNobody, func(w *Writer) error {
 		if err := w.Claim(ctx); err != nil || w.isFinal() {
 			return err
 		}
-		return w.commitEdit(ctx, func(*booking.Draft) {})
+		return w.commitEdit(ctx, func(d *booking.Draft) { d.Disown(true) })
 	})
 	if errors.Is(err, api.ErrUnreconciled) {
 		return nil

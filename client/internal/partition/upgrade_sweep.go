@@ -121,6 +121,7 @@ func (w *Writer) draftLast(d *booking.Draft) {
 			}
 		}
 	}
+	w.draftDisowning(d)
 	w.draftExpiries(d)
 	w.draftVacating(d)
 	if d.Account != nil && !d.Opaque {
