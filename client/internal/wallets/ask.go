@@ -184,8 +184,10 @@ func (p *petition) await(ctx context.Context) error {
 
 // chase looks for an answer that is late although the teller has consumed the request. The operator that was asked may have
 // missed it. If it is not in the mailbox either, another device may have consumed it, so the teller is asked again.
+// Each look passes a barrier of the teller's chain, so they grow rare, or the wallets that wait for a late teller would make it later.
 func (p *petition) chase(ctx context.Context) {
-	for more := true; more; more = pause.For(ctx, wire.AwaitFor) {
+	began := time.Now()
+	for more := true; more; more = pause.For(ctx, max(wire.AwaitFor, time.Since(began)/2)) {
 		p.mu.Lock()
 		saved := p.saved
 		p.mu.Unlock()
