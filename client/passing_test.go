@@ -6,23 +6,35 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestAShopCreditsNewPurchasesBeforeItsBacklogAndNothingElse(t *testing.T) {
-	const backlog = 120 // of 200 KiB, which is more than a writer holds at once
+	passBacklog(t, func(*treasury) {})
+}
+
+func TestPurchasesStillPassOnceTheOperatorsHaveForgottenTheCursors(t *testing.T) {
+	passBacklog(t, func(tr *treasury) {
+		for operator := range tr.Network.Operators {
+			tr.Stop(operator)
+			tr.Restart(operator)
+			tr.AwaitVoting()
+		}
+	})
+}
+
+// passBacklog has a shop begin on a backlog, makes trouble, and then buys there.
+func passBacklog(t *testing.T, trouble func(*treasury)) {
+	const backlog = 160 // of 200 KiB, which is more than a writer holds at once
 	tr := newTreasury(newWorld(t), 2)
-	wallet, shop := tr.paidWallet(100), tr.desks[1]
+	wallet, shop := tr.paidWallet(900), tr.desks[1]
 	for range backlog / 8 {
 		tr.send(slices.Repeat([]client.Payment{withMemo(usd(shop, 1), strings.Repeat("x", 200<<10))}, 8)...)
 	}
-	phone := tr.device(wallet)
-	buy := func(memo string) {
-		p := withMemo(usd(shop, 10), memo)
-		expect(t, result(phone.Pay(t.Context(), phone.NewID(p), p)), client.Saved)
-	}
+	phone, lamp := tr.device(wallet), withMemo(usd(shop, 1), "lamp")
 
 	var mu sync.Mutex
 	var committed []string
@@ -62,18 +74,29 @@ func TestAShopCreditsNewPurchasesBeforeItsBacklogAndNothingElse(t *testing.T) {
 	defer stop()
 
 	<-signing
+	trouble(tr)
 	tr.pay(tr.desks[0], withMemo(usd(shop, 5), "desk"))
-	buy("lamp")
+	all := backlog + 1
+	tr.eventually("a purchase that passes", func() bool { // one may arrive before the reader has found the backlog's end
+		expect(t, result(phone.Pay(t.Context(), phone.NewID(lamp), lamp)), client.Saved)
+		all++
+		select {
+		case <-seen:
+			return true
+		case <-time.After(time.Second):
+			return false
+		}
+	})
 	tr.eventually("every note", func() bool {
 		mu.Lock()
 		defer mu.Unlock()
-		return len(committed) >= backlog+2
+		return len(committed) >= all
 	})
 	try.OK(t, writer.Receive(t.Context()))
 	mu.Lock()
 	defer mu.Unlock()
-	lamp, desk := slices.Index(committed, "lamp"), slices.Index(committed, "desk")
-	if len(committed) != backlog+2 || lamp < 0 || lamp >= backlog || desk != backlog+1 {
-		t.Errorf("of %d notes, the purchase is at %d, and the desk's payment at %d", len(committed), lamp, desk)
+	purchase, desk := slices.Index(committed, "lamp"), slices.Index(committed, "desk")
+	if len(committed) != all || purchase < 0 || purchase >= backlog || desk <= backlog {
+		t.Errorf("it has %d notes of %d: the first purchase at %d, and the desk's payment at %d", len(committed), all, purchase, desk)
 	}
 }

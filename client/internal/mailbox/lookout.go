@@ -9,16 +9,20 @@ import (
 // A Lookout reads the far end of a backlog, while a Reader works through it from the front. It may pass over any note, so it only saves time.
 //
 // A cursor is a range of one operator's arrivals, so it skips to the end of that. A customer may have paid just
-// before, so it first looks back from there, in growing steps, until one holds more than a page.
+// before, so it first looks back from there, in growing steps, until it has read a page's worth.
 type Lookout struct {
 	ahead   Reader
 	skipped wire.Cursor // what it has not looked back at
 	step    wire.Cursor // what it is looking back at
 	span    uint64      // of the next step
+	read    int         // bytes, in those steps
 }
 
 // The first step is a few milliseconds of a busy node's arrivals.
 const firstSpan, spanGrowth = 16, 4
+
+// InBacklog reports whether the last page that waited has left notes that were ready. Unlike Behind, that includes a short page from a cold disk.
+func (r *Reader) InBacklog() bool { return r.cursor.Next < r.cursor.End }
 
 // Lookout returns one for the backlog that the last page was from.
 func (r *Reader) Lookout() *Lookout {
@@ -28,7 +32,7 @@ func (r *Reader) Lookout() *Lookout {
 }
 
 func (l *Lookout) skip() {
-	l.skipped, l.step, l.span = l.ahead.cursor, wire.Cursor{}, firstSpan
+	l.skipped, l.step, l.span, l.read = l.ahead.cursor, wire.Cursor{}, firstSpan, 0
 	l.ahead.cursor.Next = max(l.skipped.Next, l.skipped.End)
 }
 
@@ -41,7 +45,7 @@ func (l *Lookout) Next(ctx context.Context, floor uint64) (*wire.Page, error) {
 		return l.lookBack(ctx, floor)
 	}
 	page, err := l.ahead.Next(ctx, true, floor)
-	if err == nil && l.ahead.Behind { // as at another operator, which begins at the front
+	if err == nil && l.ahead.InBacklog() { // as at another operator, which begins at the front
 		l.skip()
 	}
 	return page, err
@@ -56,11 +60,11 @@ func (l *Lookout) lookBack(ctx context.Context, floor uint64) (*wire.Page, error
 	back := Reader{pool: l.ahead.pool, key: l.ahead.key, Operator: l.ahead.Operator, cursor: l.step, size: l.ahead.size}
 	defer back.Close()
 	page, err := back.Next(ctx, false, floor)
-	if err != nil || back.Behind || back.cursor.Session != l.step.Session {
+	if err != nil || back.Behind || l.read >= back.size.Bytes() || back.cursor.Session != l.step.Session {
 		l.step, l.skipped = wire.Cursor{}, wire.Cursor{}
 		return new(wire.Page), err
 	}
-	l.step.Next = back.cursor.Next
+	l.step.Next, l.read = back.cursor.Next, l.read+SizeOf(page)
 	return page, nil
 }
 

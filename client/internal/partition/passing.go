@@ -30,12 +30,12 @@ type passingLane struct {
 // steer follows each page of the first reader. One page alone is neither a backlog nor the end of one.
 func (l *passingLane) steer(ctx, pass context.Context, w *Writer, box *mailbox.Reader, page *wire.Page) {
 	switch {
-	case l.stop == nil && l.wasBehind && box.Behind && box.Filter == nil && w.isShop():
+	case l.stop == nil && l.wasBehind && box.InBacklog() && box.Filter == nil && w.isShop():
 		l.stop = w.letPurchasesPass(ctx, pass, box.Lookout())
 	case !l.wasBehind && !page.More:
 		l.close()
 	}
-	l.wasBehind = box.Behind
+	l.wasBehind = box.InBacklog()
 }
 
 func (l *passingLane) close() {
