@@ -99,7 +99,7 @@ func TestNoReaderWaitsAtAnOperatorThatIsCutOff(t *testing.T) {
 	s.Isolate(n[1])
 	began := s.Now
 	awaiting := w.Call(n[1], &wire.Await{Mailbox: w.Address, Ticket: format.Ticket{1}})
-	s.Fails(following, wire.NoMajority)
-	s.Fails(awaiting, wire.NoMajority)
+	s.fails(following, wire.NoMajority)
+	s.fails(awaiting, wire.NoMajority)
 	s.want(s.Now-began < time.Second, "both are sent away within a second")
 }
