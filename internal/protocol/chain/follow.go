@@ -132,15 +132,21 @@ func (cs *Chains) OnAskChain(from host.Source, m *wire.AskChain) {
 	cs.serveSeries(from, m, m.Committed, pages, seriesBytes)
 }
 
+// A peer has one question about a chain in the queue. Of two series, the end of each would have it begin another.
 type pageAsked struct {
-	by    wire.NodeID
-	asked wire.AskChain
-	after uint64
+	by   wire.NodeID
+	name format.Address
 }
 
 // serveSeries serves the page that follows a number, and then queues the next, while pages and bytes are left.
 func (cs *Chains) serveSeries(to host.Source, m *wire.AskChain, after uint64, pages, bytes int) {
-	cs.h.ServePage(to.NodeID, pageAsked{to.NodeID, *m, after}, func() int {
+	rank := host.InTurn
+	if after > m.Committed {
+		rank = host.Begun
+	} else if c := cs.loaded[m.Partition]; c != nil && !c.Plain {
+		rank = host.Growing
+	}
+	cs.h.ServeRanked(to.NodeID, pageAsked{to.NodeID, m.Partition}, rank, func() int {
 		if to.Shard.Erased() {
 			return 0
 		}
@@ -226,6 +232,14 @@ func (cs *Chains) OnChainState(from host.Source, m *wire.ChainState) {
 		c.follow(&m.Tail, m.Uncommitted, m.Tail.Number, &from)
 	}
 	cs.h.Missed(c.shard, c.committed()-before)
+	if c.committed() > before {
+		cs.h.TookPage(from.NodeID)
+	}
+	if m.More && c.committed() > before { // the slot may have timed out in the peer's queue
+		c.pull.From = new(from.NodeID)
+		cs.pulls.Occupy(&c.pull, 1)
+		return
+	}
 	if m.More {
 		cs.pulls.Extend(&c.pull)
 		return
