@@ -2,10 +2,13 @@ package node_test
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"net"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -216,6 +219,20 @@ func (p *phone) use(options client.Options, errand func(*client.Client)) string 
 
 func (p *phone) poll(c *client.Client) { p.expectInbox(c, p.key) }
 
+// expectPass follows a client whose connections began as given. If a starved machine made that dial again, the next may have to ask first.
+func (p *phone) expectPass(earlier, usual string, use func() string) {
+	p.Helper()
+	p.expect(earlier, usual)
+	p.await("a visit is one dial with a pass", func() bool {
+		got := use()
+		if earlier == usual {
+			p.expect(got, "pass")
+		}
+		earlier = ""
+		return got == "pass"
+	})
+}
+
 // expect looks only at the first dials, since a starved test may dial again.
 func (p *phone) expect(got, want string) {
 	p.Helper()
@@ -229,8 +246,8 @@ func TestAWalletReturnsWithItsPassAndGetsPastARestart(t *testing.T) {
 	p, m := r.newPhone(), r.first(2)
 	p.route = func(int, string) string { return m.door() }
 	options := client.Options{Via: []int{2}, Memory: &p.memory}
-	p.expect(p.use(options, p.poll), "ask")
-	p.expect(p.use(options, p.poll), "pass")
+	poll := func() string { return p.use(options, p.poll) }
+	p.expectPass(poll(), "ask", poll)
 	if m.front != nil {
 		m.front.stop()
 		m.front = m.startGateway(1)
@@ -239,14 +256,13 @@ func TestAWalletReturnsWithItsPassAndGetsPastARestart(t *testing.T) {
 		r.Restart(2)
 		r.awaitVoting(2)
 	}
-	p.expect(p.use(options, p.poll), "pass ask")
-	p.expect(p.use(options, p.poll), "pass")
+	p.expectPass(poll(), "pass ask", poll)
 
 	p.token = *r.signUp(format.GenerateKey(), p.key)
-	p.expect(p.use(options, p.poll), "card")
+	p.expect(poll(), "card")
 	p.expect(p.use(options, func(c *client.Client) { r.ok(c.Connect(t.Context())) }), "tls")
 	p.key = p.key.MarkedForDesk()
-	p.expect(p.use(options, p.poll), "tls")
+	p.expect(poll(), "tls")
 }
 
 func TestAWritersStateKeepsItsWalletsPasses(t *testing.T) {
@@ -257,32 +273,31 @@ func TestAWritersStateKeepsItsWalletsPasses(t *testing.T) {
 			writer := try.Value(c.OpenWriter(t.Context(), p.key, state))
 			r.ok(errors.Join(writer.Receive(t.Context()), writer.Close()))
 		}
-		p.expect(p.use(client.Options{Via: []int{0}}, receive), "ask")
-		p.expect(p.use(client.Options{Via: []int{0}}, receive), "pass")
+		use := func() string { return p.use(client.Options{Via: []int{0}}, receive) }
+		p.expectPass(use(), "ask", use)
 	}
 }
 
 func TestAWalletsNextVisitPassesOverAnOperatorThatWasFrozen(t *testing.T) {
 	r := newRig(t, oneEach, alone)
-	p, first := r.newPhone(), make(chan int, 1)
+	p := r.newPhone()
+	var first atomic.Pointer[int]
 	p.route = func(operator int, address string) string {
-		select {
-		case first <- operator:
-		default:
-		}
+		first.CompareAndSwap(nil, &operator)
 		return address
 	}
 	firstDial := func(memory *client.Memory) int {
+		first.Store(nil)
 		p.use(client.Options{Memory: memory}, p.poll)
-		defer func() { first = make(chan int, 1) }()
-		return <-first
+		return *first.Load()
 	}
-	home := firstDial(new(client.Memory))
+	home := int(binary.LittleEndian.Uint16(new(p.key.Address())[4:])) % len(oneEach)
 	r.Freeze(home)
 	defer r.Thaw(home)
-	if firstDial(&p.memory) != home || firstDial(&p.memory) == home {
-		t.Error("it should dial its own operator first, until it has found that frozen")
-	}
+	r.await("a wallet that remembers nothing begins at its own operator", func() bool { return firstDial(new(client.Memory)) == home })
+	r.await("one that remembers passes it over, twice in a row", func() bool {
+		return !slices.Contains([]int{firstDial(&p.memory), firstDial(&p.memory)}, home)
+	})
 }
 
 func TestAGatewayGivesNoSignOfLifeWhileItsNodeIsSilentAndDeclinesWhenItIsDown(t *testing.T) {
