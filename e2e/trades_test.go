@@ -143,7 +143,7 @@ func TestTradesByTheCommands(t *testing.T) {
 					}
 				}
 			}
-			n.client("statement", "--key", maker, "--balances", "--csv", "--json=false").prints(",trade_id\n", ",900,EUR,", ids[0]+"\n")
+			n.client("statement", "--key", maker, "--balances", "--csv", "--json=false").prints(",trade_id,", ",900,EUR,", ","+ids[0]+",")
 		})
 	}
 }

@@ -228,7 +228,7 @@ func (e entry) verdict() string {
 	return e.Reason
 }
 
-var csvColumns = []string{"number", "kind", "time", "amount", "asset", "counterparty", "direct", "id", "note_id", "memo", "reason", "sent", "payee", "ref", "trade_id"}
+var csvColumns = []string{"number", "kind", "time", "amount", "asset", "counterparty", "direct", "id", "note_id", "memo", "reason", "sent", "payee", "trade_id", "ref"}
 
 // formula matches where a spreadsheet would start to calculate, also one that splits cells at semicolons.
 var formula = regexp.MustCompile(`(^|[;,])([\s"]*[=+\-@＝＋－＠])`)
@@ -252,7 +252,7 @@ func (e entry) record() []string {
 		sent = e.Sent.Format(command.TimeLayout)
 	}
 	return []string{number, e.Kind, e.Time.Format(command.TimeLayout), strconv.FormatUint(e.Amount, 10), cell(e.Asset),
-		e.Party, strconv.FormatBool(e.Direct), cell(e.ID), noteID, cell(string(e.Raw())), cell(e.remark()), sent, textOf(e.Payee), ref, e.TradeID}
+		e.Party, strconv.FormatBool(e.Direct), cell(e.ID), noteID, cell(string(e.Raw())), cell(e.remark()), sent, textOf(e.Payee), e.TradeID, ref}
 }
 
 func (e entry) String() string {
