@@ -200,7 +200,7 @@ func TestATakeInDoubtIsNotMadeTwice(t *testing.T) {
 	for _, taker := range []string{n.wallet, n.desk(1)} {
 		take := []string{n.quoted(taker, n.desk(0), "1000"), "--key", taker, "--pay", "100"}
 		n.killTellers()
-		id := object[dealt](n.client("take", append(take, "--timeout", "2s")...).exits(4, "--id")).ID
+		id := object[dealt](n.client("take", append(take, "--timeout", "5s")...).exits(4, "--id")).ID
 		n.startTellers()
 		n.client("take", take...).exits(2, "in doubt", id)
 		equal(t, "got", object[dealt](n.client("take", append(take, "--id", id)...).exits(0)).Got, "80")

@@ -48,5 +48,5 @@ The benchmark ran 60 desks and 8 tellers with almost no takes and `hot_window_s`
 | 1 | 135 KB/s | 75 s | 2.3 KB | 12 GB |
 | 64 | 482 KB/s | 40 s | 8.0 KB | 42 GB |
 
-The estimate was 40 GB. The tellers made 0.75 to 0.9 transitions for each list. Busy ones share their transitions, which costs less. The data folder's last hour or two come on top, and were not measured.
+The estimate was 40 GB. With one offer, the tellers made 0.76 transitions for each list. Busy ones share their transitions, which costs less. The data folder's last hour or two come on top, and were not measured.
 Two earlier runs with 64 offers showed stalls of 6 and 7 s. They shared their cores with other work. With cores of its own the run had a `trade_ms` p99 of 26 ms.
