@@ -64,6 +64,6 @@ One cost was found by reading: each leg had its desk look for a refund under the
 ## The simulator
 
 The oracle is the model's, on the real rules. It works out each fill and release from what the teller has consumed, and fails a refusal that nothing explains too.
-3,000 seeds with trades, tills and controls pass, and 750 in which keys also change their roles. The twin that loses transitions rebooks desks' offers, takes and fills. Sales of wallets' offers are rebooked only in a test on real nodes.
+3,000 seeds with trades, tills and controls passed, and 750 in which keys also change their roles. Only three takes a seed were filled there, so takes now aim at open offers, which gives thirteen. Of those, only the default 75 seeds were run. The twin that loses transitions rebooks desks' offers, takes and fills. Sales of wallets' offers are rebooked only in a test on real nodes.
 The rules passed at the first run, which proved little until the breaks did: all 26 are caught, and they include the model's 20 that concern trades.
 The one failure was the harness's. An owner who was cashing out drew a stale guard four times running, and the teller rightly refused each.
