@@ -49,7 +49,7 @@ var tellerRules = []breakage{
 	inEconomy("the archive is searched for every id", "a new id is searched for", "teller.go", "if o.Ref.Time() <= a.Latest {", "if true {"),
 
 	// Guard
-	inEconomy("an order is paid past its guard", "paid what it must refuse", "guard.go", "if g.others > seen {", "if false {"),
+	inEconomy("an order is paid past its guard", "paid what it must refuse", "guard.go", "if g.others > seen {", "if g.others > seen && false {"),
 	inEconomy("a device's own payments stop its orders", "false verdict", "guard.go", "if g.device != guard.Device {", "if true {"),
 
 	// Rebook
