@@ -42,3 +42,13 @@ So at 10,000 a return no longer shows in the purchases. **At 15,000 the goal is 
   Leaving out only a laggard whose usual delay is long would end that. But it would send a slow disk more in the middle of one long fsync, which a test forbids, so it was not kept or measured.
 - A laggard serves no client until it has every wallet's cold mail. To serve each shard as it becomes level, clients would need to know which those are.
 - Two laggards fetch the same lanes from the survivors. Each could fetch half, and get the rest from the other.
+
+## A laggard that the majority needs
+
+Nothing here was aimed at [that case](needed-laggard.md), and both its goals are **still missed**. One whole run each, on 24 cores with the data in memory, had no violation.
+
+| from 11 to 22 s | goal | earlier | now |
+| --- | --- | --- | --- |
+| `ailing-needed`: saved a second | 2,400 | 1,517 | 2,028 |
+| refused, in the whole run | 300 | 213 to 27,460 | 4,786 |
+| `ailing-purchases`: credited a second | 500 | 201 | 223 |
