@@ -35,7 +35,11 @@ The workloads were cut from 100,000 shoppers to 20,000. Each line is one run, on
 |---|---|---|---|---|---|---|
 | `trades-two-lost` | tmpfs | 60 | 128 | 195 | 1.17 cores | 1.26 cores |
 | `trades-hot-offer` | tmpfs | 54 | 109 | 156 | 1.13 | 1.13 |
-DISKROW
+| `trades-two-lost`, after a merge of main | a shared disk | 4,428 | 14,273 | unanswered | 1.26 | 0.75 |
+| The same | tmpfs | 449 | 8,652 | 10,380 | 1.10 | 0.89 |
+
+**The last two miss the goal, and the cause is not known.** They ran a quarter of an hour later, with other changes of main merged in. Operators turned many polls away as busy, and no node used its two cores.
+The merge and the machine's other load both changed, so time the two commits alternately on a quiet machine before believing either figure.
 All 450,000 takes of each run were filled, with no violation. The hot offer does no worse, since it is split over the tellers by the takers' homes, as all the others are.
 A wallet has its link beforehand, so a look at the prices is not timed. It is two more notes.
 
