@@ -37,10 +37,12 @@ The workloads were cut from 100,000 shoppers to 20,000. Each line is one run, on
 | `trades-hot-offer` | tmpfs | 54 | 109 | 156 | 1.13 | 1.13 |
 | `trades-two-lost`, after a merge of main | a shared disk | 4,428 | 14,273 | unanswered | 1.26 | 0.75 |
 | The same | tmpfs | 449 | 8,652 | 10,380 | 1.10 | 0.89 |
+| The earlier program, with 64 offers for each desk | tmpfs | unanswered | unanswered | unanswered | 1.05 | 0.46 |
 
-**The last two miss the goal, and the cause is not known.** They ran a quarter of an hour later, with other changes of main merged in. Operators turned many polls away as busy, and no node used its two cores.
-The merge and the machine's other load both changed, so time the two commits alternately on a quiet machine before believing either figure.
-All 450,000 takes of each run were filled, with no violation. The hot offer does no worse, since it is split over the tellers by the takers' homes, as all the others are.
+**The last three miss the goal, and the cause is not proved.** They ran a quarter of an hour later, and around the last two the machine's load average was 280 to 300. Operators turned many polls away as busy, and no node used its two cores.
+That the earlier program failed too points at the machine, but it also had more offers. Time it again on a quiet machine before believing any of these figures.
+
+No run had a violation, and in the first three all 450,000 takes were seen to be filled. The hot offer does no worse, since it is split over the tellers by the takers' homes, as all the others are.
 A wallet has its link beforehand, so a look at the prices is not timed. It is two more notes.
 
 ## What repricing stores
