@@ -98,7 +98,7 @@ func (r *run) walletsFrom() time.Time { return r.start.Add(r.WalletCollectAt.Dur
 
 // collect brings paid wallets online, from one time until ctx ends. The drain sees to those that it leaves out.
 func (r *run) collect(ctx context.Context, from time.Time) {
-	var sessions sync.WaitGroup
+	var sessions crew
 	online := make(chan struct{}, r.WalletsOnline)
 	pause.For(ctx, time.Until(from))
 	for ctx.Err() == nil {
@@ -111,13 +111,13 @@ func (r *run) collect(ctx context.Context, from time.Time) {
 			due = from
 		}
 		online <- struct{}{}
-		sessions.Go(func() {
+		sessions.start(func() {
 			defer func() { <-online }()
 			r.collectOnce(ctx, w, due)
 		})
 	}
 	leftOut := r.collector.waiting()
-	sessions.Wait()
+	sessions.finish()
 	if r.WalletCollectAt < r.Duration {
 		r.collections.Add(leftOut...)
 	}

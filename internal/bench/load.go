@@ -184,17 +184,9 @@ func (r *run) closedLoop(ctx context.Context) {
 	}
 }
 
-// crews is how many groups the jobs of every are spread over.
-const crews = 64
-
-// A crew runs jobs on goroutines that it keeps, under a context of its own.
-//
-// After an overload, 200,000 polls may end within seconds. If each gave its stack back and left one
-// context, all cores would queue for those two locks of Go's, and the desks would wait behind them.
-type crew struct {
-	ctx  context.Context
-	idle chan turn
-}
+// contexts is how many the jobs of every are spread over. After an overload, 200,000 polls may end within seconds.
+// If all left one context, the cores would queue for its lock, and the desks would wait behind them.
+const contexts = 64
 
 // A turn is one of the jobs of every.
 type turn struct {
@@ -205,32 +197,21 @@ type turn struct {
 // every starts a job for a random wallet, at this process's share of a steady
 // rate, while the clock runs. It waits for the jobs.
 func (r *run) every(ctx context.Context, perSecond float64, stream uint64, job func(ctx context.Context, t turn)) {
-	var all [crews]crew
-	for i := range all {
+	var spread [contexts]context.Context
+	for i := range spread {
 		own, cancel := context.WithCancel(ctx)
 		defer cancel()
-		all[i] = crew{own, make(chan turn)}
-		defer close(all[i].idle)
+		spread[i] = own
 	}
-	var jobs sync.WaitGroup
-	defer jobs.Wait()
+	var jobs crew
+	defer jobs.finish()
 	draw := r.Rand(stream + uint64(r.Part)<<32)
 	for i := 0; float64(i) < float64(r.Duration)*perSecond/float64(r.Parts); i++ {
 		at := workload.Seconds(float64(i*r.Parts) / perSecond)
 		if !at.Reach(ctx, r.start) {
 			return
 		}
-		c, t := all[i%crews], turn{draw.IntN(r.Wallets), r.start.Add(at.Duration())}
-		jobs.Add(1)
-		select {
-		case c.idle <- t:
-		default:
-			go func() {
-				for more := true; more; t, more = <-c.idle {
-					job(c.ctx, t)
-					jobs.Done()
-				}
-			}()
-		}
+		t := turn{draw.IntN(r.Wallets), r.start.Add(at.Duration())}
+		jobs.start(func() { job(spread[i%contexts], t) })
 	}
 }

@@ -24,6 +24,7 @@ const (
 type shoppers struct {
 	backed, unbacked []*wallet
 	purses           purses // only if money is finite
+	crew             crew   // makes their purchases
 }
 
 func (r *run) hasShoppers() bool { return r.Mix.WalletPays > 0 || r.Money != nil }
