@@ -162,10 +162,14 @@ func (h *house) open(least int, meter *meter.Meter) (loops loop.House, err error
 		}
 		return err
 	})
+	if err != nil {
+		return nil, err
+	}
 	for _, m := range h.members {
 		loops = append(loops, m.loop)
 	}
-	return loops, err
+	loops.Join()
+	return loops, nil
 }
 
 // run has a group run each loop, and the tasks that look after its folder.

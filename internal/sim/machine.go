@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
@@ -39,6 +40,14 @@ func (m *machine) Tick() time.Duration { return cmp.Or(m.hardware.Tick, time.Mil
 
 // Collecting implements turn.Machine. A simulated node has no garbage.
 func (m *machine) Collecting() bool { return false }
+
+// Cores implements turn.Machine. Only its loop takes any time.
+func (m *machine) Cores() float64 { return 0 }
+
+// AnyOverdrawn implements turn.Machine.
+func (m *machine) AnyOverdrawn() bool {
+	return slices.ContainsFunc(m.Mates(), func(n *Node) bool { return n.machine != nil && n.machine.turns.Overdrawn() })
+}
 
 // TookMail implements turn.Machine.
 func (m *machine) TookMail(e *wire.Envelope) {

@@ -28,13 +28,14 @@ type policy struct {
 	patience  time.Duration // how long its work may wait
 	paced     bool          // it waits while the peers are behind. A poll costs them too, and would otherwise crowd out the writes.
 	elastic   bool          // it begins new work that can wait, and gives way sooner
+	pays      bool          // its outputs go to all the node's loops, which never refuse them
 	keepsTurn bool          // a refusal does not cost it its turn
 	reads     bool          // it waits out a collection of garbage, so that the writes need not
 }
 
 // A refused transition or page holds up a whole desk, and a desk has only so many open. So those wait longest.
 var policies = [classes]policy{
-	Transition: {weight: 8, patience: time.Second, paced: true, keepsTurn: true},
+	Transition: {weight: 8, patience: time.Second, paced: true, pays: true, keepsTurn: true},
 	Drain:      {weight: 8, patience: time.Second, reads: true},
 	Answer:     {weight: 8, patience: time.Second},
 	Send:       {weight: 8, patience: 200 * time.Millisecond, paced: true},

@@ -11,6 +11,7 @@ type Load struct {
 	Stalled time.Duration // how long the turn or the sync that is under way has taken
 	Spare   bool          // this node has time to spare, so a backlog is more likely a slow disk's or a slow line's
 
+	Overdrawn  bool // some loop of this node has far more in flight, and would have to take part of a transition's outputs
 	Collecting bool // this node's garbage, which takes a third of its cores for a moment
 }
 
@@ -28,7 +29,7 @@ const (
 type allowance struct{ left, at time.Duration }
 
 func (a *allowance) permits(now time.Duration, p policy, load Load) bool {
-	if p.paced && load.Full || p.reads && load.Collecting {
+	if p.paced && load.Full || p.pays && load.Overdrawn || p.reads && load.Collecting {
 		return false
 	}
 	return !p.elastic || load.Spare || load.Backlog < elasticBacklog || a.left+(now-a.at)/elasticTrickle > 0

@@ -17,6 +17,13 @@ import (
 // so each vouches only for what is on its own disk. They start and end together.
 type House []*Loop
 
+// Join tells each loop of the others. Call it before they take any input.
+func (h House) Join() {
+	for _, l := range h {
+		l.house = h
+	}
+}
+
 // Post has every loop's next turn call do.
 func (h House) Post(do func(*protocol.Core)) {
 	for _, l := range h {

@@ -65,6 +65,8 @@ type ticker struct {
 	gather  atomic.Int64
 	awaited atomic.Int64 // since the last look
 
+	coresPercent atomic.Int64 // that the node uses
+
 	// Only fitTick touches these.
 	looked  time.Time
 	strain  strain // smoothed
@@ -80,6 +82,7 @@ func (h House) FitTicks(nodes int, cores float64) {
 	all := runtime.GOMAXPROCS(0)
 	busy := cores / float64(all)
 	for _, l := range h {
+		l.ticker.coresPercent.Store(int64(100 * cores / float64(all)))
 		busy = max(busy, l.Share())
 	}
 	for _, l := range h {
