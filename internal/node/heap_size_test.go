@@ -15,3 +15,23 @@ func TestTheResidentHeapFitsItsBudgetAtAnySetting(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDefaultMemoryGrowsWithTheLoopsWithinAQuarterOfTheLimit(t *testing.T) {
+	const gib = 1 << 30
+	for _, c := range []struct {
+		cfg  Config
+		want int64
+	}{
+		{Config{Loops: 1, Limits: Limits{Memory: 64 * gib}}, gib},
+		{Config{Loops: 6, Limits: Limits{Memory: 64 * gib}}, 6 * gib},
+		{Config{Loops: 6, Limits: Limits{Memory: 8 * gib}}, 2 * gib},
+		{Config{Loops: 6, Limits: Limits{Memory: 2 * gib}}, gib},
+		{Config{Loops: 6, Limits: Limits{Memory: gib / 2}}, gib / 2},
+		{Config{Loops: 6, SharesMachine: true}, gib},
+		{Config{Loops: 6, OwnMemory: gib / 4}, gib / 4},
+	} {
+		if got := c.cfg.ownMemory(); got != c.want {
+			t.Errorf("%d loops within %d MiB take %d MiB, want %d", c.cfg.Loops, c.cfg.Memory>>20, got>>20, c.want>>20)
+		}
+	}
+}

@@ -27,15 +27,16 @@ const (
 	loopFiles  = 1024
 )
 
-// LoopsFor returns how many loops suit so many cores. Reading, checking and storing take the other half of them.
-// On two cores, a second loop's rounds would cost more than it adds. See journal/many-loops.md.
-func LoopsFor(cores int) int { return min(max(cores/2, 1), wire.MaxLoops) }
+// LoopsFor returns how many loops suit so many cores. The loops do a third of a node's work.
+// Each further one only adds rounds, and waits for a core. See journal/many-loops.md.
+func LoopsFor(cores int) int { return min(max((cores+2)/3, 1), wire.MaxLoops) }
 
 func (cfg Config) defaultLoops() int {
 	if cfg.Index > wire.MaxSplitNode {
 		return 1
 	}
-	return max(min(LoopsFor(runtime.GOMAXPROCS(0)), int(cfg.ownMemory()/loopMemory), cmp.Or(cfg.Files, math.MaxInt)/loopFiles), 1)
+	memory := min(cmp.Or(cfg.OwnMemory, math.MaxInt64), cmp.Or(cfg.Memory, math.MaxInt64), wire.MaxLoops*loopMemory)
+	return max(min(LoopsFor(runtime.GOMAXPROCS(0)), int(memory/loopMemory), cmp.Or(cfg.Files, math.MaxInt)/loopFiles), 1)
 }
 
 func (cfg Config) checkLoops() error {

@@ -49,10 +49,10 @@ type File struct {
 	HotWindowS     uint32 `toml:"hot_window_s" comment:"History goes there after one to two times this many seconds. 0 means 3600."`
 	PIDFile        string `toml:"pid_file" comment:"A file that holds the node's pid, and is locked while it runs. Empty means none."`
 
-	Loops          uint8  `toml:"loops" comment:"How many loops share the node's shards, from 1 to 8. 0 means one for every two cores.\nIt may differ at each start. Operators with the same number do least work."`
+	Loops          uint8  `toml:"loops" comment:"How many loops share the node's shards, from 1 to 8. 0 means one for every three cores.\nIt may differ at each start. Operators with the same number do least work."`
 	MailboxQuota   uint64 `toml:"mailbox_quota" comment:"The bytes that may wait in one mailbox. 0 means 64 GiB."`
 	MaxConnections uint32 `toml:"max_connections" comment:"The clients served at once, if files and memory allow. 0 means 50,000."`
-	MemoryMiB      uint32 `toml:"memory_mib" comment:"The memory that the node takes when it starts, and keeps. More makes its pauses rarer. 0 means 1024."`
+	MemoryMiB      uint32 `toml:"memory_mib" comment:"The memory that the node takes when it starts, and keeps. More makes its pauses rarer.\n0 means 1024, and as much again for each further loop, up to a quarter of the machine's or container's memory."`
 	SharesMachine  bool   `toml:"shares_machine" comment:"Take memory only when it is needed, as a trial on one machine should. A busy node then stalls while it grows."`
 	LogLevel       Level  `toml:"log_level" comment:"debug, info, warn or error. Logs go to standard error, one JSON object a line."`
 
