@@ -5,17 +5,15 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim"
 	"noterelay.example/noterelay/internal/sim/scene"
 )
 
-// An overdraft is a node whose first loop has paid its second far more than that has credit for.
+// An overdraft is a node whose first loop has paid its second far more than that has credit for, and whose second hears no answer.
 type overdraft struct {
 	stage
 	paying, paid *sim.Node
 	payer, payee *sim.Writer
-	receipts     *sim.Rule // that the second waits for
 }
 
 func newOverdraft(t *testing.T, admits bool) overdraft {
@@ -31,11 +29,15 @@ func newOverdraft(t *testing.T, admits bool) overdraft {
 	if admits {
 		each(func(n *sim.Node) { n.SetHardware(sim.Hardware{}) }, o.paying, o.paid)
 	}
-	o.receipts, o.payer.NoteSize = s.Hold(sim.Is[*wire.Held], sim.To(o.paid)), 200<<10
 	to := o.payee.Address
+	s.Save(o.paid, to)
+	for operator := 1; operator < s.Operators; operator++ {
+		s.Cut(s.Node(operator, 1), o.paid)
+	}
+	o.payer.NoteSize = 200 << 10
 	s.Commit(o.paying, o.payer, o.payer.Next(nil, to, to, to, to, to, to))
-	s.Until("the second loop is overdrawn", func() bool { return o.paid.Core.Overdrawn() })
-	s.Run(10 * time.Millisecond)
+	s.Run(20 * time.Millisecond)
+	s.want(o.paid.Core.Overdrawn(), "the second loop is overdrawn")
 	o.payer.NoteSize = 0
 	return o
 }
@@ -54,6 +56,6 @@ func TestNoLoopAdmitsATransitionWhileItsMateIsOverdrawn(t *testing.T) {
 	o.Save(o.paying, o.payer.Address)
 	o.Run(200 * time.Millisecond)
 	o.unanswered(call, "the transition waits")
-	o.receipts.Release()
+	o.Heal()
 	scene.Reply[*format.Stretch](o.Scene, call)
 }
