@@ -11,7 +11,10 @@ import (
 )
 
 func segmentBytes(n *testnet.Node) (total int64) {
-	for _, path := range try.Value(filepath.Glob(filepath.Join(n.Data, "store", "segments", "*"))) {
+	in := func(loops string) []string {
+		return try.Value(filepath.Glob(filepath.Join(n.Data, loops, "store", "segments", "*")))
+	}
+	for _, path := range append(in(""), in("loop-*")...) {
 		if info, err := os.Stat(path); err == nil {
 			total += info.Size()
 		}
