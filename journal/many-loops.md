@@ -66,6 +66,7 @@ One more run of each had 12 cores for the load and 4 a node, 50,000 wallets, 10 
 One loop had a window of 237 ms at 350 µs a payment, and two had 337 ms at 399 µs. No node used over 3.3 cores.
 
 So no run has yet shown a gain from the loops. The next steps are to give the load enough cores, to time 1 to 4 loops with two operators lost, and to trace what declines calls while cores are idle.
+[full-loops.md](full-loops.md) takes those steps, and changes the default to one loop for every three cores.
 
 ## Choices
 
