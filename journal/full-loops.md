@@ -9,7 +9,7 @@ A **cut** run has 20,000 wallets and lasts 12 s. One operator is killed after 1 
 Each figure is one run, and every finished run had all payments acknowledged and no violation. The machine's host took CPU from some runs: those that lost over 10 core-seconds have a *.
 **Near the limit, equal runs differ by a factor of four,** so small differences in time mean nothing. The shares are steadier.
 
-[full-loops.patch](full-loops.patch) has the counters and the switches. It applies to the commit "Describe when polls and transitions give way", as that stood on `872f5b7c`.
+[full-loops.patch](full-loops.patch) has the counters and the switches. It applies to `108c6074`. The first runs, with 1 GiB a node, were on `4fbabeca`, and the later ones on `e5cd8a0a`.
 
 ## Polls were held back on a half-empty node
 
