@@ -63,10 +63,58 @@ Three operators took 2,000 thin payments a second for 14,000 wallets, **with the
 
 That rate is low, so the fixed cost of rounds hides some ageing. The goal is not shown on a quiet machine, at a high rate, or without the patch.
 
+## The second round
+
+Three operators took 12,000 thin payments a second for 50,000 wallets, on 2 cores each, for 50 s. The machine was shared again, and each figure is one run.
+A trial build counted bytes by table and by message. Shares are of a node's profile.
+
+| change | gain by itself |
+| --- | --- |
+| The sweeps' change above | 8% of a node. Sweeps and reading ahead for them are now 0.3%. |
+| A checkpoint overwrites a record without reading the old one, in families of keys that have never had a body | Checkpoints fell from 2.6% to 1.2%. A store from an earlier release cannot know that, and reads as before. |
+| Reading ahead skips the records that are in memory, and keys that only the first formats wrote | From 4 to 7% of a lone operator to 2 or 3%. Nodes under four cores never read ahead. |
+| 4,096 views of mailboxes in place of 512, with a bound on their rows | Building views fell from 4.2% to 2.1%, but much of that was the sweeps'. |
+| A fetch leaves its wallet's chain at rest, and a scan allocates little | Under 1% each. With the rest, a lone operator's garbage fell from 20 KB a payment in 110 objects to 15 in 70. |
+| [A fetch skips seen advices](seen-advices.md) | A third of the reads with three operators, and half with one |
+
+All nodes' CPU a payment was 413 µs before, and 369 and 373 after, with other changes of those hours included. Those made desks' transitions more frequent, which costs.
+One run between gave 333, but other work had taken its cores, and a starved node makes larger batches. So the goal of 350 is not shown at this rate.
+
+**One change first made things worse.** Once a fetch stopped loading its chain, lookups in the tables rose from 0.03 a payment to 0.36, or 4% of a node.
+Loading had put the record back among the resting ones. And the store recalled only values up to 1 KiB, which a record passes when rounds are large, since its certificate has three paths.
+So each of a fetch's questions was a lookup, and reading ahead had been in vain for all such records. Both are mended, and lookups are 0.02.
+
+**A stalled chain was quadratic.** Each answer to a barrier searched all that waited for that chain, which was 28% of the loops' time in a collapse at full size. They are now in a set. That run was not repeated.
+
+### Ten minutes again
+
+One operator took 5,000 thin payments a second for 40,000 wallets, on shared cores. It serves every fetch itself, so it ages more than one of three would.
+
+| minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| With only the sweeps' change: the profile's ratio | 350 | 387 | 415 | 405 | 405 | 429 | 397 | 423 | 475 | |
+| With all: the ratio | 344 | 346 | 348 | 363 | 374 | 392 | 366 | 356 | 377 | 378 |
+| With all: µs a payment | 204 | 194 | 203 | 210 | 187 | 199 | 204 | 231 | 175 | 214 |
+
+So the last minute cost 5% more than the first, or 10% by the ratio. What grows is still pages and views, until mailboxes are as full as they get.
+The node held at most 954 MiB of its 1,024 during the run. The wages that precede it come all at once, and took it to 1,060. In the runs of three operators the peak, which includes that set-up, was 1,042 to 1,181.
+
 ## What is left
 
-The roofline of 32 µs is still three times or more away, and most of that is in sockets, signatures and rounds. In the store:
+A survivor takes about 120 µs a payment, and the floor is 32. Half is the socket workers': system calls, TLS, signatures and hashes.
+The loop is 43%, and no step of it is over 3%. Its time goes to cache misses: a payment is 1.5 runs, each in another of 1,024 shards, with its own replica, lanes and index.
 
-- Fetches read all of a wallet's waiting advices again, which is 3 to 7% of a node. A wallet that kept its cursor would read one.
-- A chain's record is read ahead from the tables even when it is resting in memory. All reading ahead is 3 to 4%.
-- The log could point from a delivered note to the same bytes among its transition's outputs. That works only where one store has both, so it was not built.
+| a node's bytes for each payment, with three up | |
+| --- | --- |
+| Logged: runs 1,660, outputs 1,360, transitions 470, chains' records 370, the rest 250 | 4,110 |
+| Written, with segments and tables | 6,300 |
+| Sent to peers: `Accept` 1,220, `Append` 1,130, the rest 330 | 2,680 |
+
+These were sized, and not built:
+
+- **Outputs by reference** would save about 900 of the bytes sent, and by the prototype no CPU. But only the loop that has the chain has its outputs, and the mailbox is mostly on another loop or machine.
+  It would take a cache that loops share, fed by one link and read by another, in which a miss stalls a lane. With two machines an operator, half of the gain is gone anyway.
+- **Logging a delivered output once** would save 1,300, and likewise only where one store has both copies.
+- **Leaving out what a transition implies of its outputs,** which is their stamps and most of their ids, would save an eighth of both, with no state. It needs a second encoding of a note.
+- **A wallet's certificate apart from its record.** It is five sixths of the record, and only a reader of the chain needs it. Compactions would copy a sixth, and six times as many records could rest.
+  That matters at 2 million wallets, where nothing was measured. With 50,000, compactions and lookups are 3% together.
