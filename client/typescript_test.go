@@ -36,6 +36,9 @@ type deviceAnswer struct {
 	Outcome, Reason string
 	Rejected        string
 	Entries         []string
+	ID, Obstacle    string
+	Link, TradeID   string
+	Got             uint64
 	NoteID          client.NoteID
 	Number, USD     uint64
 	MayBeOld        bool
@@ -71,14 +74,20 @@ func (w *world) newDevice() *device {
 	return &device{w.t, json.NewEncoder(in), json.NewDecoder(out)}
 }
 
-func (d *device) ask(name string, key client.Key, id string, p client.Payment) (answer deviceAnswer) {
+func (d *device) ask(name string, key client.Key, id string, p client.Payment) deviceAnswer {
 	d.t.Helper()
-	request := map[string]any{"call": name, "seed": fmt.Sprintf("%x", key.Seed()), "id": id, "to": p.To, "amount": fmt.Sprint(p.Amount)}
+	request := map[string]any{"call": name, "id": id, "to": p.To, "amount": fmt.Sprint(p.Amount)}
 	if p.From == client.OwnBalance {
 		request["from"] = "own"
 	} else if p.From != (client.Funds{}) {
 		request["from"] = p.From.Treasury()
 	}
+	return d.exchange(key, request)
+}
+
+func (d *device) exchange(key client.Key, request map[string]any) (answer deviceAnswer) {
+	d.t.Helper()
+	request["seed"] = fmt.Sprintf("%x", key.Seed())
 	try.OK(d.t, d.requests.Encode(request))
 	try.OK(d.t, d.answers.Decode(&answer))
 	return answer

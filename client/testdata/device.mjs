@@ -1,13 +1,35 @@
 // A second device for a Go test's wallets, with the committed bundle. It answers each line of JSON with one.
 import { createInterface } from "node:readline";
-import { Key, memoryStore, Network, parseRequest, Rejected, Wallet } from "../../ts/wallet/noterelay.js";
+import { Key, memoryStore, Network, parseOffer, parseRequest, Rejected, Wallet } from "../../ts/wallet/noterelay.js";
 
 const network = await Network.fetch(process.argv[2]);
 const [token, store, wallets] = [process.argv[3], memoryStore(), new Map()];
 
 const flagged = ({ kind, amount, beforeRecovery }) => `${kind} ${amount}${beforeRecovery ? " before recovery" : ""}`;
 
+const dealt = ({ id, outcome, reason, obstacle, offer, got, released, tradeID }) => ({ id, outcome, reason, obstacle, link: offer?.link, got: got ?? released, tradeID });
+
 const calls = {
+  offer: async (wallet, { id, amount, want, ...terms }) => dealt(await wallet.offer(id, { ...terms, amount: BigInt(amount), want: BigInt(want) })),
+  take: async (wallet, { id, link, amount, least }) => dealt(await wallet.take(id, { offer: parseOffer(link), amount: BigInt(amount), least: BigInt(least ?? 0) })),
+  cancel: async (wallet, { id }) => dealt(await wallet.cancel(id)),
+  offers: async (wallet, { to }) => ({ entries: (await wallet.offers(to)).map(({ link }) => link) }),
+  legs: async (wallet) => ({ entries: (await wallet.statement()).entries.map(({ kind, amount, asset, tradeID = "" }) => `${kind} ${amount} ${asset} ${tradeID}`.trim()) }),
+  // Leaves deals in doubt in the store, as a wallet does that can reach nobody.
+  async offline(_, { seed, steps }) {
+    const dial = () => {
+      throw new Error("offline");
+    };
+    const wallet = new Wallet({ network, token, key: new Key(Buffer.from(seed, "hex")), store, timeoutMs: 100, dial });
+    const entries = [];
+    for (const step of steps) entries.push((await calls[step.call](wallet, step)).outcome);
+    wallet.close();
+    return { entries };
+  },
+  async settle(wallet, { id }) {
+    await wallet.settle(undefined, (deal) => deal.id === id);
+    return { entries: (await wallet.deals()).map(({ id, outcome, obstacle = "" }) => `${id.slice(0, 7)} ${outcome} ${obstacle}`.trim()).sort() };
+  },
   async collect(wallet) {
     const { outcome, reason, notes } = await wallet.collect();
     return { outcome, reason, credited: notes.filter((note) => !note.discarded && !note.returns).map((note) => note.amount) };

@@ -16,13 +16,14 @@ import { isOnHold } from "./consent.js";
 import { swept, type SentElsewhere } from "./elsewhere.js";
 import { formatMoney } from "./money.js";
 import { nameOf } from "./names.js";
+import type { TradeRow } from "./trade_rows.js";
 import { atHome, whyNotCredited, whyUnpaid } from "./words.js";
 
 /** A payment, with where its notes were last seen, and how much of it has come back. */
 export type Followed = Sent & { legs: Leg[]; cameBack: "part" | "all" | undefined; elsewhere?: true };
 
-/** A payment, or a note that waits or was collected. It is `held` while its return may not have left. */
-export type Entry = Followed | (Incoming & Partial<Verdict> & { held?: boolean });
+/** A payment, a row of a trade, or a note that waits or was collected. It is `held` while its return may not have left. */
+export type Entry = Followed | (Incoming & Partial<Verdict> & { held?: boolean; dealt?: TradeRow });
 
 export const beforeRecovery = "The operators have since recovered from lost disks, which may have lost it. Ask the other party.";
 
@@ -70,6 +71,7 @@ export function inOrder(entries: Entry[]): Entry[] {
 /** Returns what the entry adds to the balance, once it is saved or collected. */
 export function effectOf(entry: Entry): bigint {
   if ("to" in entry) return entry.direct || entry.outcome !== "saved" ? 0n : -entry.amount;
+  if (entry.dealt) return entry.dealt.sign * entry.amount;
   if (entry.takenBack) return -entry.amount;
   return entry.discarded || entry.unjudged ? 0n : entry.amount;
 }
@@ -77,6 +79,7 @@ export function effectOf(entry: Entry): bigint {
 /** Returns an entry's state, and the class that colours it. Only what went as its owner meant is green. */
 export function stateOf(entry: Entry): { state: string; tone: string } {
   if (entry.outcome === undefined) return { state: "", tone: "" };
+  if (!("to" in entry) && entry.dealt && !mayBeLost(entry)) return entry.dealt;
   if (entry.outcome !== "saved") return { state: entry.outcome === "refused" ? "Not paid" : "In doubt", tone: entry.outcome };
   if (mayBeLost(entry)) return { state: "May be lost", tone: "in_doubt" };
   if (!("to" in entry)) {
@@ -131,6 +134,10 @@ export function describe(entry: Entry): { party: string; title: string; sum: str
       sum,
       remark: [...remarks, ...whereabouts(entry)].filter(Boolean).join(" · "),
     };
+  }
+  if (entry.dealt) {
+    const remarks = [entry.dealt.remark, mayBeLost(entry) && beforeRecovery];
+    return { party: entry.from, title: entry.dealt.title, sum, remark: remarks.filter(Boolean).join(" · ") };
   }
   const party = entry.payer ?? entry.claimedPayer ?? entry.from;
   if (!party && effect > 0n) return { party, title: "Collected", sum, remark: "Its payer is not on record" };

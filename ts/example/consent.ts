@@ -1,5 +1,5 @@
 // Decides how long a user's Confirm lets the page go on sending a payment.
-import type { Sent } from "../src/index.js";
+import type { Deal, Sent } from "../src/index.js";
 import { networkNow } from "./clock.js";
 
 /** For this long after confirming a payment, its user is taken to be waiting for it. */
@@ -30,3 +30,6 @@ export function hasLapsed(sent: Sent): boolean {
 
 /** A direct note cannot be withdrawn, so one that has lapsed waits for its user. Any other payment is brought to its outcome. */
 export const isOnHold = (sent: Sent): boolean => sent.direct && hasLapsed(sent);
+
+/** Reports an offer or a take that is too old to be sent again. Its user agreed to the prices of that minute. */
+export const isStale = ({ time }: Deal): boolean => Math.abs(networkNow() - time) > waitingMs;

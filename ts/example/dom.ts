@@ -69,6 +69,15 @@ export function ignoreDoubleClicks(): void {
   document.addEventListener("click", ignore, { capture: true });
 }
 
+export function copyOnClick(button: HTMLElement, text: string): void {
+  const label = button.textContent;
+  button.onclick = async () => {
+    const [copied] = await Promise.allSettled([navigator.clipboard.writeText(text)]);
+    button.textContent = copied.status === "fulfilled" ? "Copied" : "Not allowed";
+    setTimeout(() => (button.textContent = label), 2000);
+  };
+}
+
 export function download(name: string, text: string): void {
   const href = URL.createObjectURL(new Blob([text], { type: "application/octet-stream" }));
   Object.assign(document.createElement("a"), { href, download: name }).click();

@@ -1,5 +1,5 @@
 // The first screen, which unlocks, makes or restores a key, and takes a token.
-import { holderOf, Key, type Network, type Store } from "../src/index.js";
+import { holderOf, isOffer, Key, type Network, type Store } from "../src/index.js";
 import { field, find, onSubmit, say } from "./dom.js";
 import { addressOf, type Keyring } from "./keyring.js";
 import { linkedRequest } from "./links.js";
@@ -52,9 +52,12 @@ export async function saveToken(network: Network, store: Store, token: string, a
 
 /** Returns the key and the token. */
 export async function enter(network: Network, store: Store, keyring: Keyring): Promise<Login> {
-  const tellOfRequest = () => document.querySelector("#linked")?.toggleAttribute("hidden", !linkedRequest());
-  addEventListener("hashchange", tellOfRequest);
-  tellOfRequest();
+  const tellOfLink = () => {
+    document.querySelector("#linked")?.toggleAttribute("hidden", !linkedRequest());
+    document.querySelector("#linked-offer")?.toggleAttribute("hidden", !isOffer(location.hash));
+  };
+  addEventListener("hashchange", tellOfLink);
+  tellOfLink();
   const keyFile = await askForKey(network, store, keyring);
   obeyLocks();
   const address = addressOf(keyFile);

@@ -19,8 +19,9 @@ const decimalsOf = (asset: string) => knownDecimals(asset) ?? 0;
 /** Names what `decimal` counts. If an asset's decimals are unknown, its bare name could pass off 1.250 as 1,250. */
 export const unitOf = (asset: string): string => (asset && knownDecimals(asset) === undefined ? `smallest units of ${asset}` : asset);
 
-function digitsOf(amount: bigint, asset: string): string {
-  const decimals = decimalsOf(asset);
+const digitsOf = (amount: bigint, asset: string) => withDecimals(amount, decimalsOf(asset));
+
+function withDecimals(amount: bigint, decimals: number): string {
   const digits = amount.toString().padStart(decimals + 1, "0");
   return decimals === 0 ? digits : `${digits.slice(0, -decimals)}.${digits.slice(-decimals)}`;
 }
@@ -79,4 +80,15 @@ export function parseAmount(text: string, asset: string): bigint {
   if (amount === 0n) throw new Error("The amount must be more than 0.");
   if (amount >= 2n ** 64n) throw new Error("The amount is more than one payment can hold.");
   return amount;
+}
+
+/** Says what one whole unit of an offer's asset costs, to at least six digits. It says "about" if that is not exact. */
+export function formatPrice({ asset, give, want, for: other }: { asset: string; give: bigint; for: string; want: bigint }): string {
+  const cost = want * 10n ** BigInt(decimalsOf(asset));
+  let more = 0; // decimals, beyond the other asset's own
+  const scaled = () => cost * 10n ** BigInt(more);
+  while (scaled() % give > 0n && scaled() / give < 100_000n) more++;
+  const number = unmistakable(withDecimals(scaled() / give, decimalsOf(other) + more));
+  const one = unitOf(asset) === asset ? asset : `smallest unit of ${asset}`;
+  return `1 ${one} = ${scaled() % give > 0n ? "about " : ""}${number} ${unitOf(other)}`;
 }

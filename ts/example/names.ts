@@ -14,11 +14,12 @@ export function whoIs(address: string): string {
   return names.size > 0 ? "This address is not in the treasury's directory of desks." : "";
 }
 
-/** Takes the directory's names, and offers those desks in the form that pays. */
+/** Takes the directory's names, and offers those desks in the forms that pay and buy. */
 export function useNames(signed: Map<string, string>): void {
   names = signed;
   const menu = find<HTMLSelectElement>("#desks");
-  menu.append(...[...names].map(([address, name]) => new Option(name, address)));
+  for (const each of [menu, find("#dealer")]) each.append(...[...names].map(([address, name]) => new Option(name, address)));
+  find("#dealer-entry").hidden = names.size === 0;
   menu.onchange = () => (field("to").value = menu.value);
   field("to").addEventListener("input", () => (menu.value = ""));
   find("#desks-entry").hidden = names.size === 0;

@@ -3,9 +3,10 @@ import { encodeQR } from "qr";
 import { browserStore, Key, messageOf, Wallet, type Directory } from "../src/index.js";
 import { needsCollecting } from "./activity.js";
 import { wireBackup } from "./backup.js";
+import { wireBuying } from "./buying.js";
 import { useClockOf } from "./clock.js";
 import { hasLapsed } from "./consent.js";
-import { field, find, ignoreDoubleClicks, onSubmit, say, tell } from "./dom.js";
+import { copyOnClick, field, find, ignoreDoubleClicks, onSubmit, say, tell } from "./dom.js";
 import { enter, saveToken } from "./entry.js";
 import { Keyring } from "./keyring.js";
 import { dropStoredKey, lock } from "./lock.js";
@@ -13,6 +14,7 @@ import { useDecimals } from "./money.js";
 import { useNames } from "./names.js";
 import { keepACopy } from "./offline.js";
 import { openLinkedRequest, wirePayment } from "./payment.js";
+import { wireSelling } from "./selling.js";
 import { Session } from "./session.js";
 import { loadNetwork } from "./start.js";
 import { counted, why } from "./words.js";
@@ -37,15 +39,11 @@ function wireCollection(session: Session): void {
 function wireAddress(address: string): void {
   say("#address", address);
   find<HTMLImageElement>("#address-code img").src = encodeQR(address, "data-url", { border: 4, scale: 5 });
-  find("#copy").onclick = async () => {
-    const [copied] = await Promise.allSettled([navigator.clipboard.writeText(address)]);
-    say("#copy", copied.status === "fulfilled" ? "Copied" : "Not allowed");
-    setTimeout(() => say("#copy", "Copy"), 2000);
-  };
+  copyOnClick(find("#copy"), address);
 }
 
 function useDirectory({ decimals, names }: Directory): void {
-  field("amount").value = ""; // what was typed may have been in other units
+  for (const id of ["amount", "spend", "give", "want"]) field(id).value = ""; // what was typed may have been in other units
   useDecimals(decimals);
   useNames(names);
 }
@@ -65,6 +63,8 @@ async function main(): Promise<void> {
   wireAddress(session.wallet.address);
   wireCollection(session);
   wirePayment(session, network);
+  const openLinkedOffer = wireBuying(session);
+  wireSelling(session);
   await wireBackup(session, keyring, { keyFile, token });
   find("#lock").onclick = lock;
   onSubmit("#retoken", async () => {
@@ -75,7 +75,9 @@ async function main(): Promise<void> {
   find("#wallet").hidden = false;
   scrollTo(0, 0);
   addEventListener("hashchange", openLinkedRequest);
+  addEventListener("hashchange", openLinkedOffer);
   openLinkedRequest();
+  openLinkedOffer();
 }
 
 main().catch((error: unknown) => tell("#fatal", messageOf(error), "refused"));

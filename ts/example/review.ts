@@ -28,7 +28,12 @@ export function review(
   say("#review-to", to);
   say("#review-memo", toText(memo));
   tell("#review-warning", warning, "in_doubt");
-  const dialog = find<HTMLDialogElement>("#review");
+  return confirmedIn("#review");
+}
+
+/** Shows a dialog, and reports whether the user confirms it. */
+export function confirmedIn(selector: string): Promise<boolean> {
+  const dialog = find<HTMLDialogElement>(selector);
   dialog.returnValue = "";
   dialog.showModal();
   return new Promise((resolve) => (dialog.onclose = () => resolve(dialog.returnValue === "confirmed")));

@@ -27,3 +27,6 @@ export function showSources(holdings: Holdings | undefined): void {
 
 /** Returns the `from` of a new payment, or nothing for the default. */
 export const chosenSource = (): string | undefined => choice().value || undefined;
+
+/** Returns the treasury that trades are made in, or nothing for the default. The key's own balance cannot trade. */
+export const chosenTreasury = (): string | undefined => (chosenSource() === "own" ? undefined : chosenSource());

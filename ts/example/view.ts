@@ -129,8 +129,10 @@ function row(entry: Entry, recall?: (sent: Sent) => void): HTMLElement {
   set(".remarks", { textContent: [entry.time && when(entry.time), remark].filter(Boolean).join(" · ") });
   const { state, tone } = stateOf(entry);
   set(".state", { textContent: state, className: `state ${tone}` });
-  set(".address", { textContent: party || "unknown" });
+  const dealt = "to" in entry ? undefined : entry.dealt;
+  set(".address", { textContent: party || (dealt ? "none" : "unknown") });
   set(".id", { textContent: entry.noteID || (entry.ref ?? "none") });
+  if (dealt) set(".id-title", { textContent: entry.noteID ? "Trade id" : "Reference" });
   if ("to" in entry && !entry.cameBack && entry.legs.some(({ recallable }) => recallable)) {
     item.append(make("button", { className: "plain recall", textContent: "Take it back", onclick: () => recall?.(entry) }));
   }
@@ -166,6 +168,10 @@ export function showActivity(entries: Entry[], untold: Untold, limit: number, re
     (sent) => `${formatMoney(sent.amount, sent.asset)} to ${nameOf(sent.to)} is not confirmed yet. ${outlookOf(sent)}`,
   );
   if (payments.length > 0) warnings.push("Do not pay again.");
-  if (doubtful.length > payments.length) warnings.push("A collection is not confirmed yet. Its notes are safe.");
+  const deals = doubtful.flatMap((entry) =>
+    !("to" in entry) && entry.dealt ? `${entry.dealt.title} is not confirmed yet. Do not repeat it.` : [],
+  );
+  warnings.push(...deals);
+  if (doubtful.length > payments.length + deals.length) warnings.push("A collection is not confirmed yet. Its notes are safe.");
   tell("#doubts", doubtful.length > 0 ? `${warnings.join(" ")} This page keeps checking.` : "", "in_doubt");
 }

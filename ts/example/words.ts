@@ -28,6 +28,13 @@ export const obstacles: Partial<Record<Obstacle, string>> = {
   unlisted_treasury:
     "This page's network file does not list the tellers that keep your money, so it cannot show or spend it. Tell its operator, or use another's page.",
   overdraft: "The balance is too low. Collect any notes that wait, or pay less.",
+  no_offer: "The offer has ended.",
+  cancelled: "The offer was cancelled.",
+  offer_over: "The offer had expired.",
+  below_least: "The price had changed, so you would have got less than you agreed to.",
+  over_offer: "The offer had less left than that.",
+  other_taker: "The offer is for somebody else.",
+  many_offers: "You have too many offers open. Cancel one first.",
 };
 
 export function why({ obstacle, reason }: Omit<Verdict, "outcome">): string {

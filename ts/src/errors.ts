@@ -19,6 +19,7 @@ export type FailureClass =
   | "bad_change"
   | "wrong_sub_root"
   | "bad_payment"
+  | "bad_trade"
   | "overdraft"
   | "id_reused"
   | "paid_since"

@@ -7,8 +7,8 @@ import { guessEntries } from "./earlier/entries.js";
 import { returnsIn } from "./earlier/tags.js";
 import { check } from "./errors.js";
 import { isOfAccount, zeroHash } from "./format.js";
-import { advisedEntry, vetted } from "./incoming.js";
-import type { Key } from "./keys.js";
+import { advisedEntries, vetted } from "./incoming.js";
+import { formatAddress, type Key } from "./keys.js";
 import { advance, isPaid, openChange, type Balances, type Head, type Step } from "./ledger.js";
 import { decodeMovements, type Entry } from "./movements.js";
 import type { Network } from "./network.js";
@@ -16,6 +16,7 @@ import { hashOf } from "./proof.js";
 import { flagOf, type Flagged, type LastRecovery } from "./recovery.js";
 import { timeOf } from "./seal.js";
 import { noteIDOf, refOf } from "./slips/source.js";
+import { tradeID } from "./slips/trades.js";
 import { memoryStore } from "./store.js";
 
 /** One transition of the chain. */
@@ -45,6 +46,8 @@ export interface StatementEntry extends Omit<Entry, "kind">, Flagged {
   noteID?: string;
   /** How much of an earlier release's payment has come back. Any other has a "refunded" entry with its ref. */
   cameBack?: "part" | "all";
+  /** Of a leg of a trade. Both legs have the same, in both parties' statements. */
+  tradeID?: string;
 }
 
 export interface Statement {
@@ -99,12 +102,17 @@ export class History {
       const paid = [...payments];
       return entries?.map((entry) => ({ ...(entry.id && paid.shift()), time: time ?? 0, ...entry, number })) ?? guesses.get(number) ?? [];
     });
-    const advised = waiting.flatMap((note) => advisedEntry(this.net, note) ?? []).sort((a, b) => Number((a.entry ?? 0n) - (b.entry ?? 0n)));
+    const advised = waiting.flatMap((note) => advisedEntries(this.net, note)).sort((a, b) => Number((a.entry ?? 0n) - (b.entry ?? 0n)));
     const told = new Set<string>();
     // A teller uses numbers again that a recovery has lost. A chain records no ref of zeros.
     const isNews = ({ treasury, entry, ref = "" }: StatementEntry) =>
       !treasury || told.size < told.add(`${treasury} ${entry} ${noteIDOf(ref)}`).size;
-    const named = (entry: StatementEntry) => (entry.kind === "paid" && entry.ref ? { noteID: noteIDOf(entry.ref), ...entry } : entry);
+    const self = formatAddress(this.key.address);
+    const named = (entry: StatementEntry) => {
+      const { kind, party, ref = "", trade } = entry;
+      if (trade) return { ...entry, tradeID: trade.taker ? tradeID(self, ref) : tradeID(party, trade.ref) };
+      return kind === "paid" && ref ? { noteID: noteIDOf(ref), ...entry } : entry;
+    };
     const entries = [...recorded, ...vetted(this.net, this.key.address, advised)].filter(isNews);
     return { number: head.number, entries: entries.map((entry) => ({ ...named(entry), ...flagOf(entry.time, recovered) })) };
   }
@@ -142,7 +150,11 @@ export class History {
   }
 }
 
-const signs: Partial<Record<StatementEntry["kind"], bigint>> = { paid: -1n, taken_back: -1n, received: 1n, refunded: 1n, swept: 1n };
+const debits: StatementEntry["kind"][] = ["paid", "taken_back", "offered", "gave", "lowered"];
+const credits: StatementEntry["kind"][] = ["received", "refunded", "swept", "released", "got", "raised"];
+
+/** Returns what an entry of this kind does to the balance: 1 if it adds its amount, -1 if it takes it, and otherwise 0. */
+export const signOf = (kind: StatementEntry["kind"]): bigint => (credits.includes(kind) ? 1n : debits.includes(kind) ? -1n : 0n);
 
 /** Returns an entry for each asset of which a wallet with accounts has more or less than these entries make. */
 function untoldIn({ number, balances, accounts, mayBeOld }: Holdings, entries: StatementEntry[]): StatementEntry[] {
@@ -150,7 +162,7 @@ function untoldIn({ number, balances, accounts, mayBeOld }: Holdings, entries: S
   const listed: Balances = new Map();
   for (const { kind, asset, amount, treasury, entry = 0n, number: transition = 0n } of entries) {
     const isCounted = treasury ? accounts.some((held) => held.treasury === treasury && entry <= held.changes) : transition <= number;
-    if (isCounted) listed.set(asset, (listed.get(asset) ?? 0n) + (signs[kind] ?? 0n) * amount);
+    if (isCounted) listed.set(asset, (listed.get(asset) ?? 0n) + signOf(kind) * amount);
   }
   return [...difference(listed, balances)].map(([asset, change]) =>
     change > 0n ? { kind: "raised", party: "", asset, amount: change } : { kind: "lowered", party: "", asset, amount: -change },

@@ -2,7 +2,7 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { maxU64 } from "./codec.js";
-import { isOfAccount } from "./format.js";
+import { isOfAccount, zeroHash } from "./format.js";
 import { formatAddress } from "./keys.js";
 import { present, type Entry } from "./movements.js";
 import type { Network } from "./network.js";
@@ -92,21 +92,42 @@ function contentOf(
 /** Reports whether a note is only a teller's answer to this wallet, or tells of money that the wallet had already. Nobody is shown those. */
 export function isBookkeeping(net: Network, { note, slip }: Waiting): boolean {
   const news: number[] = [events.credited, events.returned, events.takenBack];
-  return slip?.type === "denial" ? net.isFromTeller(note) : slip?.type === "advice" && net.isFromHome(note) && !news.includes(slip.event);
+  if (slip?.type === "denial" || slip?.type === "offers") return net.isFromTeller(note);
+  return slip?.type === "advice" && net.isFromHome(note) && !news.includes(slip.event);
 }
 
-const advisedKinds = [undefined, "paid", "refused", "received", "refunded", "taken_back", undefined, "swept"] as const;
+const advisedKinds = [
+  undefined,
+  "paid",
+  "refused",
+  "received",
+  "refunded",
+  "taken_back",
+  undefined,
+  "swept",
+  "gave",
+  "offered",
+  "got",
+  "released",
+] as const;
 
-/** Returns the change to the wallet's account that a note tells of, if it is such an advice. One that only another device can vet names its signer. */
-export function advisedEntry(net: Network, { note, from, slip, paid, memo, memoUnproved }: Waiting): Entry | undefined {
-  if (slip?.type !== "advice" || paid || !slip.moved || slip.entry === 0n || !net.mayBeFromHome(note)) return undefined;
+/** Returns the changes to the wallet's account that a note tells of, if it is such an advice. One that only another device can vet names its signer. */
+export function advisedEntries(net: Network, { note, from, slip, paid, memo, memoUnproved }: Waiting): Entry[] {
+  if (slip?.type !== "advice" || paid || !slip.moved || slip.entry === 0n || !net.mayBeFromHome(note)) return [];
   const via = net.tellers.has(bytesToHex(note.stamp.account)) ? "" : formatAddress(from);
   const [kind = "uncredited", { party, asset, amount, why }] = [advisedKinds[slip.event], slip.moved];
   const said = ["paid", "refused", "received"].includes(kind) ? { memo, memoUnproved } : { memo: why.words, memoUnproved: true };
   const time = Number(slip.first ?? timeOf(note.id)); // or a repeat could date a verdict after a recovery that came between them
   const place = { ref: bytesToHex(slip.ref), treasury: bytesToHex(note.stamp.account), entry: slip.entry, time };
-  const moved = { party: formatAddress(party), asset, amount: amount < maxU64 ? amount : maxU64 };
-  return { kind, ...moved, ...place, ...present({ via, reason: why.reason, ...(said.memo.length > 0 ? said : {}) }) };
+  const moved = { party: equalBytes(party, zeroHash) ? "" : formatAddress(party), asset, amount: amount < maxU64 ? amount : maxU64 };
+  const trade = slip.trade && { ...slip.trade, ref: bytesToHex(slip.trade.ref) };
+  const told: Entry = { kind, ...moved, ...place, ...present({ via, trade, reason: why.reason, ...(said.memo.length > 0 ? said : {}) }) };
+  if (kind !== "gave" || !trade) return [told];
+  // One verdict tells of both legs.
+  return [
+    told,
+    { ...told, kind: "got", asset: trade.asset, amount: trade.amount, entry: slip.entry + 1n, trade: { ...trade, asset, amount } },
+  ];
 }
 
 /** Keeps such an entry only if its signer is the wallet's home, in a treasury that this device trusts. */

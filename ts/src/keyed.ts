@@ -63,9 +63,11 @@ export type Order = Of<typeof Order>;
 
 export const termsOf = (net: Network, order: Order): Uint8Array => net.digest("payment", encode(Order, order));
 
+export const payoutKey = (net: Network, id: string): Uint8Array => net.digest("idempotency key", encode(text(256), id)).slice(0, 16);
+
 /** Returns what a chain records of a payment and its id, besides its note's. */
 export function payoutOf(net: Network, id: string, order: Order): { key: Uint8Array; terms: Uint8Array } {
-  return { key: net.digest("idempotency key", encode(text(256), id)).slice(0, 16), terms: termsOf(net, order).slice(0, 16) };
+  return { key: payoutKey(net, id), terms: termsOf(net, order).slice(0, 16) };
 }
 
 const Treasury = where(Hash, (id) => !equalBytes(id, zeroHash));

@@ -1,6 +1,23 @@
 // The record that a transition keeps of the money that it moved. It does no I/O. docs/internals/encoding.md has its bytes.
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
-import { bytes, decode, encode, fixed, list, mapped, struct, text, u16, u32, u64, u8, wholeLetters, type Codec, type Of } from "./codec.js";
+import {
+  bool,
+  bytes,
+  decode,
+  encode,
+  fixed,
+  list,
+  mapped,
+  struct,
+  text,
+  u16,
+  u32,
+  u64,
+  u8,
+  wholeLetters,
+  type Codec,
+  type Of,
+} from "./codec.js";
 import { check } from "./errors.js";
 import { Address } from "./format.js";
 import { formatAddress, parseAddress } from "./keys.js";
@@ -16,13 +33,18 @@ const kinds = [
   "refused",
   "taken_back",
   "swept",
+  "offered",
+  "released",
+  "gave",
+  "got",
 ] as const;
 
 /** One payment that a transition made, one note with an amount that it consumed, or one change to an account that an advice told of. */
 export interface Entry {
   /**
    * "paid" and "taken_back" take from the balance, and "received" and "refunded" add to it. "swept" is a desk's earlier debt,
-   * which has moved to the account. A later release may write kinds that are "unknown" here.
+   * which has moved to the account. "offered" takes what an offer reserves, and "released" adds its rest. "gave" and "got" are
+   * the legs of a trade. A maker has only "got", since what it gave left with "offered". A later release may write kinds that are "unknown" here.
    */
   kind: (typeof kinds)[number] | "unknown";
   /** Who paid, or was paid. It is empty if nobody vouches for the payer. */
@@ -52,6 +74,8 @@ export interface Entry {
   memoUnproved?: boolean;
   /** The memo was longer than a chain keeps. */
   memoCut?: boolean;
+  /** The other leg of a trade, with the other party's ref. `taker` says that this wallet took the offer. */
+  trade?: { taker: boolean; ref: string; asset: string; amount: bigint };
 }
 
 /** A transition's entries, and when it was signed, in Unix milliseconds by its writer's clock. */
@@ -64,7 +88,8 @@ export interface Movements {
 export const maxKeptMemo = 4096;
 
 /** Returns the most that an entry adds to a record, besides an id. */
-export const entryBytes = ({ ref, memo }: Entry): number => 122 + (ref ? 48 : 0) + Math.min(memo?.length ?? 0, maxKeptMemo);
+export const entryBytes = ({ ref, memo, trade }: Entry): number =>
+  122 + (ref ? 48 : 0) + (trade ? 59 : 0) + Math.min(memo?.length ?? 0, maxKeptMemo);
 
 /** Leaves out the fields that are empty, false or zero. */
 export const present = <T extends object>(fields: T) =>
@@ -88,7 +113,8 @@ const has = {
   memo: 1024,
   unproved: 2048,
   cut: 4096,
-  unknown: 8192,
+  trade: 8192,
+  unknown: 16384,
 };
 
 /** Every amount below 2^39 takes five bytes, since operators see a record's length. */
@@ -104,6 +130,7 @@ const ID = text(256);
 const Ref = mapped(fixed(16), bytesToHex, hexToBytes);
 const Advised = struct({ treasury: u16, entry: u64, time: u64 });
 const Memo = bytes(maxKeptMemo);
+const Trade = struct({ taker: bool, ref: Ref, asset: text(32), amount: Amount });
 const DrawnID = mapped(
   fixed(16),
   (bytes) => `nrpay1.${bytesToHex(bytes)}`,
@@ -124,6 +151,7 @@ interface Row {
   advised: Of<typeof Advised> | undefined;
   reason: number | undefined;
   memo: Uint8Array | undefined;
+  trade: Entry["trade"];
 }
 
 const Row: Codec<Row> = {
@@ -137,6 +165,7 @@ const Row: Codec<Row> = {
     if (row.advised) Advised.write(out, row.advised);
     if (row.reason) u8.write(out, row.reason);
     if (row.memo) Memo.write(out, row.memo);
+    if (row.trade) Trade.write(out, row.trade);
   },
   read(input) {
     const start = Start.read(input);
@@ -146,7 +175,8 @@ const Row: Codec<Row> = {
     optional(has.place, Place); // only a desk's total needs it
     const [id = "", drawn] = [optional(has.id, ID), optional(has.drawnID, DrawnID)];
     const [ref, advised] = [optional(has.ref, Ref), optional(has.advice, Advised)];
-    return { ...start, via, payee, id: drawn ?? id, ref, advised, reason: optional(has.reason, u8), memo: optional(has.memo, Memo) };
+    const [reason, memo, trade] = [optional(has.reason, u8), optional(has.memo, Memo), optional(has.trade, Trade)];
+    return { ...start, via, payee, id: drawn ?? id, ref, advised, reason, memo, trade };
   },
 };
 
@@ -163,7 +193,7 @@ export function encodeMovements({ time, entries }: Movements): Uint8Array {
   const numberIn = (table: Map<string, number>, name: string) => table.get(name) ?? table.set(name, table.size).size - 1;
   const partyOf = (address = "") => (address ? 2 * numberIn(addresses, address) + 2 : 0);
   const rows = entries.map((entry, i): Row => {
-    const { kind, party, asset, amount, id = "", direct, via, payee, treasury, reason, memo: whole = new Uint8Array() } = entry;
+    const { kind, party, asset, amount, id = "", direct, via, payee, treasury, reason, trade, memo: whole = new Uint8Array() } = entry;
     const parties = { party: partyOf(party), via: partyOf(via), payee: partyOf(payee) };
     const place = { entry: entry.entry ?? 0n, time: BigInt(entry.time ?? 0) };
     const advice = treasury ? { treasury: partyOf(formatAddress(hexToBytes(treasury))), ...place } : undefined;
@@ -171,9 +201,11 @@ export function encodeMovements({ time, entries }: Movements): Uint8Array {
     const memo = whole.length > 0 ? whole.subarray(0, maxKeptMemo) : undefined;
     const idField = id === entries[i - 1]?.id ? "lastID" : drawnID.test(id) ? "drawnID" : "id";
     const marks = { unproved: entry.memoUnproved, cut: entry.memoCut ?? whole.length > maxKeptMemo };
-    const named = Object.keys(present({ direct, via, payee, [idField]: id, ref, advice, reason, memo, ...marks })) as (keyof typeof has)[];
+    const named = Object.keys(
+      present({ direct, via, payee, [idField]: id, ref, advice, reason, memo, trade, ...marks }),
+    ) as (keyof typeof has)[];
     const start = { kind: kinds.findIndex((known) => known === kind) + 1, fields: named.reduce((bits, name) => bits | has[name], 0) };
-    return { ...start, ...parties, asset: numberIn(assets, asset), amount, id, ref, advised: advice, reason, memo };
+    return { ...start, ...parties, asset: numberIn(assets, asset), amount, id, ref, advised: advice, reason, memo, trade };
   });
   const tables = { addresses: [...addresses.keys()].map(parseAddress), assets: [...assets.keys()] };
   return encode(Packed, { time: BigInt(Math.max(time, 0)), ...tables, rows });
@@ -193,12 +225,12 @@ export function decodeMovements(record: Uint8Array, desks: Uint8Array[] = []): M
     const asset = assets[row.asset];
     check(asset !== undefined, "malformed", dangling);
     id = row.fields & has.lastID ? id : row.id;
-    const { fields, ref, advised, reason } = row;
+    const { fields, ref, advised, reason, trade } = row;
     const memo = row.memo && fields & has.cut ? wholeLetters(row.memo) : row.memo;
     const marks = { direct: (fields & has.direct) > 0, memoUnproved: (fields & has.unproved) > 0, memoCut: (fields & has.cut) > 0 };
     const treasury = advised?.treasury ? bytesToHex(parseAddress(partyOf(advised.treasury))) : "";
     const advice = { treasury, entry: advised?.entry, time: Number(advised?.time ?? 0), reason, memo };
-    const optional = present({ id, via: partyOf(row.via), payee: partyOf(row.payee), ref, ...advice, ...marks });
+    const optional = present({ id, via: partyOf(row.via), payee: partyOf(row.payee), ref, trade, ...advice, ...marks });
     return { kind: kinds[row.kind - 1] ?? "unknown", party: partyOf(row.party), asset, amount: row.amount, ...optional };
   });
   return { time: Number(time), entries };

@@ -13,15 +13,17 @@ import type { History } from "./history.js";
 import { isPayID, isRefusal, isUseOf, RecordChain, recordKey, reused, termsOf } from "./keyed.js";
 import { formatAddress } from "./keys.js";
 import type { Head } from "./ledger.js";
+import type { Waiting } from "./opening.js";
 import { failed, saved, type Obstacle, type Verdict } from "./outcome.js";
 import { checkDefaultSuits } from "./payees.js";
 import { paidSince, type Payer, type Paying, type Result } from "./payer.js";
 import type { Pool } from "./pool.js";
-import { flagOf, type LastRecovery } from "./recovery.js";
+import { flagOf, type Flagged, type LastRecovery } from "./recovery.js";
 import { timeOf } from "./seal.js";
+import type { Guard } from "./slips/fields.js";
 import { reasons, reasonText } from "./slips/reasons.js";
 import { enclose } from "./slips/sealing.js";
-import { answers, events, type Guard } from "./slips/slip.js";
+import { answers, events } from "./slips/slip.js";
 import { idOf, namesSource, noteIDOf, orderRef, otherTreasury, sourceOf, type Source } from "./slips/source.js";
 import type { Store } from "./store.js";
 import type { Tellers } from "./teller.js";
@@ -43,6 +45,15 @@ const obstacles: Record<number, Obstacle> = {
   [reasons.overPaymentLimit]: "over_limit",
   [reasons.overDailyLimit]: "over_limit",
   [reasons.barredAsset]: "over_limit",
+  [reasons.noSuchOffer]: "no_offer",
+  [reasons.otherAssets]: "other_assets",
+  [reasons.otherTaker]: "other_taker",
+  [reasons.belowLeast]: "below_least",
+  [reasons.overOffer]: "over_offer",
+  [reasons.onlyWhole]: "only_whole",
+  [reasons.cancelled]: "cancelled",
+  [reasons.offerExpired]: "offer_over",
+  [reasons.manyOffers]: "many_offers",
 };
 
 export const refusalFor = (reason: number): Verdict => ({
@@ -72,8 +83,7 @@ export class Orders {
   async pay(paying: Paying): Promise<Result> {
     let head, source, replaced, guard;
     try {
-      head = await this.chain.head();
-      check(!head.bound && !(head.number === 0n && this.pool.login.key.forDesk), "desk_key", deskKey);
+      head = await this.walletsHead();
       if (!namesSource(paying.id)) {
         // An earlier release signed for a drawn id with no record, and only a claim decides that transition.
         const known = await this.payer.lookUp(paying, paying.header || (isPayID(paying.id) && head.number > 0n) ? undefined : head);
@@ -91,6 +101,13 @@ export class Orders {
     }
     const verdict = await this.#order(paying, source, head, paying.barred || replaced, guard);
     return replaced && verdict.obstacle === "expired" ? { ...verdict, reason: paidSince, obstacle: "paid_since" } : verdict;
+  }
+
+  /** Reads the chain's head, and rejects a desk's key. */
+  async walletsHead(): Promise<Head> {
+    const head = await this.chain.head();
+    check(!head.bound && !(head.number === 0n && this.pool.login.key.forDesk), "desk_key", deskKey);
+    return head;
   }
 
   /** Reports whether the chain or the mailbox has the verdict that a store remembers. Operators that resume from old disks can lose one. */
@@ -206,11 +223,16 @@ export class Orders {
     } catch (error) {
       return failed(error, !own);
     }
+    return this.verdictIn(answer, treasury, head, began);
+  }
+
+  /** Reads the teller's verdict on an order or a deal, whose try `began` at that time. */
+  async verdictIn(answer: Waiting, treasury: Uint8Array, head: Head, began: number): Promise<Verdict & Flagged> {
     const advice = answer.slip;
     check(advice?.type === "advice", "bad_reply", "a verdict is an advice");
     await this.#clearIfDue(advice.number, treasury, head);
     const account = `the account in the treasury ${bytesToHex(treasury)}`;
-    if (advice.event !== events.paid) return namingSource(refusalFor(advice.moved?.why.reason ?? reasons.none), account);
+    if (advice.event === events.refused) return namingSource(refusalFor(advice.moved?.why.reason ?? reasons.none), account);
     const decided = advice.repeat ? (advice.first ?? 0) : timeOf(answer.id);
     if (decided >= began) return saved; // so no recovery has come since
     return this.recovery.read().then(

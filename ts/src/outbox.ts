@@ -234,7 +234,7 @@ export class Outbox {
     if (!flaw) return undefined;
     let used;
     try {
-      used = await this.payer.wasUsed(sent.id, orderOf(sent));
+      used = await this.payer.wasUsed(sent.id);
     } catch (error) {
       const verdict = failed(error, true);
       return { ...verdict, reason: `the id ${flaw}, and counts only if it was used before: ${verdict.reason}` };

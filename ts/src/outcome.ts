@@ -26,6 +26,15 @@ export type Obstacle =
   | "rival"
   | "interrupted"
   | "unreconciled"
+  | "no_offer"
+  | "other_assets"
+  | "other_taker"
+  | "below_least"
+  | "over_offer"
+  | "only_whole"
+  | "cancelled"
+  | "offer_over"
+  | "many_offers"
   | FailureClass;
 
 export function obstacleOf(error: Unanswered | Rejected): Obstacle {

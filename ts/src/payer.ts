@@ -5,7 +5,7 @@ import type { Chain } from "./chain.js";
 import { search } from "./direct.js";
 import { check, Rejected } from "./errors.js";
 import { zeroHash, type Header, type Transition } from "./format.js";
-import { flipped, isPayID, isRefusal, isUseOf, payoutOf, RecordChain, recordKey, reused, termsOf, type Order } from "./keyed.js";
+import { flipped, isPayID, isRefusal, isUseOf, payoutKey, payoutOf, RecordChain, recordKey, reused, termsOf, type Order } from "./keyed.js";
 import { formatAddress, parseAddress } from "./keys.js";
 import { isPaid, openChange, type Head, type Payout } from "./ledger.js";
 import type { Sent } from "./outbox.js";
@@ -139,11 +139,15 @@ export class Payer {
   }
 
   /** Reports whether any device has begun a payment or a direct note under an id. It writes nothing. */
-  async wasUsed(id: string, order: Order): Promise<boolean> {
+  async wasUsed(id: string): Promise<boolean> {
     const { network, key } = this.pool.login;
     if (await new RecordChain(this.pool, recordKey(network, key, id)).read()) return true;
-    const head = await this.chain.head();
-    return !head.bound && (await this.writer.registerAt(head)).payouts.has(bytesToHex(payoutOf(network, id, order).key));
+    return this.chainHas(id, await this.chain.head());
+  }
+
+  /** Reports whether the key's own balance has paid or refused an id, up to this head. */
+  async chainHas(id: string, head: Head): Promise<boolean> {
+    return !head.bound && (await this.writer.registerAt(head)).payouts.has(bytesToHex(payoutKey(this.pool.login.network, id)));
   }
 
   /** Returns the id's outcome, if any device has paid or refused it up to this head. */

@@ -81,7 +81,10 @@ export class Recaller {
     }
     const record = (await new RecordChain(this.pool, recordKey(network, key, id)).read())?.record;
     check(record?.treasury, "unknown_id", notFromAccount);
-    return { to: formatAddress(record.to), treasury: bytesToHex(record.treasury), ref: bytesToHex(record.note.subarray(0, 16)) };
+    const ref = bytesToHex(record.note.subarray(0, 16));
+    const isDeal = (await this.history.statement()).entries.some((entry) => entry.ref === ref && ["offered", "gave"].includes(entry.kind));
+    check(!isDeal, "unknown_id", "the id is that of an offer or a take. An offer can be cancelled, and a trade is final");
+    return { to: formatAddress(record.to), treasury: bytesToHex(record.treasury), ref };
   }
 
   /** Returns the reasons of the waiting advices that deny this recall, by their notes' ids. */

@@ -34,6 +34,9 @@ export interface Mishaps {
 /** An answer can come this long before a fetch shows it. */
 export const earlyMs = 5000;
 
+/** Every try of these has the same ref, so a verdict that waits in the mailbox may be an earlier try's. */
+const decidedOnce: Slip["type"][] = ["order", "offer", "take"];
+
 export class Tellers {
   #early: { answer: Waiting; at: number }[] = [];
 
@@ -70,7 +73,8 @@ export class Tellers {
       for (let waits = 1; performance.now() < deadline; waits++) {
         // That operator may have missed the answer. Or another device has cleared it, and only a fresh try brings another.
         const missed = await among((await this.inbox.ofBalance(true)).notes);
-        if (missed && !(slip.type === "order" && mayBeLost(timeOf(missed.id), (await this.mishapsOf(teller)).recovered))) return missed;
+        if (missed && !(decidedOnce.includes(slip.type) && mayBeLost(timeOf(missed.id), (await this.mishapsOf(teller)).recovered)))
+          return missed;
         if (waits % 2 === 0 && (await isConsumed(this.pool, teller, note.id))) {
           full = (await this.mishapsOf(teller)).heldBack;
           note = await sealSlip(network, key, teller, slip, undefined, this.pool.now());

@@ -34,7 +34,7 @@ const Signed = struct({
 });
 
 const prefix = "nrreq1.";
-const maxLink = 4096;
+export const maxLink = 4096;
 const [lifeAt, tryAt, lastTry] = [6, 9, 255];
 const marker = 2 ** 23;
 /** After a ref that is dated further ahead, the teller would search for each of the wallet's orders. */
@@ -55,7 +55,7 @@ export function triedBy(hex: string): number {
   return expiryIn(ref) === Infinity && madeAt(ref) > 1 ? madeAt(ref) : expiryIn(ref);
 }
 
-const fragmentOf = (link: string) => link.slice(link.lastIndexOf("#") + 1).trim();
+export const fragmentOf = (link: string) => link.slice(link.lastIndexOf("#") + 1).trim();
 
 /** Tells a request's link from an address, without checking it. */
 export const isRequest = (link: string): boolean => fragmentOf(link).startsWith(prefix);

@@ -11,7 +11,7 @@ export const isUnlisted = (network: Network, treasury: string): boolean => !netw
 /** Returns the trusted treasuries that have tellers, in the order of the network file. */
 export const treasuriesOf = (network: Network): string[] => network.trustedAccounts.filter((treasury) => !isUnlisted(network, treasury));
 
-export function checkListed(listed: boolean, treasury: string): void {
+export function checkListed(listed: boolean, treasury: string): asserts listed {
   const cause = `the network file does not list the tellers of the treasury ${treasury}`;
   check(listed, "unlisted_treasury", `${cause}: get the new network file from your operator`);
 }

@@ -3,6 +3,7 @@ import { Accounts, type Holdings } from "./accounts.js";
 import { Chain } from "./chain.js";
 import { clearAt, Collector, type Collected, type Received } from "./collector.js";
 import type { Socket } from "./connection.js";
+import { Deals, type Cancelled, type Deal, type Offered, type Traded } from "./deals.js";
 import { Sender } from "./direct.js";
 import { heldReturns } from "./draft.js";
 import { check } from "./errors.js";
@@ -13,6 +14,7 @@ import type { Incoming } from "./incoming.js";
 import { formatAddress, Key } from "./keys.js";
 import { pagesFrom } from "./mailbox.js";
 import { Network } from "./network.js";
+import type { Offer, OfferLink, Take } from "./offers.js";
 import { Opener } from "./opening.js";
 import { Orders } from "./orders.js";
 import { Outbox, type From, type Sent } from "./outbox.js";
@@ -68,6 +70,7 @@ export class Wallet {
   readonly #tracer: Tracer;
   readonly #recaller: Recaller;
   readonly #outbox: Outbox;
+  readonly #deals: Deals;
   readonly #use: Use;
   readonly #recovery: LastRecovery;
 
@@ -104,6 +107,7 @@ export class Wallet {
     this.#recaller = new Recaller(pool, tellers, this.#history);
     const orders = new Orders(pool, chain, payer, tellers, this.#accounts, this.#collector, this.#history, own, this.#recovery);
     this.#outbox = new Outbox(pool, new Sender(pool, chain), payer, orders, within(own, "sent/"), withhold);
+    this.#deals = new Deals(pool, payer, orders, tellers, this.#collector, within(own, "deals/"));
   }
 
   /** Returns the network's time in Unix milliseconds, which dates all payments. Until an operator has answered, it is the device's own. */
@@ -170,9 +174,44 @@ export class Wallet {
     return this.#outbox.withdraw(id);
   }
 
-  /** Repeats each write that is in doubt, oldest first, and returns those payments as they now stand. It starts nothing new. */
-  async settle(skip: (sent: Sent) => boolean = () => false): Promise<Sent[]> {
+  /**
+   * Reserves an amount at the wallet's teller, which sells it to desks while the wallet is offline. It is saved with its link.
+   * The id makes it once, as that of `pay` pays once, and is drawn in the same way. Its sales and its release are in the statement.
+   */
+  offer(id: string | undefined, offer: Offer): Promise<Offered> {
+    return this.#use.after(this.#deals.offer(id, offer));
+  }
+
+  /** Buys from a desk's offer. Saved means that both legs are paid, and refused that neither is. The id trades once, from any device. */
+  take(id: string | undefined, take: Take): Promise<Traded> {
+    return this.#use.after(this.#deals.take(id, take));
+  }
+
+  /**
+   * Ends one of the wallet's offers, named by its id or its link. Saved means that nothing more of it can be taken,
+   * and that it is never made if it was in doubt. A repeat does no harm, and releases nothing.
+   */
+  cancel(offer: string): Promise<Cancelled> {
+    return this.#deals.cancel(offer);
+  }
+
+  /** Asks the teller for those of a maker's offers which this wallet may take, or for its own address those that it has open. */
+  offers(maker: string, treasury?: string): Promise<OfferLink[]> {
+    return this.#deals.offersOf(maker, treasury);
+  }
+
+  /** Lists the stored offers and takes, and the cancels that are in doubt. It asks nobody. */
+  deals(): Promise<Deal[]> {
+    return this.#deals.list();
+  }
+
+  /**
+   * Repeats each write that is in doubt, oldest first, and returns those payments as they now stand. It starts nothing new.
+   * An offer or a take for which `withdraw` says true is saved only if an earlier try got through, and otherwise refused for good.
+   */
+  async settle(skip: (sent: Sent) => boolean = () => false, withdraw: (deal: Deal) => boolean = () => false): Promise<Sent[]> {
     const settled = await this.#outbox.settle(skip);
+    await this.#deals.settle(withdraw);
     await this.#collector.settle();
     return settled;
   }

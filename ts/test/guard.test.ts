@@ -4,7 +4,7 @@ import { test } from "node:test";
 import { termsOf } from "../src/keyed.js";
 import { idOf, newRef } from "../src/slips/source.js";
 import { Orders } from "../src/orders.js";
-import type { Guard } from "../src/slips/slip.js";
+import type { Guard } from "../src/slips/fields.js";
 import { network, none, treasury } from "./ledger.js";
 import { alice, bob } from "./world.js";
 

@@ -9,6 +9,7 @@ import { Address, Hash, Note, Stamp, zeroHash } from "../src/format.js";
 import { IDRecord } from "../src/keyed.js";
 import { formatAddress, parseAddress } from "../src/keys.js";
 import { Balances } from "../src/ledger.js";
+import { Link, readLink } from "../src/offers.js";
 import { Edits, emptyRegister } from "../src/register.js";
 import { Route } from "../src/route.js";
 import { checkNoteID } from "../src/seal.js";
@@ -39,7 +40,11 @@ const kinds: Record<string, (input: string) => Fields | Promise<Fields>> = {
     checkNoteID(home, again);
     assert.deepEqual(await opener.slip(again), { from, slip });
     for (const output of note.stamp ? [note, again] : []) assert.deepEqual(await openOwnSlip(home, alice, output), slip);
-    return { from: formatAddress(from), slip: hex(Slip, slip), ...(slip.type === "order" ? { terms: bytesToHex(termsOf(slip)) } : {}) };
+    return {
+      from: formatAddress(from),
+      slip: hex(Slip, slip),
+      ...(slip.type === "order" || slip.type === "offer" || slip.type === "take" ? { terms: bytesToHex(termsOf(slip)) } : {}),
+    };
   },
   async enclosure(input) {
     const { payment, enclosure } = read(struct({ payment: Payment, enclosure: bytes(1000) }), input);
@@ -48,6 +53,7 @@ const kinds: Record<string, (input: string) => Fields | Promise<Fields>> = {
     assert.deepEqual(await enclose(home, alice, payment, memo), enclosure);
     return { memo: bytesToHex(memo) };
   },
+  link: (input) => ({ link: hex(Link, readLink(read(text(8192), input))) }),
   reason: (input) => ({ words: reasonText(read(u8, input)) }),
   binding(input) {
     const { treasury = zeroHash, note } = read(IDRecord, input);

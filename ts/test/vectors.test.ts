@@ -84,8 +84,12 @@ const kinds: Record<string, (input: string) => Fields | void | Promise<Fields>> 
       String(i),
       [kind, party, asset, amount, id, direct, via, payee].join("|"),
     ]);
-    for (const [i, { ref, treasury, entry, time, reason = 0, memo, memoUnproved = false, memoCut = false }] of record.entries.entries()) {
+    for (const [
+      i,
+      { ref, treasury, entry, time, reason = 0, memo, memoUnproved = false, memoCut = false, trade },
+    ] of record.entries.entries()) {
       if (ref) rows.push([`${i} ref`, ref]);
+      if (trade) rows.push([`${i} trade`, [trade.taker, trade.ref, trade.asset, trade.amount].join("|")]);
       if (treasury) rows.push([`${i} advice`, [treasury, entry, time, reason, memo && toText(memo), memoUnproved, memoCut].join("|")]);
     }
     const same = bytesToHex(encodeMovements(record)) === input ? { same: "true" } : {};

@@ -124,8 +124,21 @@ export class Books {
         return this.#advised(note, stamp, slip);
       case "declined":
         return read(slip.why.reason);
+      case "offers":
+        return read();
+      case "offer":
+      case "take": {
+        const payment = { payer: note.from, payee: this.facts.self, ref: slip.ref, asset: slip.asset, amount: slip.amount };
+        return this.#giveBack(note, note.from, {
+          type: "return",
+          treasury: stamp.account,
+          by: note.from,
+          payment,
+          why: why(reasons.misrouted),
+        });
+      }
       default:
-        return read(slip.type === "recall" ? reasons.misrouted : reasons.untrusted);
+        return read(slip.type === "recall" || slip.type === "list" ? reasons.misrouted : reasons.untrusted);
     }
   }
 
@@ -190,8 +203,8 @@ export class Books {
   }
 
   /** A payee, or its heir, may return as much as it was paid. */
-  #returned({ from }: Arrival, { treasury, by, payment, why }: Omit<SlipOf<"return">, "type">): Verdict {
-    const ours = equalBytes(treasury, zeroHash) && equalBytes(by, this.facts.self);
+  #returned({ from }: Arrival, { treasury, by, payment, why, trade }: Omit<SlipOf<"return">, "type">): Verdict {
+    const ours = !trade && equalBytes(treasury, zeroHash) && equalBytes(by, this.facts.self);
     if (!ours || this.#sum(this.#paidOutKey(payment)) < payment.amount) return read(reasons.neverPaid);
     if (!equalBytes(from, payment.payee)) {
       const line = this.facts.heirs.get(bytesToHex(payment.payee));

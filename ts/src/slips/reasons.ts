@@ -46,6 +46,18 @@ const texts = {
   controlsChanged: "another change of the controls came first",
   removedKey: "it returns a payout, and its sender has been removed since",
   paidSince: "this key has made another payment meanwhile",
+  filled: "it was traded",
+  noSuchOffer: "the offer is unknown, or has ended",
+  otherAssets: "the offer is of other assets",
+  otherTaker: "these two cannot trade on this offer: it names another taker, or they are the same, or neither is a desk",
+  belowLeast: "at the offer's price, that buys less than the least that was asked for",
+  overOffer: "that buys more than the offer has left at this teller",
+  onlyWhole: "the offer can only be taken whole",
+  cancelled: "the offer was cancelled",
+  offerExpired: "the offer has expired",
+  manyOffers: "the maker has too many offers open",
+  networkRecovered: "it is from before the network's recovery",
+  fromMember: "a member of the treasury trades from its own balance, and not from an account",
 };
 
 export const reasons = Object.fromEntries(Object.keys(texts).map((name, number) => [name, number])) as Record<keyof typeof texts, number>;

@@ -1,18 +1,33 @@
 // The typed notes of docs/internals/slips.md.
 import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bool, bytes, encode, fixed, list, mapped, maxU64, struct, text, u64, u8, union, where, type Codec, type Of } from "../codec.js";
+import { bool, bytes, encode, fixed, list, mapped, maxU64, struct, u64, u8, union, where, type Codec, type Of } from "../codec.js";
 import { check } from "../errors.js";
 import { Address, Hash, NoteID } from "../format.js";
 import { usable } from "../keys.js";
 import { Balances } from "../ledger.js";
-import { maxMemo, validAsset } from "../seal.js";
+import { maxMemo } from "../seal.js";
+import { Asset, Guard, hasAmount, hasAsset, Ref } from "./fields.js";
+import { dealTerms, List, maxOffers, Offer, Take, Trade, type Deal } from "./trades.js";
 
-export const events = { stated: 0, paid: 1, refused: 2, credited: 3, returned: 4, takenBack: 5, notRecalled: 6, swept: 7 } as const;
+export const events = {
+  stated: 0,
+  paid: 1,
+  refused: 2,
+  credited: 3,
+  returned: 4,
+  takenBack: 5,
+  notRecalled: 6,
+  swept: 7,
+  traded: 8,
+  offered: 9,
+  sold: 10,
+  released: 11,
+} as const;
 
-export const Ref = fixed(16);
+const verdicts: number[] = [events.paid, events.refused, events.traded, events.offered];
+
 const Half = fixed(16);
-const Asset = text(32);
 const Enclosure = bytes(maxMemo + 128);
 const Desks = list(Address, 1024);
 
@@ -22,8 +37,6 @@ export const Sum = mapped(
   (sum) => ({ low: sum & maxU64, high: sum >> 64n }),
 );
 
-const hasAsset = ({ asset, amount }: { asset: string; amount: bigint }) => validAsset(asset, amount);
-const hasAmount = (value: { asset: string; amount: bigint }) => value.amount > 0n && hasAsset(value);
 const held = (limit: number) =>
   where(Balances, (all) => all.size <= limit && [...all].every(([asset, amount]) => hasAmount({ asset, amount })));
 
@@ -36,9 +49,6 @@ export const why = (reason: number): Why => ({ reason, words: new Uint8Array() }
 const Reasoned = where(Why, (why) => why.reason > 0);
 
 const orderTerms = { payee: Address, asset: Asset, amount: u64, enclosure: Enclosure };
-/** Has an order refused if the teller has paid another device's guarded order after the entry `seen`. */
-const Guard = struct({ device: fixed(8), seen: u64 });
-export type Guard = Of<typeof Guard>;
 const OrderHead = where(struct({ ref: Ref, deadline: u64, ...orderTerms }), hasAmount);
 export type Order = Of<typeof OrderHead> & { answerTo?: Uint8Array | undefined; guard?: Guard | undefined };
 
@@ -56,15 +66,16 @@ const Order: Codec<Order> = {
   },
 };
 
-/** Tells a repeat from another order with its ref. */
-export const termsOf = (order: Order): Uint8Array => sha256(encode(struct(orderTerms), order)).slice(0, 8);
+/** Tells a repeat from another order or deal with its ref. */
+export const termsOf = (order: Order | Deal): Uint8Array =>
+  sha256("payee" in order ? encode(struct(orderTerms), order) : dealTerms(order)).slice(0, 8);
 
 const AdviceHead = struct({ number: u64, open: bool, balances: held(256), event: u8, entry: u64, repeat: u64, ref: Ref });
 const Moved = struct({ partial: bool, party: Address, asset: Asset, amount: Sum, why: Why, enclosure: Enclosure });
 const Terms = fixed(8);
 
 /**
- * The answer to an inquiry has `desks`, and any other has `moved`. A verdict has `terms` too.
+ * The answer to an inquiry has `desks`, and any other has `moved`. A verdict has `terms` too, and a fill has its `trade`.
  * A repeat has the time of the `first` verdict, if the teller has a record of that.
  */
 export type Advice = Omit<Of<typeof AdviceHead>, "repeat"> & {
@@ -73,6 +84,7 @@ export type Advice = Omit<Of<typeof AdviceHead>, "repeat"> & {
   desks?: Uint8Array[];
   moved?: Of<typeof Moved>;
   terms?: Uint8Array;
+  trade?: Trade;
 };
 
 const Advice: Codec<Advice> = {
@@ -81,15 +93,38 @@ const Advice: Codec<Advice> = {
     if (advice.desks) Desks.write(out, advice.desks);
     if (advice.moved) Moved.write(out, advice.moved);
     if (advice.terms) Terms.write(out, advice.terms);
+    if (advice.trade) Trade.write(out, advice.trade);
   },
   read(input) {
     const { repeat, ...rest } = AdviceHead.read(input);
     const head = { ...rest, repeat: repeat > 0n, ...(repeat > 1n && { first: repeat }) };
-    check(head.event <= events.swept && head.entry <= head.number, "malformed", "an advice has an unknown event, or tells of a later one");
+    check(
+      head.event <= events.released && head.entry <= head.number,
+      "malformed",
+      "an advice has an unknown event, or tells of a later one",
+    );
     if (head.event === events.stated) return { ...head, desks: Desks.read(input) };
     const moved = Moved.read(input);
     check(hasAsset(moved) && (moved.amount <= maxU64 || head.event === events.swept), "malformed", "an advice has a bad amount");
-    return head.event <= events.refused ? { ...head, moved, terms: Terms.read(input) } : { ...head, moved };
+    const told = verdicts.includes(head.event) ? { ...head, moved, terms: Terms.read(input) } : { ...head, moved };
+    return head.event === events.traded || head.event === events.sold ? { ...told, trade: Trade.read(input) } : told;
+  },
+};
+
+const ReturnHead = struct({ treasury: Hash, by: Address, payment: where(Payment, hasAmount), why: Why });
+const Traded = struct({ why: Reasoned, trade: Trade });
+
+/** Only a desk gets one with a `trade`. An empty reason says that this follows. */
+const Return: Codec<Of<typeof ReturnHead> & { trade?: Trade }> = {
+  write(out, { trade, ...head }) {
+    ReturnHead.write(out, trade ? { ...head, why: why(0) } : head);
+    if (trade) Traded.write(out, { why: head.why, trade });
+  },
+  read(input) {
+    const head = ReturnHead.read(input);
+    if (head.why.reason > 0) return head;
+    check(head.why.words.length === 0, "malformed", "a return has no reason");
+    return { ...head, ...Traded.read(input) };
   },
 };
 
@@ -100,7 +135,7 @@ export const Slip = union({
   order: Order,
   inquiry: struct({ ref: Ref, desks: Desks }),
   transfer: where(struct({ payment: Payment, memo: bytes(maxMemo), enclosure: Enclosure }), (t) => !t.memo.length || !t.enclosure.length),
-  return: struct({ treasury: Hash, by: Address, payment: where(Payment, hasAmount), why: Reasoned }),
+  return: Return,
   advice: Advice,
   recall: struct(recall),
   denial: where(struct({ ...recall, reason: u8 }), (denial) => denial.reason > 0),
@@ -124,12 +159,18 @@ export const Slip = union({
     limits: list(struct({ asset: bytes(32), payment: u64, day: u64 }), 64),
     tag: Hash,
   }),
+  offer: Offer,
+  take: Take,
+  list: List,
+  cancel: struct({ ref: Ref, offer: Ref }),
+  look: struct({ ref: Ref, maker: Address }),
+  offers: struct({ ref: Ref, offers: list(Offer, maxOffers) }),
 });
 export type Slip = Of<typeof Slip>;
 export type SlipOf<T extends Slip["type"]> = Extract<Slip, { type: T }>;
 
 /** Reports whether a slip is the verdict on an order. The ref alone does not tell, since another device may have used it for another payment. */
-export const answers = (slip: Slip, order: Order): boolean =>
+export const answers = (slip: Slip, order: Order | Deal): boolean =>
   slip.type === "advice" && slip.terms !== undefined && equalBytes(slip.ref, order.ref) && equalBytes(slip.terms, termsOf(order));
 
 /** The addresses that a slip's recipient may have to seal a note to. */
@@ -153,6 +194,9 @@ function named(slip: Slip): Uint8Array[] {
   }
 }
 
+const inEither: Slip["type"][] = ["recall", "offer", "take"];
+const onlyDirect: Slip["type"][] = ["order", "inquiry", "question", "control", "cancel", "look"];
+
 /** Reports whether an output, or else a direct note, may hold a slip. Only an output carries value. */
 export const fits = (slip: Slip, output: boolean): boolean =>
-  (slip.type === "recall" || output !== ["order", "inquiry", "question", "control"].includes(slip.type)) && named(slip).every(usable);
+  (inEither.includes(slip.type) || output !== onlyDirect.includes(slip.type)) && named(slip).every(usable);

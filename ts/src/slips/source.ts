@@ -47,6 +47,12 @@ export function idOf(net: Network, owner: Key, { treasury, ref }: Source, terms:
   return "nrpay2." + bytesToHex(concatBytes(ref, treasury.subarray(0, 8), tag.subarray(0, 8)));
 }
 
+/** Returns the source that a drawn id names, whichever terms it was drawn for. It is nothing unless that is one of these treasuries. */
+export function claimedSource(id: string, treasuries: string[]): Source | undefined {
+  const treasury = treasuries.find((treasury) => treasury.startsWith(id.slice(39, 55)));
+  return treasury ? { treasury: hexToBytes(treasury), ref: hexToBytes(refIn(id)) } : undefined;
+}
+
 /** Reads a drawn id, given the payment's terms and the treasuries that may be its source. If it throws, nothing may be sent. */
 export function sourceOf(net: Network, owner: Key, id: string, terms: Uint8Array, treasuries: Uint8Array[]): Source {
   check(namesSource(id), "malformed", "the id names no source");
