@@ -51,7 +51,7 @@ func TestTheWalletPageBuysAtADesksPrice(t *testing.T) {
 	b.click("#buy summary")
 	b.shows("#prices", "Buy EUR with USD\n1 EUR = 1.25 USD\nUp to 40.00 EUR")
 	b.shows("#prices-state", "Prices of <b>Harbour</b>")
-	for amount, want := range map[string]string{"ten": "as a number", "0.01": "Pay at least 0.02 USD", "60": "only 40.00 EUR for one trade, which costs 50.00 USD"} {
+	for amount, want := range map[string]string{"ten": "as a number", "0.01": "Pay at least 0.02 USD", "60": "only 40.00 EUR for one trade. Pay at most 50.00 USD"} {
 		b.spends(amount)
 		b.shows("#buying .notice", want)
 	}

@@ -19,6 +19,7 @@ import (
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/format/slip/sliptest"
 	"noterelay.example/noterelay/internal/money"
 	"noterelay.example/noterelay/internal/sim/economy"
 	"noterelay.example/noterelay/internal/testnet/try"
@@ -310,6 +311,17 @@ func conversions() (all []booking) {
 		maps.Copy(register, short)
 		back := &slip.Return{By: bob.Address(), Payment: slip.Payment{Payer: bob.Address(), Payee: open, Asset: "USD", Amount: amount}, Why: slip.Why{Reason: slip.Untrusted}}
 		add(name, uint128.Zero, booking{Register: register, Note: &bookedNote{From: open, Stamp: stamp(trustedTreasury), Slip: encode(&slip.Any{Slip: back})}})
+	}
+	paid := slip.Payment{Payer: bob.Address(), Payee: open, Asset: "USD", Amount: 30}
+	for name, stray := range map[string]slip.Slip{
+		"an offer that reaches a wallet": &sliptest.Offer,
+		"a take that reaches a wallet":   &slip.Take{Maker: bob.Address(), Asset: "USD", Amount: 5, For: "EUR", Least: 4},
+		"a list that reaches a wallet":   new(slip.List),
+		"the answer to a look":           new(slip.Offers),
+		"a return that claims a trade":   &slip.Return{By: bob.Address(), Payment: paid, Why: slip.Why{Reason: slip.Filled}, Trade: &slip.Trade{Asset: "EUR", Amount: 1}},
+	} {
+		register := recordsOf(map[string][]byte{ledger.PaidOutKey(bob.Address(), open, "USD"): codec.Encode(&ledger.Sum{Lo: paid.Amount})})
+		add(name, uint128.Zero, booking{Register: register, Note: &bookedNote{From: open, Stamp: stamp(trustedTreasury), Slip: encode(&slip.Any{Slip: stray})}})
 	}
 	owed := &bookedNote{ID: format.NoteID{31: 7}, From: open, Stamp: stamp(trustedTreasury), Plain: encode(&seal.Content{Asset: "USD", Amount: 20}, new(seal.Route))}
 	add("a payment that is owed", uint128.From64(500), booking{Note: owed})

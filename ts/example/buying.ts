@@ -13,6 +13,12 @@ const notice = "#buying .notice";
 /** Returns the least that buys so much. */
 const costOf = ({ give, want }: OfferLink, amount: bigint) => (amount * want + give - 1n) / give;
 
+/** Returns what buys all of an offer, or as near to all as the units allow. */
+function costOfAll(offer: OfferLink): bigint {
+  const cost = costOf(offer, offer.amount);
+  return buys(offer, cost) > offer.amount ? cost - 1n : cost;
+}
+
 /** Returns whose offers to show, and only which one if a link names it. */
 function readWanted(): Partial<Pick<OfferLink, "maker" | "treasury" | "ref">> {
   const text = field("offer-link").value.trim();
@@ -27,10 +33,10 @@ function readWanted(): Partial<Pick<OfferLink, "maker" | "treasury" | "ref">> {
 function readTake(offer: OfferLink): Take & { least: bigint } {
   const amount = parseAmount(field("spend").value, offer.for);
   const [gets, all] = [buys(offer, amount), formatMoney(offer.amount, offer.asset)];
-  const costOfAll = formatMoney(costOf(offer, offer.amount), offer.for);
+  const most = formatMoney(costOfAll(offer), offer.for);
   if (gets === 0n) throw new Error(`That is too little to buy any. Pay at least ${formatMoney(costOf(offer, 1n), offer.for)}.`);
-  if (offer.whole && gets !== offer.amount) throw new Error(`This offer is only for all of its ${all}, which costs ${costOfAll}.`);
-  if (gets > offer.amount) throw new Error(`This offer has only ${all} for one trade, which costs ${costOfAll}.`);
+  if (offer.whole && gets !== offer.amount) throw new Error(`This offer is only for all of its ${all}, which costs ${most}.`);
+  if (gets > offer.amount) throw new Error(`This offer has only ${all} for one trade. Pay at most ${most}.`);
   const slack = BigInt(field("slack").value); // in ten-thousandths
   return { offer, amount, least: gets - (gets * slack) / 10_000n };
 }
@@ -60,7 +66,7 @@ export function wireBuying(session: Session): () => void {
     if (!offer) return;
     if (find("#spend-unit").textContent !== unitOf(offer.for)) field("spend").value = ""; // it was typed in another asset
     say("#spend-unit", unitOf(offer.for));
-    if (offer.whole) field("spend").value = decimal(costOf(offer, offer.amount), offer.for);
+    if (offer.whole) field("spend").value = decimal(costOfAll(offer), offer.for);
     try {
       say("#estimate", `You get at least ${formatMoney(readTake(offer).least, offer.asset)}`);
     } catch {

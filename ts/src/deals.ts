@@ -193,6 +193,8 @@ export class Deals {
     const keep = (deal: Letter["deal"]) => this.store.put(placeOf(deal), { deal, terms } satisfies Letter);
     const isOpen = deal.outcome === "in_doubt";
     if (isOpen) await keep(deal);
+    // Only this try's verdict may say what it came to, since a recovery may have lost the last one.
+    for (const result of ["offer", "got", "tradeID", "beforeRecovery"]) Reflect.deleteProperty(deal, result);
     let ended;
     try {
       const head = known ?? (await this.orders.walletsHead());

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { decimal, formatMoney, parseAmount, parseAsset } from "../example/money.js";
+import { decimal, formatMoney, formatPrice, parseAmount, parseAsset } from "../example/money.js";
 
 test("amounts are read as people write them", () => {
   const cents = {
@@ -61,4 +61,14 @@ test("an asset's case does not begin a second balance", () => {
   assert.equal(parseAsset(" usd", []), "USD");
   assert.equal(parseAsset("usd", ["USD", "usd"]), "usd");
   assert.equal(parseAsset("POINTS", ["points"]), "points");
+});
+
+test("a price is that of one whole unit, and says if it is not exact", () => {
+  const price = (give: bigint, asset: string, want: bigint, other: string) => formatPrice({ give, asset, want, for: other });
+  assert.equal(price(80000n, "EUR", 86480n, "USD"), "1 EUR = 1.0810 USD");
+  assert.equal(price(300n, "USD", 100n, "EUR"), "1 USD = about 0.333333 EUR");
+  assert.equal(price(100n, "USD", 150n, "JPY"), "1 USD = 150 JPY");
+  assert.equal(price(15000n, "JPY", 1n, "USD"), "1 JPY = about 0.000000666666 USD");
+  assert.equal(price(2n, "points", 5n, "USD"), "1 smallest unit of points = 0.025 USD");
+  assert.equal(price(1n, "JPY", 2n ** 64n - 1n, "USD"), "1 JPY = 184467440737095516.15 USD");
 });
