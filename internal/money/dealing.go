@@ -71,7 +71,7 @@ func (d *Draft) sendShares(o *slip.Offer) slip.Reason {
 	if reason := d.shelve(&Standing{Offer: *o, Maker: self}, slip.MaxDeskOffers); reason != slip.None {
 		return reason
 	}
-	d.keepList(append(d.OpenOffers(), *o))
+	d.keepList(append(d.listedOffers(), *o))
 	for _, share := range Shares(d.facts.Account.Tellers.Addresses, o) {
 		part := *o
 		part.Amount = share.Amount
@@ -80,8 +80,13 @@ func (d *Draft) sendShares(o *slip.Offer) slip.Reason {
 	return slip.None
 }
 
-// OpenOffers returns those that a desk has not cancelled, at their present prices. Each Amount is what no teller has accounted for.
-func (d *Draft) OpenOffers() (open []slip.Offer) {
+// OpenOffers returns those that a desk has not cancelled and that have not expired, at their present prices. Each Amount is what no teller has accounted for.
+func (d *Draft) OpenOffers() []slip.Offer { return slices.DeleteFunc(d.listedOffers(), d.hasExpired) }
+
+func (d *Draft) hasExpired(o slip.Offer) bool { return d.facts.Now > o.Until }
+
+// listedOffers has the expired ones too, since a teller takes one that a list leaves out for cancelled.
+func (d *Draft) listedOffers() (open []slip.Offer) {
 	list := d.listOf(d.facts.Self)
 	for _, o := range d.offersOn(d.shelfOf(d.facts.Self)) {
 		if list.quote(o) {
@@ -115,14 +120,14 @@ type Requote struct {
 // Its Reason is PayeeFull if a teller had no room for its list. The next list makes up for that.
 func (d *Draft) Requote(changes ...Requote) Verdict {
 	return d.sendLists(func() (concerned []slip.Offer, all bool) {
-		open := d.OpenOffers()
+		open := d.listedOffers()
 		for _, c := range changes {
 			i := slices.IndexFunc(open, func(o slip.Offer) bool { return o.Ref == c.Offer })
 			o, found := load[Standing](d, OfferKey(d.facts.Self, c.Offer))
 			switch {
 			case i >= 0 && c.Cancel:
 				open = slices.Delete(open, i, i+1)
-			case i >= 0:
+			case i >= 0 && !d.hasExpired(open[i]): // or the tellers release it, whatever a list says
 				open[i].Want, open[i].Until = cmp.Or(c.Want, open[i].Want), cmp.Or(c.Until, open[i].Until)
 			case !found || !c.Cancel: // a cancel is sent again for as long as any money is out
 				continue
@@ -180,7 +185,7 @@ func (d *Draft) sendLists(change func() (concerned []slip.Offer, all bool)) Verd
 		if len(concerned) == 0 && !all {
 			return slip.NoSuchOffer
 		}
-		open := d.OpenOffers()
+		open := d.listedOffers()
 		for _, teller := range d.facts.Account.Tellers.Addresses {
 			elsewhere := func(o slip.Offer) bool { return o.Taker != format.Address{} && d.facts.homeOf(o.Taker) != teller }
 			switch {

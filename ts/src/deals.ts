@@ -7,6 +7,7 @@ import { clearAt, type Collector } from "./collector.js";
 import { encode } from "./codec.js";
 import { check, Rejected } from "./errors.js";
 import { zeroHash } from "./format.js";
+import type { History } from "./history.js";
 import { drawnAt, isVoid, RecordChain, recordKey, reused, voidID } from "./keyed.js";
 import { formatAddress, parseAddress } from "./keys.js";
 import type { Head } from "./ledger.js";
@@ -70,11 +71,11 @@ interface Letter {
 }
 
 const placeOf = (deal: Deal) => (deal.kind === "cancel" ? `cancel/${deal.offer}` : `id/${deal.id}`);
-const noOffer: Verdict = {
+const noOffer = (why: string): Verdict => ({
   outcome: "refused",
-  reason: `${reasonText(reasons.noSuchOffer)}: this key has made none under that id`,
+  reason: `${reasonText(reasons.noSuchOffer)}: ${why}`,
   obstacle: "no_offer",
-};
+});
 
 export class Deals {
   constructor(
@@ -83,6 +84,7 @@ export class Deals {
     private readonly orders: Orders,
     private readonly tellers: Tellers,
     private readonly collector: Collector,
+    private readonly history: History,
     private readonly store: Store,
   ) {}
 
@@ -257,9 +259,17 @@ export class Deals {
 
   async #cancel(id: string, named: Source | undefined): Promise<Partial<Cancelled>> {
     const source = named ?? (await this.#recorded(id));
-    if (!source) return noOffer;
+    if (!source) return noOffer("this key has made none under that id");
     const [ended] = await this.#askForOffers(source.treasury, (ref) => ({ type: "cancel", ref, offer: source.ref }));
+    if (!ended && !isOffer(id) && (await this.#wasPaid(source))) return noOffer("the id is that of a take or a payment, which stands");
     return { ...saved, asset: ended?.asset ?? "", released: ended?.amount ?? 0n };
+  }
+
+  /** A teller's verdicts do not tell an offer from a payment, but its advices do. */
+  async #wasPaid(source: Source): Promise<boolean> {
+    const [treasury, ref] = [bytesToHex(source.treasury), bytesToHex(source.ref)];
+    const { entries } = await this.history.statement();
+    return entries.some((entry) => entry.treasury === treasury && entry.ref === ref && ["paid", "gave"].includes(entry.kind));
   }
 
   /** An id is bound before its offer is sent, so one with no record has made none. If this store still means to, it is bound now, to be stopped. */

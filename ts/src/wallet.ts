@@ -107,7 +107,7 @@ export class Wallet {
     this.#recaller = new Recaller(pool, tellers, this.#history);
     const orders = new Orders(pool, chain, payer, tellers, this.#accounts, this.#collector, this.#history, own, this.#recovery);
     this.#outbox = new Outbox(pool, new Sender(pool, chain), payer, orders, within(own, "sent/"), withhold);
-    this.#deals = new Deals(pool, payer, orders, tellers, this.#collector, within(own, "deals/"));
+    this.#deals = new Deals(pool, payer, orders, tellers, this.#collector, this.#history, within(own, "deals/"));
   }
 
   /** Returns the network's time in Unix milliseconds, which dates all payments. Until an operator has answered, it is the device's own. */

@@ -114,9 +114,8 @@ func (w *Writer) ownOffers(ctx context.Context) ([]slip.Offer, error) {
 	if err := w.CheckCurrent(ctx); err != nil {
 		return nil, err
 	}
-	books := money.NewDraft(&money.Facts{Self: w.Key.Address(), Recovered: remote.WasRecovered(w.Key)}, w.Book.Register, nil)
-	now := slip.At(w.Client.Now())
-	return slices.DeleteFunc(books.OpenOffers(), func(o slip.Offer) bool { return now > o.Until }), books.Err()
+	books := money.NewDraft(&money.Facts{Self: w.Key.Address(), Recovered: remote.WasRecovered(w.Key), Now: slip.At(w.Client.Now())}, w.Book.Register, nil)
+	return books.OpenOffers(), books.Err()
 }
 
 // commitLists commits a step that sends lists. The error is ErrRefused or ErrInDoubt.

@@ -9,6 +9,7 @@ import (
 
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/remote"
+	"noterelay.example/noterelay/client/internal/tracing"
 	"noterelay.example/noterelay/client/internal/wallets"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/keyed"
@@ -101,9 +102,17 @@ func (w *Writer) cancelAsWallet(ctx context.Context, id string, link *offerlink.
 	}
 	cancel := &slip.Cancel{Ref: keyed.NewSource(source.Treasury, c.Now()).Ref, Offer: source.Ref}
 	ended, err := w.askForOffers(ctx, c.HomeOf(source.Treasury, w.Key.Address()), api.KindCancel, cancel.Ref, cancel)
-	done.Result = api.Result{Outcome: api.Saved}
-	if err != nil {
+	var stands bool
+	if err == nil && len(ended) == 0 && link == nil { // a teller's verdicts do not tell an offer from a payment
+		stands, err = tracing.WasPaid(ctx, c, w.Key, source)
+	}
+	switch {
+	case err != nil:
 		done.Result = api.DoubtError(format.NoteID{}, err)
+	case stands:
+		done.Result = api.RefusalError(format.NoteID{}, fmt.Errorf("%w: the id is that of a take or a payment, which stands", ErrNoOffer))
+	default:
+		done.Outcome = api.Saved
 	}
 	for _, o := range ended {
 		done.Asset, done.Released = o.Asset, o.Amount

@@ -68,6 +68,12 @@ func trailOf(ctx context.Context, c *remote.Conn, key format.Key, source keyed.S
 	return t, nil
 }
 
+// WasPaid reports whether a wallet has been told that its order was a payment or a take, and was made.
+func WasPaid(ctx context.Context, c *remote.Conn, key format.Key, source keyed.Source) (bool, error) {
+	t, err := trailOf(ctx, c, key, source)
+	return t.verdict != nil && (t.verdict.Kind == movement.Paid || t.verdict.Kind == movement.Gave), err
+}
+
 var errBeforeRecovery = errors.New("its verdict is from before the operators' last recovery, which may have lost that, or the money on its way")
 
 // findOrder is Find for an id that pays from an account.
