@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -46,4 +48,62 @@ func TestAWalletCannotCancelATakeOrAPayment(t *testing.T) {
 		d.ends(wallet, deviceCall{"call": "cancel", "id": id}, "refused no_offer")
 	}
 	tr.awaitHoldings(wallet, phone, 80, 600-2*57)
+}
+
+func TestAFullMakerSellsNothingAndLosesNothing(t *testing.T) {
+	tr, ctx := newTreasury(newWorld(t, func(c *node.Config) { c.MailboxQuota = 64 << 10 }), 2), t.Context()
+	desk, wallet := tr.desks[0], tr.paidWallet(300)
+	maker, taker, phone := tr.dealer(desk), tr.dealer(tr.desks[1]), tr.device(wallet)
+	try.Value(maker.Offer(ctx, "q1", euros))
+	takes := []client.Take{{Offer: tr.quoted(taker, desk, 1000), Amount: 5}, {Offer: try.Value(phone.Offer(ctx, "o1", hundredDollars)).Link, Amount: 4}}
+	for _, key := range []client.Key{desk, wallet} {
+		for size := 16 << 10; size >= 16; size /= 2 {
+			tr.fillMailbox(key, size)
+		}
+	}
+	filled := make([]uint64, len(takes))
+	for i, take := range takes {
+		tr.eventually("the teller sees the full mailbox", func() bool {
+			traded, err := taker.Take(ctx, "", take)
+			if traded.Outcome == client.Saved {
+				filled[i]++
+			}
+			return errors.Is(err, slip.PayeeFull)
+		})
+	}
+	if done := try.Value(maker.Cancel(ctx, "q1")); done.Released != 800-4*filled[0] {
+		t.Errorf("after %d fills the cancel comes to %+v", filled[0], done)
+	}
+	try.Value(phone.Cancel(ctx, "o1"))
+	tr.awaitHoldings(desk, maker, 1000-4*filled[0], 700+5*filled[0])
+	tr.awaitHoldings(wallet, phone, 4*filled[1], 300-5*filled[1])
+	tr.awaitHoldings(tr.desks[1], taker, 1000+4*filled[0]-4*filled[1], deposit-5*filled[0]+5*filled[1])
+}
+
+func TestAWalletOfTwoTreasuriesTradesInTheOneThatIsNamed(t *testing.T) {
+	w, wallet, ctx := newWorld(t), client.GenerateKey(), t.Context()
+	first, second := found(w, 1, 1), found(w, 1, 1)
+	ids := []client.Hash{first.account.ID(w.Network), second.account.ID(w.Network)}
+	w.Network.Trusted = ids
+	w.pay(first.desks[0], usd(wallet, 500))
+	w.pay(second.desks[0], usd(wallet, 300))
+	w.awaitUSD(wallet, 800)
+	phone, maker, dollars := second.device(wallet), second.dealer(second.desks[0]), hundredDollars
+	link := try.Value(maker.Offer(ctx, "q1", euros)).Link
+	w.eventually("the offer", func() bool { return len(try.Value(phone.Offers(ctx, ids[1], link.Maker))) == 1 })
+	edited := *link
+	edited.Treasury = ids[0]
+	expect(t, taken(phone.Take(ctx, "t0", client.Take{Offer: &edited, Amount: 50})), client.Refused, client.ErrNoOffer)
+	try.Value(phone.Take(ctx, "t1", client.Take{Offer: link, Amount: 50}))
+	expect(t, taken(phone.Take(ctx, "t1", client.Take{Offer: &edited, Amount: 50})), client.Refused, client.ErrKeyReused)
+
+	dollars.Treasury = ids[1]
+	own := try.Value(phone.Offer(ctx, "o1", dollars)).Link
+	expect(t, made(phone.Offer(ctx, "o1", hundredDollars)), client.Refused, client.ErrKeyReused)
+	expect(t, taken(first.dealer(first.desks[0]).Take(ctx, "t1", client.Take{Offer: own, Amount: 8})), client.Refused, client.ErrInvalid)
+	if done := try.Value(second.device(wallet).Cancel(ctx, "o1")); done.Released != 100 || done.Treasury != ids[1] {
+		t.Errorf("the cancel comes to %+v", done)
+	}
+	w.expectBalance(first.tellers[0], 500)
+	w.expectBalance(second.tellers[0], 250)
 }

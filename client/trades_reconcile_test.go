@@ -108,3 +108,26 @@ func TestATellerThatHasLostASaleOfAWalletsOfferBooksIt(t *testing.T) {
 	a.awaitHoldings(desk, a.device(desk), 980, deposit+25)
 	a.eventually("the teller's books", func() bool { return holdings(a.tellerWriters[0].State().Balances) == "20 EUR, 75 USD" })
 }
+
+func TestATellerThatLacksADesksRowsWarnsOfItsTrades(t *testing.T) {
+	a, ctx := newHalvedAudited(t, 2, spared, spared, restored), t.Context()
+	desk, home, wallet := a.desks[0], a.tellers[0], a.keyOn(spared)
+	a.pay(desk, usd(wallet, 300))
+	a.awaitUSD(wallet, 300)
+	maker, phone := a.dealer(desk), a.device(wallet)
+	try.Value(maker.Offer(ctx, "q1", euros))
+	take := client.Take{Offer: a.quoted(phone, desk, 1000), Amount: 100}
+	a.losingWithoutTellers(func() {
+		a.startTellers()
+		try.Value(phone.Take(ctx, "t1", take))
+		a.awaitHoldings(desk, maker, 200, 700+100)
+	})
+	for _, options := range []client.ReconcileOptions{{}, {GiveUp: true, DryRun: true}} {
+		if done, _ := a.client.Reconcile(ctx, home, options); !done.RisksTrades {
+			t.Errorf("with %+v it comes to %+v", options, done)
+		}
+	}
+	if done := a.reconcile(home, desk); done.RisksTrades {
+		t.Errorf("with the rows it comes to %+v", done)
+	}
+}

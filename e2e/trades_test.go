@@ -118,7 +118,7 @@ func TestTradesByTheCommands(t *testing.T) {
 				n.awaitFate(taker, first.ID, "consumed")
 				ids = append(ids, first.TradeID)
 			}
-			n.client("receive", "--key", n.wallet).exits(0, "paid 100 USD, got 50 EUR", "Did not pay 100 USD")
+			n.client("receive", "--key", n.wallet).exits(0, "paid 100 USD, got 50 EUR", "Did not trade 100 USD with")
 			for _, name := range [][]string{{"--id", "q1"}, {link}} {
 				equal(t, "released", object[dealt](n.client("cancel", append(name, "--key", maker)...).exits(0)).Released, "700")
 			}
@@ -191,6 +191,18 @@ func TestAWrongTradeMovesNothing(t *testing.T) {
 	}
 	n.quoted(n.desk(0), n.desk(0), "1000")
 	n.awaitHoldings(n.wallet, 0, 500)
+	n.awaitHoldings(n.desk(0), 200, 0)
+}
+
+func TestADesksTradeAndItsMessageNeverShareAnID(t *testing.T) {
+	n := newMarket(t)
+	message := func(id string) result {
+		return n.elsewhere("other").client("send", "--key", n.desk(0), "--to", n.address(n.wallet), "--amount", "0", "--asset", "USD", "--id", id)
+	}
+	n.offerEuros().exits(0)
+	message("q1").exits(2, "--id")
+	message("hello").exits(0)
+	n.offerEuros("--give", "EUR=8", "--id", "hello").exits(2, "--id")
 	n.awaitHoldings(n.desk(0), 200, 0)
 }
 

@@ -59,6 +59,8 @@ type Reconciled struct {
 	Needed  bool     `json:"needed"` // otherwise there was nothing to write
 	After   uint64   `json:"after"`  // the transitions after this one may be lost
 	Unheard []Holder `json:"unheard,omitempty"`
+	// RisksTrades says that the key is a teller's, and some are unheard. Their lost trades may keep one leg, which no later listing mends.
+	RisksTrades bool `json:"risks_trades,omitempty"`
 	// Rebooked were debited by this call. After DryRun they are all that the evidence shows, even if an earlier call has booked them.
 	Rebooked []api.Survivor `json:"rebooked,omitempty"`
 	// Awaited are booked, and their money leaves the books when their cause comes again: an order, or the note that was returned.
@@ -91,6 +93,7 @@ func (w *Writer) reconcile(ctx context.Context, o *ReconcileOptions, done *Recon
 	}
 	s.survivors = onceEach(s.survivors)
 	done.Needed, done.After, done.Unheard = s.opens || len(s.survivors)+len(s.heard) > 0, s.from, s.unheard
+	done.RisksTrades = s.ofTeller && len(s.unheard) > 0
 	switch {
 	case s.reach > s.head.Number+maxLostTransitions:
 		return api.Invalid(fmt.Errorf("a row names transition %d, and the chain ends at %d", s.reach, s.head.Number))

@@ -31,6 +31,7 @@ type evidence struct {
 	chainLook
 	from      uint64 // the last transition that is known to have paid what the chain says
 	opens     bool   // the chain has a recovery to answer for, and not only late rows
+	ofTeller  bool
 	reach     uint64 // the last that anything is left of
 	unheard   []Holder
 	heard     []format.Address // colleagues that an earlier run gave up on, and whose rows have come
@@ -49,7 +50,7 @@ func (w *Writer) gatherEvidence(ctx context.Context, o *ReconcileOptions) (*evid
 	if err != nil {
 		return nil, err
 	}
-	s := new(evidence)
+	s := &evidence{ofTeller: payees.account.IsTeller(w.Key.Address())}
 	s.chainLook, err = w.lookAtChain(ctx) // second, or a running writer's notes would seem to be ahead of it
 	switch {
 	case err != nil:

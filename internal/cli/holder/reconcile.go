@@ -123,6 +123,9 @@ func reconcile(s *session.Session, options client.ReconcileOptions) (err error) 
 	return command.Emit(s.Cmd, done, describeReconciled(&done, options.DryRun))
 }
 
+const oneLegWarning = "Without a desk's rows, a trade of that desk which the teller has lost may keep only one leg, " +
+	"and rows that come later do not mend that. Close the books afterwards."
+
 func whomToAsk(payer client.Address, done *client.Reconciled) string {
 	var text strings.Builder
 	for _, h := range done.Unheard {
@@ -139,6 +142,9 @@ func whomToAsk(payer client.Address, done *client.Reconciled) string {
 	fmt.Fprintf(&text, "\nNothing was written. Give the --state that wrote those transitions, or have each of these run"+
 		"\n  noterelay reconcile --key ITS-KEY --list-for %v --after %d > rows.json"+
 		"\nand give each file as --rows. To go on without some of them, add --give-up", payer, done.After)
+	if done.RisksTrades {
+		text.WriteString(".\n" + oneLegWarning)
+	}
 	return text.String()
 }
 
@@ -167,7 +173,9 @@ func describeReconciled(done *client.Reconciled, dryRun bool) string {
 	for _, h := range done.Unheard {
 		lines = append(lines, fmt.Sprintf("unheard\t%v", h.Address))
 	}
-	if len(done.Unheard) > 0 {
+	if done.RisksTrades {
+		lines = append(lines, oneLegWarning)
+	} else if len(done.Unheard) > 0 {
 		lines = append(lines, "A desk sweeps no debts and hands nothing over until each unheard colleague's rows are given, or it has left.")
 	}
 	if done.SetAside != "" {

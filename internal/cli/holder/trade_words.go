@@ -72,8 +72,10 @@ func mentionOfTrade(m *client.Movement) string {
 		return "Offered " + paid
 	case m.Kind == client.MovementGave && m.Trade != nil:
 		return fmt.Sprintf("Traded with %v: paid %s, got %s", m.Party, paid, money(m.Trade.Amount, m.Trade.Asset))
-	case m.Kind == client.MovementRefused && m.Party == client.Address{}: // any other reads as a payment's
+	case m.Kind == client.MovementRefused && m.Party == client.Address{}:
 		return fmt.Sprintf("Did not offer %s: %v", paid, m.Reason)
+	case m.Kind == client.MovementRefused && m.Reason.IsOfTrades(): // any other reads as a payment's
+		return fmt.Sprintf("Did not trade %s with %v: %v", paid, m.Party, m.Reason)
 	}
 	return ""
 }

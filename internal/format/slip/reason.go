@@ -108,6 +108,9 @@ const (
 	FromMember
 )
 
+// IsOfTrades reports a reason that no payment is given.
+func (r Reason) IsOfTrades() bool { return r >= Filled && r <= FromMember }
+
 var reasonTexts = map[Reason]string{
 	None:             "",
 	LowBalance:       "the balance is too low",
