@@ -107,6 +107,9 @@ var (
 	ErrTrimmed      = api.ErrTrimmed
 	ErrUnhandled    = api.ErrUnhandled
 	ErrTellerSilent = api.ErrTellerSilent
+	// ErrNotOrdered comes with a wallet's payment that is in doubt only because its id may have other tries.
+	// If it has had none, nothing was paid, and nothing will be unless the id is repeated.
+	ErrNotOrdered = api.ErrNotOrdered
 	// ErrNoRoomForAnswer comes with ErrTellerSilent if the key's own mailbox is too full for the answer.
 	ErrNoRoomForAnswer = api.ErrNoRoomForAnswer
 	ErrUnreachable     = api.ErrUnreachable

@@ -78,7 +78,7 @@ func (w *Wallet) Order(ctx context.Context, c *client.Client, ref client.Ref, p 
 	notes, posted := []format.Note{g.note(conn.Net, treasury.homeOf(self), began, nil)}, make(chan client.Result, 1)
 	defer w.expect(ref)()
 	var refused atomic.Bool
-	conn.Pool.Post(notes, false, func(_ int, v pool.Verdict) {
+	conn.Pool.PostOrder(notes, false, func(_ int, v pool.Verdict) {
 		result := remote.ResultOfPost(notes[0].ID, v)
 		treasury.OnOrder(&notes[0], began, result.Outcome)
 		if result.Outcome == client.Saved {

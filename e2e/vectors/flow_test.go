@@ -19,12 +19,12 @@ type flowCase struct {
 	Name, Kind string
 	Want       any
 
-	Size, WaitMs                          uint32
-	Load, Earlier                         int
-	Reason                                wire.Reason
-	QueuedMs, DelayMs, OtherMs            wire.Millis
-	AgeMs, PatienceMs, UnservedMs         wire.Millis
-	Wary, Silent, Busy, Outdone, MayHedge bool
+	Size, WaitMs                                         uint32
+	Load, Earlier                                        int
+	Reason                                               wire.Reason
+	QueuedMs, DelayMs, OtherMs                           wire.Millis
+	AgeMs, PatienceMs, UnservedMs, LastedMs              wire.Millis
+	Wary, Silent, Busy, Outdone, MayHedge, BusyElsewhere bool
 }
 
 var actionNames = map[retry.Action]string{
@@ -37,6 +37,7 @@ func (c *flowCase) decide(failure error) any {
 		Failure: failure, Age: c.AgeMs.Duration(), Earlier: c.Earlier,
 		Patience: cmp.Or(c.PatienceMs, 25).Duration(), Unserved: c.UnservedMs.Duration(), Timeout: 5 * time.Second,
 		Silent: c.Silent, Busy: c.Busy, Outdone: c.Outdone, MayHedge: c.MayHedge,
+		Lasted: c.LastedMs.Duration(), BusyElsewhere: c.BusyElsewhere,
 	})]
 }
 

@@ -15,7 +15,7 @@ var (
 	kindNames   = [...]string{"current", "unproven", "bad"}
 	reasonNames = [...]string{
 		"", "InDoubt", "NoMajority", "NotReady", "Overloaded", "RateLimited", "MailboxFull", "DiskFull",
-		"Invalid", "Denied", "Fenced", "Gap", "Spent", "UnknownNote", "RecipientFull", "Closed", "WrongTime",
+		"Invalid", "Denied", "Fenced", "Gap", "Spent", "UnknownNote", "RecipientFull", "Closed", "WrongTime", "Behind",
 	}
 )
 

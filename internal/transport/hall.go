@@ -7,10 +7,11 @@ import "golang.org/x/sync/semaphore"
 type hall struct {
 	lobby  *Lobby
 	places *semaphore.Weighted
+	visits *semaphore.Weighted // the places that sealed visits may take. Desks and tellers must find one while a crowd waits for them.
 }
 
 func newHall(room Room) *hall {
-	return &hall{&Lobby{Size: room.Handshakes}, semaphore.NewWeighted(int64(room.Clients))}
+	return &hall{&Lobby{Size: room.Handshakes}, semaphore.NewWeighted(int64(room.Clients)), semaphore.NewWeighted(int64(room.Clients - room.Clients/8))}
 }
 
 func (h *hall) full() bool {
@@ -30,12 +31,22 @@ func (h *hall) receive(c *Conn, handle func(*Conn)) {
 // Seat moves an anonymous connection from the lobby to a client's place, and reports whether one was free.
 // Only its handler may call it, or else the Worker that serves it.
 func (c *Conn) Seat() bool {
-	places, count := c.hall.places, int64(1+c.moreSockets)
-	if !places.TryAcquire(count) {
+	h, count, visits := c.hall, int64(1+c.moreSockets), int64(0)
+	if c.sealed {
+		visits = count
+	}
+	if !h.visits.TryAcquire(visits) {
+		return false
+	}
+	if !h.places.TryAcquire(count) {
+		h.visits.Release(visits)
 		return false
 	}
 	c.leave()
-	c.leave, c.placed = func() { places.Release(count) }, true
+	c.leave, c.placed = func() {
+		h.places.Release(count)
+		h.visits.Release(visits)
+	}, true
 	return true
 }
 

@@ -18,6 +18,17 @@ const (
 	visitSocketCost = 30 * time.Microsecond
 )
 
+// A queue that stood at the port would hold up desks, tellers and peers too. And each wallet in it would join two more,
+// since it cannot tell a queue from a frozen node. So a crowded port turns away the visits that it cannot serve promptly.
+const (
+	// crowdedAfter is how long its queue must never have been empty. A burst passes sooner.
+	crowdedAfter = 100 * time.Millisecond
+	// longestCrowdedWait is less than a wallet waits before it dials another operator.
+	longestCrowdedWait = 25 * time.Millisecond
+	// turnAwaysInAnAccept is about how many cost as much as letting one visit in and serving it.
+	turnAwaysInAnAccept = 16
+)
+
 // A Door is a door.Door with its clock.
 type Door struct {
 	door.Door
@@ -37,6 +48,8 @@ type Reception struct {
 	Greet func(*Conn, *door.Host) Handler
 	// Waits, unless it is nil, reports whether new connections should be left with no sign of life for now.
 	Waits func() bool
+	// Full, unless it is nil, reports whether the visits that were let in already wait too long.
+	Full func() bool
 }
 
 // A FaultyListener is how tests make a port's sealed visits Faulty.
@@ -76,33 +89,65 @@ type usher struct {
 	budget *budget
 	faults FaultyListener // or nil
 
-	behind bool // it left connections waiting in its last pass
+	behindSince time.Time // when it began to leave connections waiting, or zero
+	turnedAway  time.Time // when it last turned a visit away
 }
 
 // accept reports whether more connections could be taken at once.
 func (u *usher) accept() (more bool) {
-	wasBehind := u.behind
-	u.behind = true
+	now, wasBehind := u.Worker.Now, !u.behindSince.IsZero()
 	if u.Waits != nil && u.Waits() {
+		u.behindSince = now
 		return false
 	}
-	for range acceptsInAPass {
-		if !u.budget.hasRoom() {
+	if !wasBehind {
+		u.behindSince = now
+	}
+	crowded := now.Sub(u.behindSince) >= crowdedAfter || now.Sub(u.turnedAway) < crowdedAfter
+	for work := 0; work < acceptsInAPass*turnAwaysInAnAccept; {
+		room := u.budget.hasRoom() && (u.Full == nil || !u.Full())
+		if !room && !crowded {
 			return false
 		}
 		fd, visit, err := u.port.next(door.Begins)
 		switch {
+		case errors.Is(err, unix.EAGAIN):
+			u.behindSince = time.Time{}
+			return false
 		case err != nil:
-			u.behind = !errors.Is(err, unix.EAGAIN)
 			return false
 		case !visit:
+			work += turnAwaysInAnAccept
 		case wasBehind && hasHungUp(fd): // it gave up while it waited, and must not delay those behind it
+			work++
 			_ = unix.Close(fd)
+		case crowded && (!room || waited(fd) > longestCrowdedWait):
+			work++
+			u.turnAway(fd)
 		default:
+			work += turnAwaysInAnAccept
 			u.receive(fd, 1)
 		}
 	}
 	return true
+}
+
+// waited returns how long ago a connection's last bytes came.
+func waited(fd int) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Last_data_recv) * time.Millisecond
+}
+
+// turnAway tells a visit that the door is busy. If any step fails, the wallet hears nothing, as from any lost connection.
+func (u *usher) turnAway(fd int) {
+	u.turnedAway = u.Worker.Now
+	var first [firstBuffer]byte
+	n, _ := unix.Read(fd, first[:])
+	_ = unix.Send(fd, u.door.AppendBusy(nil, first[:max(n, 0)], u.door.Now()), unix.MSG_NOSIGNAL)
+	_ = unix.Close(fd)
 }
 
 // receive begins a visit, which counts for so many sockets.

@@ -90,6 +90,16 @@ func TestVisitsAndTLSShareAPortAndItsPlaces(t *testing.T) {
 	}
 }
 
+func TestVisitsLeavePlacesForDesks(t *testing.T) {
+	s := openDoor(t, Room{Clients: 8, Handshakes: 16})
+	for range 12 {
+		roundTrip(t, s.knock(dialTCP(t, s.address), s.public), 10)
+	}
+	secured := try.Value(s.dial())
+	defer func() { _ = secured.Close() }()
+	roundTrip(t, secured, 10)
+}
+
 func TestAVisitToAnotherDoorIsRebuffed(t *testing.T) {
 	s := openDoor(t, smallLobby)
 	other, _ := NewDoor().Tend(0)
@@ -120,7 +130,7 @@ func TestVisitsThatSayNoHelloGiveWayAndCannotSendMuch(t *testing.T) {
 	}
 }
 
-func TestVisitsAreChargedToTheEntranceAndWaitWhileItIsSpent(t *testing.T) {
+func TestVisitsAreChargedToTheEntranceAndTurnedAwayWhileItIsSpent(t *testing.T) {
 	s := openDoor(t, smallLobby)
 	budget := s.entrance.budget
 	budget.mu.Lock()
@@ -133,11 +143,15 @@ func TestVisitsAreChargedToTheEntranceAndWaitWhileItIsSpent(t *testing.T) {
 	for range most {
 		raw := dialTCP(t, s.address)
 		c := s.knock(raw, s.public)
-		try.OK(t, c.Write([]byte("hello")), raw.SetReadDeadline(time.Now().Add(200*time.Millisecond)))
-		if _, err := c.Read(); err != nil && budget.nanoseconds.Tokens() <= 0 {
+		try.OK(t, c.Write([]byte("hello")))
+		if _, err := c.Read(); err != nil {
+			if !errors.Is(err, door.ErrBusy) || budget.nanoseconds.Tokens() > 0 {
+				t.Errorf("a visit ended with %v, and %v of the budget is left", err, budget.nanoseconds.Tokens())
+			}
 			budget.nanoseconds.SetLimit(rate.Limit(time.Second))
-			try.OK(t, raw.SetReadDeadline(time.Time{}))
-			try.Value(c.Read())
+			secured := try.Value(s.dial()) // which waits until the debt is paid
+			defer func() { _ = secured.Close() }()
+			roundTrip(t, secured, 10)
 			return
 		}
 		_ = c.Close()

@@ -24,7 +24,7 @@ import { verifyReceipt } from "./proof.js";
 import { ask } from "./request.js";
 import { noRoute } from "./route.js";
 import { seal, timeOf } from "./seal.js";
-import type { ReplyOf } from "./wire.js";
+import { awaitedFlag, type ReplyOf } from "./wire.js";
 
 export const deskSends = "this is a desk's key, and a direct note would not debit the desk: pay with the noterelay command";
 
@@ -53,15 +53,15 @@ const usedOtherwise: Verdict = {
   reason: "the operators do not have this note, and it is not sent again, since another store has used its id otherwise",
 };
 
-/** Gives a direct note to the operators, and returns its verified receipt. */
-export function post(pool: Pool, note: Note, withheld?: () => boolean): Promise<Receipt> {
+/** Gives a direct note to the operators, and returns its verified receipt. An order is taken only if its teller keeps up. */
+export function post(pool: Pool, note: Note, withheld?: () => boolean, isOrder = false): Promise<Receipt> {
   const accept = ({ proof, notes: [first] }: ReplyOf<"receipts">) => {
     check(first, "bad_reply", "it sent no receipt");
     const receipt = { path: first.path, proof };
     verifyReceipt(pool.login.network, note.id, receipt);
     return receipt;
   };
-  return ask(pool, { type: "send", notes: [note], guessed: false }, "receipts", accept, withheld);
+  return ask(pool, { type: "send", notes: [note], flags: isOrder ? awaitedFlag : 0 }, "receipts", accept, withheld);
 }
 
 /** Asks whether a mailbox's owner has consumed a note. The answer is one operator's word. */

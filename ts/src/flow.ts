@@ -34,8 +34,20 @@ export function room(kind: "notes" | "read", size: number, queuedMs: number, loa
 /** Reports whether an operator's delay is so much longer than another's, that its clients should move. */
 export const outdone = (delayMs: number, otherMs: number): boolean => delayMs >= 2 * otherMs + noticeableMs;
 
-/** What to do about an attempt that has failed. Without a reason, no answer came. */
-export function afterFailure(reason: number | undefined, waitMs: number, unservedMs: number): "leave" | "hold" | "pause" | "stop" {
+/** About how long an order waits before it asks again whether its teller has room. */
+export const behindPauseMs = 400;
+
+/**
+ * What to do about an attempt that has failed. Without a reason, no answer came.
+ * `busyElsewhere` says that the request is an order, and another operator has said that it is overloaded.
+ */
+export function afterFailure(
+  reason: number | undefined,
+  waitMs: number,
+  unservedMs: number,
+  { lastedMs, busyElsewhere }: { lastedMs: number; busyElsewhere: boolean },
+): "leave" | "hold" | "pause" | "stop" {
+  const waitedEnough = lastedMs >= busyLimitMs; // orders that waited longer would keep an overload going after its cause
   switch (reason) {
     case Reason.invalid:
     case Reason.denied:
@@ -47,8 +59,11 @@ export function afterFailure(reason: number | undefined, waitMs: number, unserve
     case Reason.spent:
     case Reason.gap:
       return "pause";
+    case Reason.behind:
+      return waitedEnough ? "stop" : "pause";
     case Reason.overloaded:
     case Reason.rateLimited:
+      if (busyElsewhere && reason === Reason.overloaded && waitedEnough) return "stop";
       // Every operator stores every write, so the others are most likely just as busy.
       return unservedMs + waitMs < busyLimitMs ? "hold" : "leave";
     default:

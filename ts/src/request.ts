@@ -1,10 +1,10 @@
 // Carries one request from operator to operator, and keeps count of what may have been admitted.
 import { Unwelcome } from "./connection.js";
 import { check, messageOf } from "./errors.js";
-import { afterFailure, classOf, whileUnanswered } from "./flow.js";
+import { afterFailure, behindPauseMs, classOf, whileUnanswered } from "./flow.js";
 import type { Note } from "./format.js";
 import type { Link, Pool } from "./pool.js";
-import { awaitMs, Problem, Reason, type Reply, type ReplyOf, type Request } from "./wire.js";
+import { awaitedFlag, awaitMs, Problem, Reason, type Reply, type ReplyOf, type Request } from "./wire.js";
 
 /** How long past its deadline a request waits to hear its last attempts declined. */
 const graceMs = 1000;
@@ -46,7 +46,7 @@ export class Unanswered extends Error {
 
   /** The operators are up, and asked for more time than the request had. This is no outage. */
   get busy(): boolean {
-    return this.problem?.busy ?? this.queued;
+    return this.problem ? this.problem.busy || this.problem.reason === Reason.behind : this.queued;
   }
 }
 
@@ -82,6 +82,7 @@ class OpenRequest<T> {
   readonly #trying = new Map<Link, number>(); // by when each attempt began, oldest first
   readonly #denying = new Set<Link>();
   readonly #full = new Set<Link>();
+  readonly #overloaded = new Set<Link>();
   readonly #unreached = new Set<Link>();
   readonly #sent = new Set<Link>();
   readonly #left: Link[] = []; // once for each time that it failed
@@ -199,7 +200,15 @@ class OpenRequest<T> {
     if (problem?.busy) link.heed(problem);
     const denies = problem?.reason === Reason.denied || (problem instanceof Unwelcome && problem.reason === Reason.invalid);
     if (denies) this.#denying.add(link);
-    const action = afterFailure(problem?.reason, problem?.retryAfterMs ?? 0, link.busyForMs());
+    if (problem?.reason === Reason.overloaded) this.#overloaded.add(link);
+    const action = afterFailure(problem?.reason, problem?.retryAfterMs ?? 0, link.busyForMs(), {
+      lastedMs: performance.now() - this.#deadline + this.pool.timeoutMs,
+      busyElsewhere: this.request.type === "send" && this.request.flags === awaitedFlag && this.#overloaded.size > 1,
+    });
+    if (action === "pause" && problem?.reason === Reason.behind) {
+      this.#stayWith = link;
+      return this.#after(Math.min(behindPauseMs * (1 + Math.random() / 2), this.#deadline - performance.now()));
+    }
     if (action === "hold") {
       this.#stayWith = link;
       return this.#after(0);

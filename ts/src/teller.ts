@@ -62,7 +62,8 @@ export class Tellers {
     };
 
     let note = await sealSlip(network, key, teller, slip, undefined, this.pool.now());
-    const [sent, awaited] = await Promise.allSettled([post(this.pool, note, withheld), wait()]); // in one frame
+    const send = () => post(this.pool, note, withheld, slip.type === "order");
+    const [sent, awaited] = await Promise.allSettled([send(), wait()]); // in one frame
     if (awaited.status === "fulfilled" && awaited.value) return awaited.value;
     if (sent.status === "rejected") throw sent.reason;
     let full = false;
@@ -74,7 +75,7 @@ export class Tellers {
         if (waits % 2 === 0 && (await isConsumed(this.pool, teller, note.id))) {
           full = (await this.mishapsOf(teller)).heldBack;
           note = await sealSlip(network, key, teller, slip, undefined, this.pool.now());
-          await post(this.pool, note, withheld);
+          await send();
         }
         const answer = await wait();
         if (answer) return answer;

@@ -16,6 +16,9 @@ export const awaitMs = 1000;
 
 const Cursor = struct({ session: u64, next: u64, end: u64 });
 
+/** The flag of a `send` whose sender waits for the answer of a teller. */
+export const awaitedFlag = 2;
+
 /** The flags of an `askStanding`. Those with bit 2 ask about a second address. */
 export const standingFlags = { fresh: 1, isBlocked: 6, isBank: 7, isTeller: 32 };
 const StandingQuestion: Codec<{ flags: number; about?: Uint8Array }> = {
@@ -87,7 +90,7 @@ const Standing = mapped(
 
 const Request = union({
   ping: struct({}),
-  send: struct({ notes: list(f.Note, 4096), guessed: bool }),
+  send: struct({ notes: list(f.Note, 4096), flags: u8 }),
   fetch: struct({ cursor: Cursor, maxBytes: u32, wait: bool }),
   claim: struct({ claim: f.Claim, control: bool }),
   submit: struct({ claim: f.Claim, transition: f.Transition, control: bool, heeds: bool, recovered: u64 }),
@@ -171,6 +174,7 @@ export const Reason = {
   unknownNote: 13,
   recipientFull: 14,
   closed: 15,
+  behind: 17,
 } as const;
 
 /** An operator's answer that a request failed. */

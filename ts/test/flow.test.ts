@@ -7,13 +7,14 @@ import { afterFailure, outdone, room, whileUnanswered, type Class } from "../src
 const defaults = {
   ...{ kind: "notes" as Class, size: 0, queuedMs: 0, load: 0, wary: false, delayMs: 0, otherMs: 0, waitMs: 0, unservedMs: 0 },
   ...{ ageMs: 0, earlier: 0, patienceMs: 25, timeoutMs: 5000, silent: false, busy: false, outdone: false, mayHedge: false },
+  ...{ lastedMs: 0, busyElsewhere: false },
 };
 type Case = typeof defaults & { name: string; reason?: number; want: unknown };
 
 const decisions: Record<string, (c: Case) => unknown> = {
   room: (c) => room(c.kind === "read" ? "read" : "notes", c.size, c.queuedMs, c.load, c.wary),
   outdone: (c) => outdone(c.delayMs, c.otherMs),
-  failure: (c) => afterFailure(c.reason, c.waitMs, c.unservedMs),
+  failure: (c) => afterFailure(c.reason, c.waitMs, c.unservedMs, c),
   unanswered: whileUnanswered,
 };
 

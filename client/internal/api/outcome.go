@@ -47,6 +47,7 @@ var (
 	ErrTrimmed      = errors.New("the event log was trimmed past that transition")
 	ErrUnhandled    = errors.New("unhandled notes fill the room that operators keep for them, so further notes wait in the mailbox")
 	ErrTellerSilent = errors.New("the teller has not answered")
+	ErrNotOrdered   = errors.New("no operator took this try's order")
 	// ErrNoRoomForAnswer comes with ErrTellerSilent if that is the key's own doing.
 	ErrNoRoomForAnswer = errors.New("this key's mailbox has no room for the answer, so receive its notes first")
 	ErrUnreachable     = link.ErrUnreachable

@@ -10,6 +10,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/door"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/transport"
 )
 
@@ -61,10 +62,22 @@ func (c *conn) askCard(ctx context.Context, raw net.Conn, v *visit) error {
 	if !stop() {
 		return ctx.Err()
 	}
+	if errors.Is(err, door.ErrBusy) {
+		return err
+	}
 	if err != nil || v.known.See(shown, c.pool.Network, c.state.Operator, c.holder, time.Now()) != nil {
 		return errNoDoor
 	}
 	return nil
+}
+
+// takeBusy follows a door's word that it has no time. If that is proved, the wallet knew the door rightly.
+func (c *conn) takeBusy(err error) {
+	declined := errors.Is(err, door.ErrDeclined)
+	if declined {
+		c.pool.doors.learn(c.state.Operator, c.visit.address, c.visit.known)
+	}
+	c.pool.With(func(*pool.Pool) { c.state.TurnedAway(wire.Busy(0, err.Error()), declined) })
 }
 
 func (p *Pool) passName() format.Hash {

@@ -271,5 +271,5 @@ func (w *Writer) neverLeft(id string, terms format.Hash, cause error) api.Result
 			return api.RefusalError(format.NoteID{}, cause)
 		}
 	}
-	return api.DoubtError(format.NoteID{}, remote.IDUnchecked(cause))
+	return api.DoubtError(format.NoteID{}, remote.IDUnchecked(fmt.Errorf("%w; %w", cause, api.ErrNotOrdered)))
 }

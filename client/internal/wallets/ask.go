@@ -42,7 +42,7 @@ func sealsOf(c *remote.Conn, r *Request) *api.NoteOpener {
 
 // PostRequest sends one try, and calls done once.
 func PostRequest(c *remote.Conn, r *Request, done func(format.NoteID, pool.Verdict)) (abort func(error)) {
-	guessed := r.Kind == api.KindOrder && !c.KnowsTime() // only an order has a deadline
+	guessed := !c.KnowsTime()
 	began, notes := time.Now(), []format.Note{format.NewNote(r.Teller, c.Now(), nil)}
 	if err := sealsOf(c, r).Sealer.Direct(&notes[0], r.Slip()); err != nil {
 		done(format.NoteID{}, pool.Verdict{Err: err})
@@ -56,8 +56,8 @@ func PostRequest(c *remote.Conn, r *Request, done func(format.NoteID, pool.Verdi
 		}
 		done(notes[0].ID, v)
 	}
-	if guessed {
-		return c.Pool.PostGuessed(notes, report)
+	if r.Kind == api.KindOrder { // only an order has a deadline, and a freeze or a cancel is never turned away
+		return c.Pool.PostOrder(notes, guessed, report)
 	}
 	return c.Pool.Post(notes, false, report)
 }
@@ -152,7 +152,7 @@ func (p *petition) try() {
 		p.Err, p.Left = v.Err, p.Left || v.Err == nil || v.Doubt
 		if v.Err == nil {
 			p.saved, p.Acked = id, cmp.Or(p.Acked, time.Now())
-		} else if !p.Left || isWrongTime(v.Err) {
+		} else if !p.Left || isWrongTime(v.Err) || p.Acked.IsZero() && errors.Is(v.Err, link.ErrBusy) {
 			p.end()
 		}
 	}))
@@ -184,9 +184,10 @@ func (p *petition) await(ctx context.Context) error {
 
 // chase looks for an answer that is late although the teller has consumed the request. The operator that was asked may have
 // missed it. If it is not in the mailbox either, another device may have consumed it, so the teller is asked again.
+// That waits for a second look, since the answer may be on its way.
 // Each look passes a barrier of the teller's chain, so they grow rare, or the wallets that wait for a late teller would make it later.
 func (p *petition) chase(ctx context.Context) {
-	began := time.Now()
+	began, missed := time.Now(), format.NoteID{}
 	for more := true; more; more = pause.For(ctx, max(wire.AwaitFor, time.Since(began)/2)) {
 		p.mu.Lock()
 		saved := p.saved
@@ -202,9 +203,10 @@ func (p *petition) chase(ctx context.Context) {
 		if err == nil {
 			p.full.Store(known.HeldBack)
 		}
-		if err == nil && ctx.Err() == nil {
+		if err == nil && ctx.Err() == nil && missed == saved {
 			p.try()
 		}
+		missed = saved
 	}
 }
 

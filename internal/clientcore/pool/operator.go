@@ -34,16 +34,17 @@ type operator struct {
 
 	reportedLost bool // to the Diary
 
-	pace      retry.Pace
-	gates     [classes]gate
-	grant     wire.Grant    // the last; its windows are those of conn
-	shunned   time.Time     // until when it is only a last resort
-	unable    time.Time     // when it last said that it cannot serve; zero once it has saved a write, or is shunned anew
-	movedTo   time.Time     // when a writer last came here from an operator that this one outdid
-	ownDelay  time.Duration // the longest that this one told just after that
-	outdoneBy set           // the operators whose last pong told of far shorter waits
-	doubted   bool          // it was away or could not serve, and has not said otherwise since
-	raced     time.Time     // when it was last made a rival
+	pace         retry.Pace
+	gates        [classes]gate
+	grant        wire.Grant    // the last; its windows are those of conn
+	shunned      time.Time     // until when it is only a last resort
+	unable       time.Time     // when it last said that it cannot serve; zero once it has saved a write, or is shunned anew
+	movedTo      time.Time     // when a writer last came here from an operator that this one outdid
+	ownDelay     time.Duration // the longest that this one told just after that
+	outdoneBy    set           // the operators whose last pong told of far shorter waits
+	doubted      bool          // it was away or could not serve, and has not said otherwise since
+	overloadedAt time.Time     // when it last said so, of a request or of a connection
+	raced        time.Time     // when it was last made a rival
 }
 
 func newOperator(p *Pool, number int) *operator {

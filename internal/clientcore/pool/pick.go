@@ -118,7 +118,7 @@ func (o *operator) rouse() bool {
 func (o *operator) mayDial(backoffs time.Duration) bool {
 	p := o.pool
 	switch {
-	case o.dialing != nil, !p.hasFreeSocket():
+	case o.dialing != nil, p.Now.Before(p.dialAfter), !p.hasFreeSocket():
 		return false
 	case p.cutOffAt.After(p.lastDial): // that is no overload
 	case p.keepsItsPlace():

@@ -75,6 +75,7 @@ type Pool struct {
 	opened    bool // it has had a connection
 	writes    bool // it has sent a write, or is about to
 	visit
+	crowd
 
 	hedges    float64 // the budget
 	lastDial  time.Time

@@ -42,6 +42,7 @@ type retrier struct {
 	prefer  int
 	skip    set  // avoided by the first attempt, if that costs little
 	drains  bool // it goes on reading a mailbox, where it prefers
+	awaited bool // as in a wire.Send
 	oneDial bool // gives up when a dial fails
 
 	began     time.Time
@@ -217,7 +218,7 @@ func (r *retrier) checkHopeless() {
 		return
 	}
 	hopeless, err := r.pool.Trouble()
-	if hopeless || r.oneDial && err != ErrUnreachable && !errors.Is(err, errQueued) {
+	if hopeless || r.crowdedOut() && errors.Is(err, ErrBusy) || r.oneDial && err != ErrUnreachable && !errors.Is(err, errQueued) {
 		r.giveUp(err)
 	}
 }
@@ -261,6 +262,7 @@ func (r *retrier) send(o *operator) bool {
 	if a == nil {
 		return false
 	}
+	a.began, a.awaited = r.began, r.awaited
 	sent(a)
 	r.open, r.skip = append(r.open, a), 0
 	r.tried |= 1 << o.number
@@ -287,6 +289,10 @@ func (r *retrier) failed(operator int, cause error, action retry.Action) {
 	r.cause = cause
 	if action == retry.Hold && r.kind != retry.Await { // the gate keeps the time
 		r.prefer = operator
+		return
+	}
+	if problem, declined := errors.AsType[*wire.Problem](cause); declined && problem.Reason == wire.Behind {
+		r.prefer, r.notBefore = operator, p.Now.Add(p.jitter(retry.BehindPause))
 		return
 	}
 	r.failures++

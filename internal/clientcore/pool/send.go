@@ -3,6 +3,7 @@ package pool
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -69,9 +70,10 @@ func (p *Pool) Post(notes []format.Note, again bool, report func(int, Verdict)) 
 	return p.PostSend(wire.Send{Notes: notes}, again, report)
 }
 
-// PostSend is Post for notes whose dates may be guessed.
+// PostSend is Post for notes whose dates may be guessed, or whose answers are awaited.
 func (p *Pool) PostSend(send wire.Send, again bool, report func(int, Verdict)) *Posting {
 	notes := send.Notes
+	p.orders = p.orders || send.Awaited
 	var skip set
 	if again {
 		p.noteReposts(notes)
@@ -80,7 +82,7 @@ func (p *Pool) PostSend(send wire.Send, again bool, report func(int, Verdict)) *
 	posting := &Posting{notes: notes, states: make([]posted, len(notes)), report: report}
 	for i := 0; i < len(notes); {
 		b := &sendBatch{notes: make([]*posted, 0, min(len(notes)-i, batchNotes)), guessed: send.Guessed}
-		b.retrier = retrier{pool: p, task: b, kind: retry.Notes, prefer: None, skip: skip}
+		b.retrier = retrier{pool: p, task: b, kind: retry.Notes, prefer: None, skip: skip, awaited: send.Awaited}
 		for ; i < len(notes) && b.left < batchNotes && b.bytes < batchBytes; i++ {
 			posting.states[i] = posted{Posting: posting, index: i, tag: tagOf(&notes[i].ID), doubt: again}
 			b.add(&posting.states[i])
@@ -121,7 +123,7 @@ func (b *sendBatch) absorb(t task, size int) bool {
 	other := t.(*sendBatch)
 	fits := b.left+other.left <= min(size, batchNotes) && b.bytes+other.bytes <= batchBytes
 	idle := len(b.open)+len(other.open) == 0
-	if !fits || !idle || b.guessed != other.guessed || b.began.Sub(other.began).Abs() > b.pool.Timeout/10 {
+	if !fits || !idle || b.guessed != other.guessed || b.awaited != other.awaited || b.began.Sub(other.began).Abs() > b.pool.Timeout/10 {
 		return false
 	}
 	for _, n := range other.notes {
@@ -143,7 +145,7 @@ func (b *sendBatch) request() (codec.Value, func(*Attempt)) {
 	for i, n := range b.notes {
 		notes[i] = *n.note()
 	}
-	return &wire.Send{Notes: notes, Guessed: b.guessed}, b.sent
+	return &wire.Send{Notes: notes, Guessed: b.guessed, Awaited: b.awaited}, b.sent
 }
 
 func (b *sendBatch) sent(a *Attempt) {
@@ -215,6 +217,8 @@ func (n *posted) turnedDown(problem *wire.Problem, action retry.Action) {
 	case n == nil:
 	case problem == nil || problem.Reason == wire.InDoubt:
 		n.doubt = true
+	case action == retry.Stop && (problem.Reason == wire.Behind || saysBusy(problem)):
+		n.fail(fmt.Errorf("%w: %w", ErrBusy, problem))
 	case action == retry.Stop:
 		n.fail(problem)
 	}

@@ -24,6 +24,7 @@ const (
 type visit struct {
 	began           time.Time // when it first needed an operator
 	saved, answered int       // writes, and requests of any kind but Await
+	orders          bool      // it has sent an awaited note
 	stays           bool      // its user has said so, by connecting ahead of any call
 }
 
@@ -40,7 +41,11 @@ func (p *Pool) keepsItsPlace() bool {
 	queues := func(o *operator) bool {
 		return o.servesAVisit() && o.up() && !o.isUnable() && slices.ContainsFunc(o.grant.Queued[:], retry.Queued)
 	}
-	return p.since(p.began) < min(busyDialEvery, p.Timeout/2) && slices.ContainsFunc(p.operators, queues)
+	stay := busyDialEvery
+	if p.orders { // which end once a second operator is busy
+		stay = retry.BusyLimit
+	}
+	return p.since(p.began) < min(stay, p.Timeout/2) && slices.ContainsFunc(p.operators, queues)
 }
 
 // answersAreLate reports whether an Await is likely to last, as are those of a crowd of other wallets.

@@ -14,7 +14,10 @@ const (
 	// stallAfter is how long an operator that answers pings may finish nothing.
 	stallAfter = time.Second
 	// BusyLimit is how long a busy operator may finish nothing, before another is tried.
+	// It is also how long an order waits for room. Orders that waited longer would keep an overload going after its cause.
 	BusyLimit = 2 * time.Second
+	// BehindPause is about how long an order waits before it asks again whether its teller has room.
+	BehindPause = 400 * time.Millisecond
 	// RaceAfter is the age at which a read of history is also asked of another operator.
 	RaceAfter = 100 * time.Millisecond
 )
@@ -71,6 +74,10 @@ type Situation struct {
 	Age     time.Duration // of the attempt
 	Earlier int           // attempts of the same request that are still open
 
+	// Of an order that has failed.
+	Lasted        time.Duration // since its first attempt was due
+	BusyElsewhere bool          // another operator has said that it is overloaded
+
 	// Of the attempt's operator.
 	Patience time.Duration // about the p99 of its writes
 	Silent   bool          // it has not answered a ping in time
@@ -116,7 +123,15 @@ func afterFailure(s Situation) Action {
 		return Stop
 	case wire.MailboxFull, wire.RecipientFull, wire.Spent, wire.Gap:
 		return Pause
+	case wire.Behind: // every operator sees the same mailbox
+		if s.Lasted < BusyLimit {
+			return Pause
+		}
+		return Stop
 	case wire.Overloaded, wire.RateLimited:
+		if s.BusyElsewhere && problem.Reason == wire.Overloaded && s.Lasted >= BusyLimit {
+			return Stop
+		}
 		// Every operator stores every write, so the others are most likely just as busy.
 		if s.Unserved+problem.RetryAfter() < BusyLimit {
 			return Hold

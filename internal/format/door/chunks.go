@@ -12,6 +12,7 @@ import (
 const (
 	kindCard  = 0xf0 // a wallet asks for the card, or a door shows it
 	kindVisit = 0xf1 // a wallet knocks, or a door answers a visit that it has let in
+	kindBusy  = 0xf2 // a door turns a visit away
 )
 
 // Begins reports whether a connection with this first byte is meant for a door.

@@ -30,6 +30,9 @@ func ReadShown(data []byte) (*Shown, error) {
 	if len(data) == 0 {
 		return nil, nil
 	}
+	if data[0] == kindBusy {
+		return nil, ErrBusy
+	}
 	body, used, err := cut(data[1:], maxShownBytes)
 	shown := new(Shown)
 	if data[0] != kindCard || err != nil || used > 0 && codec.Decode(body, shown) != nil {
@@ -44,7 +47,9 @@ func ReadShown(data []byte) (*Shown, error) {
 // A Guest is a wallet's end of one visit. One goroutine may Seal while another Opens.
 type Guest struct {
 	stream *seal.Stream
-	knock  []byte // until it is sent
+	knock  []byte           // until it is sent
+	head   [knockBytes]byte // of that
+	secret []byte           // of its pass, if it has one
 
 	answered bool
 	back     seal.Sequence
@@ -66,7 +71,7 @@ func knockWith(random, public [32]byte, date Time, pass seal.PSK) (*Guest, error
 		return nil, ErrBadCard
 	}
 	knock = append(appendLength(append(knock, stream.Enc[:]...), len(pass.ID)), pass.ID...)
-	return &Guest{stream: stream, knock: knock}, nil
+	return &Guest{stream: stream, knock: knock, head: [knockBytes]byte(knock), secret: pass.Secret}, nil
 }
 
 // Challenge is that of the Host.
@@ -81,7 +86,7 @@ func (g *Guest) Seal(out, plain []byte) []byte {
 	return sealChunks(out, plain, &g.stream.Forward)
 }
 
-// Open is as in a Host. Any error is the end, and leaves the unanswered requests in doubt.
+// Open is as in a Host. Any error is the end, and all but ErrDeclined leave the unanswered requests in doubt.
 func (g *Guest) Open(data []byte) (plain []byte, used int, err error) {
 	switch {
 	case g.answered:
@@ -89,6 +94,8 @@ func (g *Guest) Open(data []byte) (plain []byte, used int, err error) {
 	case len(data) == 0:
 	case data[0] == kindCard:
 		return nil, 0, ErrRebuffed
+	case data[0] == kindBusy:
+		return nil, 0, g.readBusy(data)
 	case data[0] != kindVisit:
 		return nil, 0, ErrMalformed
 	case len(data) > nonceBytes:

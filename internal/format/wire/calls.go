@@ -36,6 +36,9 @@ type Send struct {
 	// Guessed says that a clock which no node has confirmed dated the notes and their contents.
 	// They are all declined as WrongTime, unless each date is within GuessWithin of the network's time.
 	Guessed bool
+	// Awaited says that the sender waits for the recipient's answer, as a wallet does for an order's.
+	// They are declined as Behind while the recipient is running, and has more than it can soon finish.
+	Awaited bool
 }
 
 // GuessWithin is as near as a client's own clock must be for it to be preferred to the time that it is told.
@@ -44,7 +47,7 @@ const GuessWithin = 5 * time.Second
 // Code implements codec.Value.
 func (m *Send) Code(c *codec.Coder) {
 	codec.List(c, &m.Notes, MaxSendNotes)
-	c.Bool(&m.Guessed)
+	codeFlags(c, &m.Guessed, &m.Awaited)
 }
 
 // IsMisdated reports whether some note's date is too far from the network's time, in Unix milliseconds. With 0 any is.

@@ -50,13 +50,15 @@ const (
 	consumedCost  = 2 * time.Microsecond
 	byteCost      = 2 * time.Nanosecond
 	signatureCost = 50 * time.Microsecond
-	requestBytes  = 512 // that a request holds in memory, besides its notes
+	purchaseCost  = 400 * time.Microsecond // an order's visit, its outputs, and its part of two desks' reads and transitions
+	requestBytes  = 512                    // that a request holds in memory, besides its notes
 )
 
 // A Price is what a request asks of a node.
 type Price struct {
 	Class Class
 	Cost  time.Duration
+	Later time.Duration // the cost that it commits the node to, which counts only in sharing
 	Bytes int
 	Units int // of its connection's window
 }
@@ -69,6 +71,9 @@ func PriceOf(body codec.Value) Price {
 		p.Class, p.Units = Send, len(m.Notes)
 		p.Cost = time.Duration(1+len(m.Notes)) * noteCost
 		p.Bytes += format.SizeOf(m.Notes)
+		if m.Awaited { // by their own small cost, orders would take the turns of the transitions that finish them
+			p.Later = time.Duration(len(m.Notes)) * purchaseCost
+		}
 	case *wire.Await: // it costs the peers nothing, and a refusal would cost more: its caller might miss the answer
 		p.Class, p.Cost, p.Units = Answer, noteCost, 0
 	case *wire.Submit:

@@ -30,6 +30,8 @@ type flow[T any] struct {
 	waiting int           // jobs, here or below
 	bytes   int           // of those
 
+	orders int // of a token: its jobs that are awaited
+
 	below    flows[T]
 	served   time.Duration // the place last served below
 	arrivals uint64

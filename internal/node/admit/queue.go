@@ -55,6 +55,8 @@ type Queue[T any] struct {
 	count   int
 	bytes   int
 
+	ordering int // tokens that have an order waiting
+
 	passedOver passedOver
 
 	observed    time.Duration
@@ -85,6 +87,7 @@ func (q *Queue[T]) Push(now time.Duration, job Job[T]) {
 	c.count(conn, job.Units)
 	e.keepTab()
 	c.link(e)
+	q.countOrder(e, 1)
 	q.count++
 	q.bytes += job.Bytes
 }
@@ -112,11 +115,12 @@ func (q *Queue[T]) Take(now time.Duration, load Load) (job Job[T], found bool) {
 	if policies[job.Class].keepsTurn {
 		c.renew(now, conn)
 	}
-	token.charge(now, job.Cost)
-	c.charge(now, job.Cost)
+	share := job.Cost + job.Later
+	token.charge(now, share)
+	c.charge(now, share)
 	c.place = max(c.place, q.served) // nor while it is passed over
 	q.served = c.place
-	c.place += job.Cost / policies[job.Class].weight
+	c.place += share / policies[job.Class].weight
 	c.gauge.served, c.servedAt = c.gauge.served+job.Units, now
 	q.elastic.served(now, policies[job.Class], job.Cost)
 	return job, true
@@ -193,6 +197,7 @@ func (q *Queue[T]) remove(now time.Duration, e *entry[T]) Job[T] {
 	}
 	e.keepTab()
 	c.unlink(e)
+	q.countOrder(e, -1)
 	q.count--
 	q.bytes -= e.Bytes
 	return e.Job

@@ -29,7 +29,7 @@ var reasonLabels = map[wire.Reason]string{
 	wire.InDoubt: "in_doubt", wire.NoMajority: "no_majority", wire.NotReady: "not_ready", wire.Overloaded: "overloaded",
 	wire.RateLimited: "rate_limited", wire.MailboxFull: "mailbox_full", wire.DiskFull: "disk_full", wire.Invalid: "invalid",
 	wire.Denied: "denied", wire.Fenced: "fenced", wire.Gap: "gap", wire.Spent: "spent", wire.UnknownNote: "unknown_note",
-	wire.RecipientFull: "recipient_full", wire.Closed: "closed", wire.WrongTime: "wrong_time",
+	wire.RecipientFull: "recipient_full", wire.Closed: "closed", wire.WrongTime: "wrong_time", wire.Behind: "behind",
 }
 
 // A Meter counts by the frame and by the reply, never by the note.

@@ -7,6 +7,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/door"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/admit"
 	"noterelay.example/noterelay/internal/node/front"
 	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/transport"
@@ -18,7 +19,9 @@ func (s *Server) Receptions() (all []transport.Reception) {
 	for _, st := range s.stations {
 		open := func(c *front.Conn) front.Session { return st.open(c.Caller, c, nil) }
 		place := func() (func(*front.Conn) front.Session, *wire.Problem) { return open, nil }
-		all = append(all, st.Reception(front.Visits{Door: s.Door, Holds: s.awaitsLists, Place: place}))
+		reception := st.Reception(front.Visits{Door: s.Door, Holds: s.awaitsLists, Place: place})
+		reception.Full = func() bool { return admit.Crowded(st.queues) }
+		all = append(all, reception)
 	}
 	return all
 }

@@ -138,6 +138,7 @@ type chain struct {
 	waiters  []*call // those admitted
 	barriers barriers
 	pull     host.Slot
+	pace     *pace // nil unless somebody has awaited the owner's answer
 
 	released uint64 // no sources are stored up to this transition; it only shortens a search
 

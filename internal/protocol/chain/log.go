@@ -273,6 +273,7 @@ func (c *chain) commit(cert *format.Certificate) {
 	c.moved()
 	c.changed()
 	for _, e := range done { // before any is collected, since two may share a run
+		c.keepPace(e)
 		c.keep(e)
 	}
 	for _, e := range done {

@@ -69,7 +69,7 @@ func (b *Boxes) Add(r *format.Run) {
 		b.closeBlock()
 	}
 	b.shardOf(mailbox).add(&mailbox, ref)
-	b.OnArrival(mailbox)
+	b.OnArrival(&f.runs[slot])
 }
 
 // openBlock returns the block that takes the next run.

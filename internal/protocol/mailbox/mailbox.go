@@ -64,7 +64,7 @@ type Boxes struct {
 	// Closed says whether a mailbox's chain is closed. It may be nil.
 	Closed func(format.Address) bool
 	// OnArrival is told of each run that is added, and OnFiled of each that is still there a moment later.
-	OnArrival func(format.Address)
+	OnArrival func(*format.Run)
 	OnFiled   func(*format.Run)
 	// OnUnfile is told of each run that is about to be removed, and of a lane's last that is about to leave the index.
 	OnUnfile func(format.Shard, format.Position)

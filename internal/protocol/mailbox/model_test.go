@@ -55,7 +55,7 @@ func (m *model) openOn(image kv.Map) {
 	m.boxes = New(host.New(&format.Network{Shards: 1}, format.Key{}, wire.NodeID{}, image, m.Rand), m.limits, [16]byte{byte(m.Uint32())})
 	m.boxes.Attended = func(format.Address) bool { return !m.away }
 	m.boxes.OnUnfile = func(format.Shard, format.Position) {}
-	m.boxes.OnArrival = func(format.Address) {}
+	m.boxes.OnArrival = func(*format.Run) {}
 	m.boxes.OnFiled = func(r *format.Run) { m.filed = append(m.filed, r.Position) }
 	m.boxes.Resume()
 }

@@ -37,7 +37,7 @@ func (w *warehouse) open(dir string) {
 	w.store = try.Value(store.Open(dir))
 	w.Boxes = New(host.New(&format.Network{Shards: benchShards}, format.Key{}, wire.NodeID{}, w.store, rand.New(rand.NewPCG(1, 1))), LimitsFor(0), [16]byte{})
 	w.Attended = func(format.Address) bool { return false }
-	w.OnArrival, w.OnFiled = func(format.Address) {}, func(*format.Run) {}
+	w.OnArrival, w.OnFiled = func(*format.Run) {}, func(*format.Run) {}
 	w.OnUnfile = func(format.Shard, format.Position) {}
 	w.Resume()
 }

@@ -1,0 +1,97 @@
+package chain
+
+import (
+	"math"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+)
+
+// A note that is awaited begins work which only its recipient can finish, and its sender holds a socket until then.
+// So while that recipient is behind, its mailbox takes such notes only as fast as it consumes. Every replica
+// sees all arrivals and all commits, so each judges alone. See journal/surge.md.
+const (
+	// lateAfter is how long a note may wait in the mailbox of an owner that keeps up.
+	lateAfter = 500 * time.Millisecond
+	// pacedFor is how long a commit shows that its owner runs. Only commits show that it is behind, so an absent one never is.
+	pacedFor = 2 * time.Second
+	// leastWaiting always fit, so that a slow owner, or one that has just begun, can get quicker.
+	leastWaiting = 128
+	// maxLandings bounds the memory for an owner that has gone. Later runs count as part of the last.
+	maxLandings = 4096
+)
+
+// A pace follows a mailbox's owner through the runs that have arrived. It counts only those past the newest that the owner
+// has consumed, so second copies, kept notes and notes that the owner leaves waiting are no backlog.
+type pace struct {
+	ahead   []landing
+	waiting int // notes in those
+
+	finished   float64 // notes consumed, each fading over lateAfter
+	finishedAt time.Duration
+
+	until    time.Duration // the end of the pacing
+	declined bool          // since the last commit
+}
+
+type landing struct {
+	arrival uint64
+	notes   int
+	at      time.Duration
+}
+
+// KeepsUp reports whether a mailbox may take an awaited note.
+func (cs *Chains) KeepsUp(name format.Address) bool {
+	c := cs.loaded[name]
+	if c == nil {
+		return true
+	}
+	if c.pace == nil {
+		c.pace = new(pace)
+	}
+	p, now := c.pace, cs.h.Now
+	if now >= p.until || p.waiting < leastWaiting+int(p.finishedLately(now)) {
+		return true
+	}
+	p.declined = true
+	return false
+}
+
+// OnArrival is told of the run that was last added to any mailbox.
+func (cs *Chains) OnArrival(r *format.Run) {
+	c := cs.loaded[r.Mailbox()]
+	if c == nil || c.pace == nil {
+		return
+	}
+	p := c.pace
+	if len(p.ahead) < maxLandings {
+		p.ahead = append(p.ahead, landing{at: cs.h.Now})
+	}
+	last := &p.ahead[len(p.ahead)-1]
+	last.arrival, last.notes = cs.boxes.Arrived()-1, last.notes+len(r.Notes)
+	p.waiting += len(r.Notes)
+}
+
+// keepPace takes a transition that has just committed, and whose runs are still in the mailbox.
+func (c *chain) keepPace(e *entry) {
+	p, now := c.pace, c.h.Now
+	if p == nil || len(e.Sources) == 0 {
+		return
+	}
+	_, newest, found := c.boxes.FindIDs(c.name, e.Sources[len(e.Sources)-1].Position)
+	if !found {
+		return
+	}
+	for len(p.ahead) > 0 && p.ahead[0].arrival <= newest.Arrival {
+		p.waiting, p.ahead = p.waiting-p.ahead[0].notes, p.ahead[1:]
+	}
+	p.finished, p.finishedAt = p.finishedLately(now)+float64(len(e.Consumed)), now
+	if p.declined || len(p.ahead) > 0 && now-p.ahead[0].at > lateAfter { // an owner may keep up only because of the pacing
+		p.until, p.declined = now+pacedFor, false
+	}
+}
+
+// finishedLately is about how many notes the owner consumes in lateAfter.
+func (p *pace) finishedLately(now time.Duration) float64 {
+	return p.finished * math.Exp(-float64(now-p.finishedAt)/float64(lateAfter))
+}
