@@ -64,3 +64,67 @@ In the first three, wallets have their verdicts within 4.4 s at the p99. Where a
 ## Left as it is
 
 The TypeScript client keeps no spare, and gains the first rule from the node. It still pings often, and dials one more operator from a delay of 100 ms. No workload surges with browsers.
+
+# Why an overload never ended
+
+## The problem
+
+[At full size](where-the-time-goes.md#what-stands-in-the-way), orders got 10,000 to 20,000 receipts a second for a minute while tellers gave no verdict, also long after the load had fallen.
+
+All runs below are `visits-surge` with one core a node, two operators lost, 15,000 wallets and the data in memory. They are cut to 22 or 36 s, of which the surge is 10.
+Each is one run, on a machine that others shared, with a load average of 40 to 250. So only large differences count, and the highest steady rate was not measured beside them. It is a little over 3,500 purchases a second when the machine is calm.
+
+## The trace
+
+A surge to 12,000 payments a second, which is 7,200 purchases, began the same collapse before these rules. That run was stopped 3 s after the surge.
+In its first 3 s a teller signed an order 45 ms after its receipt. In the next 7 that took 1,763 ms at the p90, and a quarter of what tellers committed had not reached a shop when it was stopped.
+Of the orders that were due after the surge, under a fifth had a receipt by then.
+
+A throwaway build then counted each node's requests, refusals and waits. The causes are from that, from the full-size logs and from the code.
+
+1. **A waiting wallet costs more than a served one.** A node that let in 600 visits a second took 2,500 `Send`s, 4,400 `Await`s and 1,600 pings. Its worker's pass grew from 0.7 to 12 ms, and took half of the core.
+   Credit is what the loops have lately finished, so it fell, and a transition waited 180 to 250 ms for admission.
+2. **Nobody went away.** A wallet waits for its whole timeout, here 30 s. Ten seconds at twice the capacity leave a crowd that needs those 30 s.
+3. **An order was priced as a note,** at 10 µs, and a transition at several hundred. With equal weights, orders got all that they asked for.
+4. **A desk's other reads gave way like polls.** A shop signed 1.6 s after the teller's commit, while verdicts took 0.18 s.
+5. **Desks and tellers stood in the wallets' queue at the port,** and shared their places. At full size they were told "too many connections". A wallet cannot tell that queue from a frozen node, so it joined three.
+6. **An order was sent again** as soon as it was consumed and its verdict was not in the mailbox, which is also true while the verdict is on its way.
+
+## The rules
+
+[The manual](../docs/internals/flow.md#orders) has them. These were the choices.
+
+- **The sender says which notes are awaited.** A node cannot tell an order from another note, or a teller from a shop. With a flag, a shop's backlog refuses nothing, since purchases reach it as outputs. A wallet that leaves the flag out only waits longer, within its token's rate.
+- **Lateness is judged at a commit,** and not at an arrival. "The oldest note is old" is also true of a teller that is offline. Commits reach every replica, and fetches only one.
+- **The backlog is what arrived after the newest consumed run.** The mailbox's count also has second copies, kept notes and junk, and would refuse for ever. A note's own date is its sender's to forge.
+- **A window, and not a switch.** A gate that shuts while the teller is late would empty the mailbox, and then have no commit to open it. The window has 128 added, so a teller whose commits take 1 s because of distance or disks still gets 256 a second, and does not spiral down.
+- **A node does not hold an order until there is room.** The wallet would take the silence for a stall, and send a copy to another operator.
+- **The door's "busy" is proved by the pass's secret.** A plain close would leave every knock in doubt, and a payment in doubt must be repeated, so nothing would be shed. A refusal under the visit's key costs the exchange that it should save.
+- **Two operators must say `Overloaded`.** One alone may be small or unlucky. `Behind` needs no second opinion, since all see the same mailbox.
+
+## What it gives
+
+| surge | rules | purchases credited a second in it | the first second from which every p99 is under 1 s | dials a visit |
+| --- | --- | --- | --- | --- |
+| 12,000 | none | not known | not within the 3 s that the run had left | |
+| 12,000 | the mailbox's pace, the price, and giving up on one operator's word | 4,100 | 4 s after it | 3.2 |
+| 12,000 | and turning away at the port; a second opinion that a door could not give | 2,100 | 6 s after it | 2.0 |
+| 6,000 | the same | 3,260 of 3,540 offered | 1 s after it | 1.4 |
+
+The checker found no violation in the last three. The rules were not timed apart.
+
+Later runs, on a far busier machine, were stopped with the clock, so these figures are from one payment in 32. They all have the desks' reads first.
+
+| at 12,000 | orders of the surge that a teller signed, a second | a purchase 4 to 7 s after it, p50 |
+| --- | --- | --- |
+| No turning away; a door gives no second opinion | 1,700 | 2.6 s |
+| Turning away by the wait at the port | 1,300 | never |
+| And by the crowd in admission | 2,600 | 0.8 s |
+| A door's "busy" is a second opinion; no turning away | 2,900 | 1.3 s |
+| The same, with both kinds of turning away (chosen) | 2,800 | 0.6 s |
+
+## Wrong guesses
+
+- That the seconds before a wallet had a socket were the port's queue. Most were the load's own limit on open visits, which 20,000 files set. So waiting wallets also hold back new ones here, which real wallets would not.
+- That the budget for handshakes was what the port ran out of. On one core the worker's pass is, so the rule goes by how long a connection has waited.
+- That a second opinion costs one more handshake. At first a door's "busy" did not count as one, so the wallet stayed at its first operator for 30 s, and half as much was credited.

@@ -37,7 +37,7 @@ func (c *counter) offer(runs int, awaited bool) (declined int) {
 		c.turn++
 		call := c.wallets.Call(c.N[c.turn%3], send)
 		if _, saved := c.Await(call).(*wire.Receipts); !saved {
-			c.Fails(call, wire.Behind)
+			_ = c.Fails(call, wire.Behind)
 			declined++
 		}
 	}
