@@ -22,6 +22,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [control-writes](control-writes.md): Room for control writes on low disks
 - [slow-machines](slow-machines.md): Faults that showed only on a slow machine
 - [reconciling](reconciling.md): A recovery stops each payer once
+- [misleading-answers](misleading-answers.md): Seven answers put right, and two that resist
 - [recovery-mark](recovery-mark.md): The mark of a recovery
 
 ## Money, desks and wallets
@@ -140,6 +141,13 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [calls-of-a-visit](calls-of-a-visit.md): The calls of a wallet's visit
 - [less-as-it-ages](less-as-it-ages.md): What a payment costs an aged store
 - [many-loops](many-loops.md): Many loops in one node
+- [full-loops](full-loops.md): What binds a node with many loops
+- [sealed-visits](sealed-visits.md): HPKE to a key in memory, against a pass inside TLS
+- [seen-advices](seen-advices.md): A fetch that skips what its wallet has seen
+- [push](push.md): Telling readers, in place of asking
+- [returns](returns.md): What operators that return cost the others
+- [cheap-clients](cheap-clients.md): What a wallet's run costs its own machine
+- [purchases-first](purchases-first.md): New purchases pass old mail
 
 ## Measurements and checks
 
@@ -156,6 +164,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [quick-ci](quick-ci.md): A CI run of a quarter of an hour
 - [thin-load](thin-load.md): A thin load
 - [after-the-cures](after-the-cures.md): Payments after the cures of the known losses
+- [where-the-time-goes](where-the-time-goes.md): The main job on 26 machines, beside its limits
 
 ## Bugs
 
