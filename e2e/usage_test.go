@@ -23,7 +23,7 @@ func TestReadmeWalkthrough(t *testing.T) {
 	}
 	t.Cleanup(func() { u.run("dev", "down", "--dir", "net") })
 	got := u.startProgram("bash", "-euo", "pipefail", "-c", string(script[1])).wait().exits(0)
-	for _, want := range []string{"saved", `memo: "order 17"`, "USD  100", "The audit passed", "There is a majority"} {
+	for _, want := range []string{"saved", `memo: "deposit 1"`, "paid 100 USD, got 80 EUR", "USD  100", "The audit passed", "There is a majority"} {
 		if !strings.Contains(got.stdout, want) {
 			t.Errorf("wanted %q from %v", want, got)
 		}

@@ -43,6 +43,8 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [losses](losses.md): The last known losses of money, and what cannot be mended
 - [closing-the-books](closing-the-books.md): Why a close that passes is true, with the range proof's argument
 - [till](till.md): Requests, refunds, payout files and controls
+- [trades](trades.md): Trades at tellers, and what changed from their design
+- [trades-in-use](trades-in-use.md): The commands, the API and the benchmark of trades
 - [folders](folders.md): Small folders for desks, and questions that do not read the whole chain
 - [sweep](sweep.md): Moving the old money to the tellers
 - [slips](slips.md): Four ways to seal the tellers' notes, timed
