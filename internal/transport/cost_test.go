@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 
+	"noterelay.example/noterelay/internal/format/door"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -103,3 +104,31 @@ func TestAHalfClosedRequestIsAnswered(t *testing.T) {
 		t.Errorf("got %q, %v", answer, err)
 	}
 }
+
+func TestWhatComesWithAVisitsHelloIsReadOnlyAsFarAsItIsPaidFor(t *testing.T) {
+	const count, size = 100, 1000
+	w, meter, taken := runWorker(t), new(purse), make(chan []byte, count)
+	b := &postbox{T: t, door: NewDoor()}
+	b.public, _ = b.door.Tend(b.door.Now())
+	pair := try.Value(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0))
+	near := try.Value(connOf(pair[0]))
+	defer func() { _ = near.Close() }()
+	try.Value(near.Write(b.visit(slices.Repeat([][]byte{make([]byte, size)}, 1+count)...)))
+	u := &usher{door: b.door, hall: newHall(roomFor(8)), budget: NodeEntrance().budget, Reception: Reception{Worker: w}}
+	u.Greet = func(c *Conn, _ *door.Host) Handler { return &handing{conn: c, to: &keeper{taken: taken}, meter: meter} }
+	w.Post(func() { u.receive(pair[1], 1) })
+
+	eventually(t, "the worker waits for the meter", func() bool { return meter.refusals.Load() > 10 })
+	if len(taken) > 0 {
+		t.Fatalf("it took %d frames that nobody paid for", len(taken))
+	}
+	meter.left.Store(1 << 20)
+	eventually(t, "all is taken and paid for", func() bool { return len(taken) == count && 1<<20-meter.left.Load() > count*size })
+}
+
+type keeper struct {
+	parrot
+	taken chan<- []byte
+}
+
+func (k *keeper) Take(frame []byte) { k.taken <- frame }

@@ -208,8 +208,12 @@ func (l *line) takeFrames() error {
 		frame, err := l.conn.read(l.handler.Room)
 		switch {
 		case err == nil:
+			stranger := l.budget != nil
 			l.handler.Take(frame)
 			l.conn.takeBack()
+			if stranger && l.budget == nil { // it was handed on, so a meter pays for what came with its hello
+				return l.readAllowed()
+			}
 		case err == errSkip:
 			l.conn.Skip()
 			l.conn.SaidAll()

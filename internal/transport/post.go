@@ -28,14 +28,18 @@ type posts struct {
 	ushers []*usher
 	budget *budget
 	next   atomic.Uint64
-	// leave is told that a request's connection need no longer wait in the lobby, since its visit does.
-	leave func(*http.Request)
+	// stepOut takes a request's connection out of the lobby, for as long as its visit has a place.
+	stepOut func(*http.Request) (back func())
 }
 
 func (p *posts) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	header := w.Header()
 	header.Set("Access-Control-Allow-Origin", "*") // no cookie grants anything
 	header.Set("Cache-Control", "no-store, no-transform")
+	if r.ContentLength > maxPost {
+		http.Error(w, "the body is longer than a visit may be", http.StatusRequestEntityTooLarge)
+		return
+	}
 	p.budget.admit(r.Context()) // a proxy's one connection may bring any number of them
 	visit, err := p.begin()
 	if err != nil {
@@ -56,8 +60,12 @@ func (p *posts) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if string(buffer[:n]) == door.Ask {
 		_ = visit.CloseWrite()
 	}
-	_, _ = io.CopyBuffer(struct{ io.Writer }{visit}, body, buffer)
-	p.leave(r)
+	// The server waits without a deadline for the rest of a body, and only at its end begins to notice a hang-up.
+	if _, err := io.CopyBuffer(struct{ io.Writer }{visit}, body, buffer); err == nil {
+		defer p.stepOut(r)()
+	} else {
+		_ = visit.CloseWrite()
+	}
 
 	header.Set("Content-Type", "application/octet-stream")
 	header.Set("X-Accel-Buffering", "no") // so that nginx passes a receipt on ahead of the verdict

@@ -29,7 +29,7 @@ func (e *Entrance) ServeWeb(ctx context.Context, l net.Listener, secure *tls.Con
 	})
 	mux.Handle(RelayPath, browsers(h, handle))
 	waiting := &httpLobby{lobby: h.lobby}
-	mux.Handle("POST "+RelayPath, &posts{ushers: e.ushersTo(h), budget: e.budget, leave: waiting.leaveFor})
+	mux.Handle("POST "+RelayPath, &posts{ushers: e.ushersTo(h), budget: e.budget, stepOut: waiting.stepOut})
 	server := &http.Server{
 		Handler: mux, MaxHeaderBytes: maxUpgradeBytes, ConnState: waiting.follow,
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
@@ -107,4 +107,9 @@ func (h *httpLobby) leave(c net.Conn) {
 	}
 }
 
-func (h *httpLobby) leaveFor(r *http.Request) { h.leave(r.Context().Value(connKey{}).(net.Conn)) }
+// stepOut must be undone before the handler returns, since the server then writes the response's end with no deadline.
+func (h *httpLobby) stepOut(r *http.Request) (back func()) {
+	c := r.Context().Value(connKey{}).(net.Conn)
+	h.leave(c)
+	return func() { h.follow(c, http.StateIdle) }
+}
