@@ -34,6 +34,9 @@ export interface Mishaps {
 /** An answer can come this long before a fetch shows it. */
 export const earlyMs = 5000;
 
+/** These get a verdict. Every try of one has the same ref, so a verdict that waits in the mailbox may be an earlier try's. */
+const orders: Slip["type"][] = ["order", "offer", "take"];
+
 export class Tellers {
   #early: { answer: Waiting; at: number }[] = [];
 
@@ -62,7 +65,7 @@ export class Tellers {
     };
 
     let note = await sealSlip(network, key, teller, slip, undefined, this.pool.now());
-    const send = () => post(this.pool, note, withheld, slip.type === "order");
+    const send = () => post(this.pool, note, withheld, orders.includes(slip.type));
     const [sent, awaited] = await Promise.allSettled([send(), wait()]); // in one frame
     if (awaited.status === "fulfilled" && awaited.value) return awaited.value;
     if (sent.status === "rejected") throw sent.reason;
@@ -71,7 +74,8 @@ export class Tellers {
       for (let waits = 1; performance.now() < deadline; waits++) {
         // That operator may have missed the answer. Or another device has cleared it, and only a fresh try brings another.
         const missed = await among((await this.inbox.ofBalance(true)).notes);
-        if (missed && !(slip.type === "order" && mayBeLost(timeOf(missed.id), (await this.mishapsOf(teller)).recovered))) return missed;
+        if (missed && !(orders.includes(slip.type) && mayBeLost(timeOf(missed.id), (await this.mishapsOf(teller)).recovered)))
+          return missed;
         if (waits % 2 === 0 && (await isConsumed(this.pool, teller, note.id))) {
           full = (await this.mishapsOf(teller)).heldBack;
           note = await sealSlip(network, key, teller, slip, undefined, this.pool.now());
