@@ -116,3 +116,15 @@ func TestANewCloseKeepsTheFaultsOfTheOneThatItGivesUp(t *testing.T) {
 		t.Errorf("after a sound close the news is %+v, %v", news, err)
 	}
 }
+
+func TestTheBanksFigureIncludesWhatIsWrittenOff(t *testing.T) {
+	for figure, faults := range map[string]int{"900": 0, "895": 1} {
+		d := newDay()
+		d.note(fx, money.ToMember, shop, 5)
+		v := d.follow(t, true)
+		v.Expect(map[string]string{"USD": figure})
+		if len(v.Faults) != faults {
+			t.Errorf("with %s expected, the faults are %+v", figure, v.Faults)
+		}
+	}
+}

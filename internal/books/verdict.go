@@ -91,25 +91,32 @@ func (v *Verdict) IsHeard() bool {
 func (v *Verdict) IsClosed() bool { return v.IsAnswered() && (len(v.Doubts) == 0 || len(v.Faults) > 0) }
 
 // Expect adds a fault for each total that is not the given one, in its shortest digits. Any other asset must total 0.
+// What is written off counts too, since the banks still have it. Or it would cover a made-up deposit of its size.
 func (v *Verdict) Expect(totals map[string]string) {
 	if len(totals) == 0 || !v.IsClosed() {
 		return
 	}
-	found := map[string]string{}
+	found := map[string]Total{}
 	for asset := range totals {
-		found[asset] = "0"
+		found[asset] = Total{}
 	}
 	for _, t := range v.Totals {
-		found[t.Asset] = t.Total.String()
+		found[t.Asset] = t
 	}
 	for _, asset := range slices.Sorted(maps.Keys(found)) {
 		want, named := totals[asset]
 		if !named {
 			want = "0"
 		}
-		if found[asset] != want {
-			v.fault(Unexpected, asset, nil, "the total of %s is %s, and %s was expected", asset, found[asset], want)
+		t := found[asset]
+		got := t.Total.plus(t.Lost).String()
+		if got == want {
+			continue
 		}
+		if t.Lost.Sign() != 0 {
+			got += " with the " + t.Lost.String() + " that are written off"
+		}
+		v.fault(Unexpected, asset, nil, "the total of %s is %s, and %s was expected", asset, got, want)
 	}
 }
 
