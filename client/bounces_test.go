@@ -184,3 +184,23 @@ func TestABankTurnsDownALeaversPayoutWithOneReceive(t *testing.T) {
 	tr.receive(heir, 1)
 	tr.expectBalance(heir, 2*deposit)
 }
+
+func TestAPayoutThatABankReturnsAgainAfterARecoveryIsCreditedOnce(t *testing.T) {
+	a := newHalvedAudited(t, 2, spared, spared, spared)
+	desk, bank := a.desks[0], a.keyOn(restored)
+	a.amend(func(r *client.Roster) { r.AddBank(bank.Address()) }, a.desks...)
+	a.pay(desk, usd(bank, 100)) // which would cover a second return
+	a.receive(bank, 1)
+	a.pay(desk, usd(bank, 40))
+	a.awaitWaiting(bank, 1)
+	turnsItDown := func() {
+		a.receiveWith(bank, turnDown, 1)
+		a.receive(desk, 1)
+		a.expectBalance(desk, deposit-100)
+	}
+	a.losingWithoutTellers(turnsItDown)
+	a.reconcile(bank)
+	a.reconcileAll(desk)
+	turnsItDown()
+	a.closesWith(2*deposit-100, 0)
+}

@@ -78,10 +78,28 @@ A late note must stay away through three answers to be written off, and the next
 The simulator closes as if every note on its way at a root were lost, and the write-off must be what its oracle has in flight. With that on for each of 100 seeds, 46 had such a root, and all agreed.
 Two of its first failures were the check's own: a note to oneself is lost only with its debit, and an earlier release's note has no flow.
 
+At first `--expect` was compared with the total less the losses. The banks still have that money, so their figure failed every later close, and a made-up deposit of the same size made it pass. It is now compared with both together.
+
+## A bank's lost return
+
+No recovery stops a bank from consuming. So if the transition in which it turned a payout down is lost, it returns that payout again. The desk checked only the sum that it had paid the bank, and ended with 940 for 900, in a close with no fault.
+The bank's own `reconcile` saw nothing, since it had never paid that desk.
+
+| Option | Verdict |
+| --- | --- |
+| Stop a lone key's returns until it has reconciled | A return that a desk has consumed shows nowhere, so every payer would have to list. |
+| **A member records each payout that has come back** | Chosen. It costs one live record of 19 bytes for each, and needs nobody to do anything. |
+
+It does not cover a lone payer, an heir whose leaver got the first return, or a bank that accepts the payout the second time. `--expect` shows the last two.
+The simulator's shady bank never repeated a return that its sum covered, in 100 seeds, so unit tests guard this rule.
+
 ## A lone key's last message
 
 A waiting message has a stamp too, and `reconcile` compared that with the last payment of an amount. Counting messages alone would have been unsafe: one sent after the recovery takes a lost payment's number, and hides it.
 Counting only those dated before the mark fails when a second `node recover` raises the mark. So a stopped key sends no message either, and three tests of the amount went.
+
+A key whose last output is a return to an earlier payee still gets that warning. The payee's rows end it, and the balances stay right, though the return is then called `awaited`.
+Counting returns would hide a loss: a key that runs while old disks resume, before anyone marks the recovery, can give a return a lost payment's number.
 
 ## Guards
 

@@ -75,9 +75,10 @@ func (d *Draft) returned(note *Note, r *slip.Return) Verdict {
 		return d.undoPayment(r)
 	case r.Reason == slip.PayeeIsDesk && f.isForeign(note.Stamp.Account):
 		return d.returnedDebt(note, r)
-	case !d.takeBack(d.payoutKey(r.By, &r.Payment), note.From, r):
+	case d.hasComeBack(r), !d.takeBack(d.payoutKey(r.By, &r.Payment), note.From, r):
 		return d.doubt(note, r, slip.NeverPaid)
 	}
+	d.noteComeBack(note, r)
 	return d.undoPayout(note, r)
 }
 

@@ -86,6 +86,7 @@ var tellerRules = []breakage{
 	inEconomy("a held return is sent and kept", "never quiet", "returns.go", "\t\td.set(key, nil)\n", ""),
 	inEconomy("a stranger's money turns good at a member", "forgery credited", "returns.go", "case r.Treasury != f.Treasury || r.By != f.Self && !f.inRoster(r.By):", "case f.Account == nil && r.By != f.Self:"),
 	inEconomy("an outsider returns more than it was paid", "forgery credited", "returns.go", "return speaks && d.take(key, amountOf(&r.Payment))", "return speaks && (key[:1] == ledger.PaidOutPrefix || d.take(key, amountOf(&r.Payment)))"),
+	atALimit("a payout comes back twice", "TestAPayoutComesBackOnce", "want read", "returns.go", "\td.noteComeBack(note, r)\n", ""),
 	inEconomy("anyone returns a bank's payout", "forgery credited", "returns.go", "speaks := from == r.Payee ||", "speaks := true ||"),
 	inEconomy("a bank chooses whose payout it returns to a teller", "forgery credited", "returns.go", "by = p.Payer", "by = d.facts.Self"),
 	inEconomy("a bank chooses whose payout it returns to a desk", "forgery credited", "returns.go", "r.Payer != r.By && !note.Tagged", "false"),
