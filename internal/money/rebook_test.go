@@ -34,3 +34,14 @@ func TestASettlementWhosePaymentHasSurvivedMakesNoNote(t *testing.T) {
 		t.Errorf("it makes %+v, and leaves arrears of %v", made, arrears)
 	}
 }
+
+func TestAnAccountsNextCreditPaysItsArrears(t *testing.T) {
+	c := newChain(teller)
+	c.do(t, Paid, func(d *Draft) Verdict {
+		return d.Rebook(Survivor{Payment: slip.Payment{Payer: alice, Payee: shop, Ref: refAt(1), Asset: "USD", Amount: 50}, Mailbox: shop})
+	})
+	c.book(t, Credited, wages(alice, "USD", 80))
+	if left := c.draft().account(slip.WalletOf(alice)).Balances.Of("USD"); !left.Equals64(30) {
+		t.Errorf("the account has %v, want 30", left)
+	}
+}

@@ -61,7 +61,7 @@ var tellerRules = []breakage{
 	inEconomy("an order does not settle its survivor", "wrong rebooking", "teller.go", "d.causedSurvivor(&p, false) {", "d.causedSurvivor(&p, false) && false {"),
 	inEconomy("a return that survived is sent again", "paid again after a recovery", "draft.go", "is && d.hasSurvived(r)", "is && d.hasSurvived(r) && false"),
 	inEconomy("a desk's arrears are never collected", "wrong rebooking", "sums.go", "\t\td.collectOwn(asset)\n", ""),
-	inEconomy("an account's arrears are never collected", "wrong rebooking", "teller.go", "\t\td.collect(a, asset)\n", ""),
+	atALimit("an account's arrears are never collected", "TestAnAccountsNextCreditPaysItsArrears", "has 80", "teller.go", "\t\td.collect(a, asset)\n", ""),
 	atALimit("a survivor is never a refund", "TestASurvivorThatMayBeARefundCountsAgainstTheSale", "want at most 50", "rebook.go", "\t\t\td.notePossibleRefund(&s)\n", ""),
 	atALimit("a settlement that survived is paid again", "TestASettlementWhosePaymentHasSurvivedMakesNoNote", "want refused", "settle.go", "d.settleSurvivor(&p); survived", "d.settleSurvivor(&p); survived && false"),
 
@@ -102,7 +102,7 @@ var tellerRules = []breakage{
 	inEconomy("a bounced return is dropped", "money made or lost", "returns.go", "return d.sendToHeir(note, s)", "return Verdict{}"),
 	inEconomy("money with no heir is dropped", "money made or lost", "returns.go", "case d.facts.Account != nil && r.Treasury == d.facts.Treasury:", "case false:"),
 	inEconomy("an heir does not wait for an estate", "return dropped", "returns.go", "if desk != d.facts.Self {", "if false {"),
-	inEconomy("an estate lacks the payouts", "return dropped", "estate.go", "sum := d.sum(key); !sum.IsZero()", "sum := d.sum(key); false"),
+	inEconomy("an estate lacks the payouts", "wrong rebooking", "estate.go", "sum := d.sum(key); !sum.IsZero()", "sum := d.sum(key); false"),
 	inEconomy("a stranger leaves an estate", "money made or lost", "estate.go", "if !d.facts.isColleague(stamp) {", "if false {"),
 	inEconomy("a thief's record stops a member", "draft spoilt", "draft.go", "if !d.facts.Recovered {", "if true {"),
 
@@ -127,7 +127,7 @@ var tellerRules = []breakage{
 	// Sweep
 	inEconomy("another treasury's desk ignores an earlier payment", "stuck", "foreign.go", "!d.facts.isForeign(r.Treasury) ||", "true ||"),
 	inEconomy("a home is not told of another treasury's desk", "stuck", "earlier.go", "d.reportForeign(note, r.Payee)", ""),
-	inEconomy("a foreign desk's unclaimed credits go to suspense too", "wrong account", "foreign.go", "range a.Swept {", "range append(a.Swept[:0:0], a.Balances...) {"),
+	inEconomy("a foreign desk's unclaimed credits go to suspense too", "false verdict", "foreign.go", "range a.Swept {", "range append(a.Swept[:0:0], a.Balances...) {"),
 	atALimit("an heir says whose an earlier debt was", "TestAnHeirCannotSayWhoseAnEarlierDebtWas", "want suspended", "earlier.go", "note.From != r.Payee && !note.Tagged", "false"),
 	atALimit("a member calls any wallet a foreign desk", "TestOnlyTheOperatorsSayThatAKeyIsAForeignDesk", "in suspense", "foreign.go", " || !d.facts.isForeign(d.ask(Need{Question: Heirs, Desk: desk}).Treasury)", ""),
 	inEconomy("a swept debt stays", "money made or lost", "sweep.go", "debt)\n\t\t\t}\n\t\t\td.set(key, nil)\n", "debt)\n}\n"),
@@ -138,7 +138,7 @@ var tellerRules = []breakage{
 	inEconomy("a debt that is written off stays in suspense", "money made or lost", "settle.go", " || !d.take(key, amount{Lo: s.WrittenOff})", ""),
 	inEconomy("a stranger sweeps", "money made or lost", "sweep.go", "if !d.facts.isColleague(note.Stamp) {", "if false {"),
 	inEconomy("an earlier payment that is owed is credited too", "counted twice", "earlier.go", "case d.madeADebt(note.Stamp, d.facts.Treasury, d.facts.Self, route.Payout):", "case d.facts.Account != nil && d.madeADebt(note.Stamp, d.facts.Treasury, d.facts.Self, route.Payout):"),
-	inEconomy("a late return counts twice", "forgery credited", "earlier.go", "!bank && covers(debt):", "!bank && (covers(debt) || true):"),
+	inEconomy("a late return counts twice", "money made or lost", "earlier.go", "!bank && covers(debt):", "!bank && (covers(debt) || true):"),
 	inEconomy("a late payment is passed on after the sweep", "money made or lost", "earlier.go", "!d.take(debtKey(slip.WalletOf(note.From), t.Asset), amountOf(&t.Payment))", "!d.take(debtKey(slip.WalletOf(note.From), t.Asset), amountOf(&t.Payment)) && false"),
 	atALimit("a carry-over forgets what was on its way", "TestACarryOverTakesExactlyWhatWasCredited", "own balance", "carry.go", "d.add(shortfallKey(asset), short)", ""),
 	atALimit("a carry-over takes what was never credited", "TestACarryOverTakesExactlyWhatWasCredited", "own balance", "earlier.go", "d.noteUncredited(note)", ""),
