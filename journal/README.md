@@ -45,6 +45,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [till](till.md): Requests, refunds, payout files and controls
 - [trades](trades.md): Trades at tellers, and what changed from their design
 - [trades-in-use](trades-in-use.md): The commands, the API and the benchmark of trades
+- [trades-browser](trades-browser.md): How a deal survives a reload, and why the page never shows a link's price
 - [folders](folders.md): Small folders for desks, and questions that do not read the whole chain
 - [sweep](sweep.md): Moving the old money to the tellers
 - [slips](slips.md): Four ways to seal the tellers' notes, timed
