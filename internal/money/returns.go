@@ -78,9 +78,10 @@ func (d *Draft) returned(note *Note, r *slip.Return) Verdict {
 		return because(Read, slip.NeverPaid)
 	case r.Reason == slip.PayeeIsDesk && f.isForeign(note.Stamp.Account):
 		return d.returnedDebt(note, r)
-	case !d.takeBack(d.payoutKey(r.By, &r.Payment), note.From, r):
+	case d.hasComeBack(r), !d.takeBack(d.payoutKey(r.By, &r.Payment), note.From, r):
 		return d.doubt(note, r, slip.NeverPaid)
 	}
+	d.noteComeBack(note, r)
 	return d.undoPayout(note, r)
 }
 

@@ -34,8 +34,8 @@ export interface Mishaps {
 /** An answer can come this long before a fetch shows it. */
 export const earlyMs = 5000;
 
-/** Every try of these has the same ref, so a verdict that waits in the mailbox may be an earlier try's. */
-const decidedOnce: Slip["type"][] = ["order", "offer", "take"];
+/** These get a verdict. Every try of one has the same ref, so a verdict that waits in the mailbox may be an earlier try's. */
+const orders: Slip["type"][] = ["order", "offer", "take"];
 
 export class Tellers {
   #early: { answer: Waiting; at: number }[] = [];
@@ -65,7 +65,8 @@ export class Tellers {
     };
 
     let note = await sealSlip(network, key, teller, slip, undefined, this.pool.now());
-    const [sent, awaited] = await Promise.allSettled([post(this.pool, note, withheld), wait()]); // in one frame
+    const send = () => post(this.pool, note, withheld, orders.includes(slip.type));
+    const [sent, awaited] = await Promise.allSettled([send(), wait()]); // in one frame
     if (awaited.status === "fulfilled" && awaited.value) return awaited.value;
     if (sent.status === "rejected") throw sent.reason;
     let full = false;
@@ -73,12 +74,12 @@ export class Tellers {
       for (let waits = 1; performance.now() < deadline; waits++) {
         // That operator may have missed the answer. Or another device has cleared it, and only a fresh try brings another.
         const missed = await among((await this.inbox.ofBalance(true)).notes);
-        if (missed && !(decidedOnce.includes(slip.type) && mayBeLost(timeOf(missed.id), (await this.mishapsOf(teller)).recovered)))
+        if (missed && !(orders.includes(slip.type) && mayBeLost(timeOf(missed.id), (await this.mishapsOf(teller)).recovered)))
           return missed;
         if (waits % 2 === 0 && (await isConsumed(this.pool, teller, note.id))) {
           full = (await this.mishapsOf(teller)).heldBack;
           note = await sealSlip(network, key, teller, slip, undefined, this.pool.now());
-          await post(this.pool, note, withheld);
+          await send();
         }
         const answer = await wait();
         if (answer) return answer;
