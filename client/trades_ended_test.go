@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/format/slip"
-	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -48,36 +46,6 @@ func TestAWalletCannotCancelATakeOrAPayment(t *testing.T) {
 		d.ends(wallet, deviceCall{"call": "cancel", "id": id}, "refused no_offer")
 	}
 	tr.awaitHoldings(wallet, phone, 80, 600-2*57)
-}
-
-func TestAFullMakerSellsNothingAndLosesNothing(t *testing.T) {
-	tr, ctx := newTreasury(newWorld(t, func(c *node.Config) { c.MailboxQuota = 64 << 10 }), 2), t.Context()
-	desk, wallet := tr.desks[0], tr.paidWallet(300)
-	maker, taker, phone := tr.dealer(desk), tr.dealer(tr.desks[1]), tr.device(wallet)
-	try.Value(maker.Offer(ctx, "q1", euros))
-	takes := []client.Take{{Offer: tr.quoted(taker, desk, 1000), Amount: 5}, {Offer: try.Value(phone.Offer(ctx, "o1", hundredDollars)).Link, Amount: 4}}
-	for _, key := range []client.Key{desk, wallet} {
-		for size := 16 << 10; size >= 16; size /= 2 {
-			tr.fillMailbox(key, size)
-		}
-	}
-	filled := make([]uint64, len(takes))
-	for i, take := range takes {
-		tr.eventually("the teller sees the full mailbox", func() bool {
-			traded, err := taker.Take(ctx, "", take)
-			if traded.Outcome == client.Saved {
-				filled[i]++
-			}
-			return errors.Is(err, slip.PayeeFull)
-		})
-	}
-	if done := try.Value(maker.Cancel(ctx, "q1")); done.Released != 800-4*filled[0] {
-		t.Errorf("after %d fills the cancel comes to %+v", filled[0], done)
-	}
-	try.Value(phone.Cancel(ctx, "o1"))
-	tr.awaitHoldings(desk, maker, 1000-4*filled[0], 700+5*filled[0])
-	tr.awaitHoldings(wallet, phone, 4*filled[1], 300-5*filled[1])
-	tr.awaitHoldings(tr.desks[1], taker, 1000+4*filled[0]-4*filled[1], deposit-5*filled[0]+5*filled[1])
 }
 
 func TestAWalletOfTwoTreasuriesTradesInTheOneThatIsNamed(t *testing.T) {

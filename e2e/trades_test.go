@@ -203,7 +203,8 @@ func TestADesksTradeAndItsMessageNeverShareAnID(t *testing.T) {
 	message("q1").exits(2, "--id")
 	message("hello").exits(0)
 	n.offerEuros("--give", "EUR=8", "--id", "hello").exits(2, "--id")
-	n.awaitHoldings(n.desk(0), 200, 0)
+	n.offerEuros("--give", "EUR=8", "--id", "q2").exits(0)
+	n.awaitHoldings(n.desk(0), 192, 0)
 }
 
 func TestATakeInDoubtIsNotMadeTwice(t *testing.T) {

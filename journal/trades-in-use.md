@@ -11,7 +11,7 @@
 | `/v1/offers` | POST, PATCH, DELETE and GET on it | The secret that only reads then needs no new rule. |
 
 `offer` and `take` share `pay`'s guard for a run with no `--id`. A take is the same if its offer and amount are, whatever the link's price,
-since a user who fetches the link again after a doubt gets another link. As `pay` does, they reserve a desk's id against `send`, which the API does not.
+since a user who fetches the link again after a doubt gets another link. Unlike `pay`, a desk's trade does not reserve its id against `send`, and neither does the API's payment.
 
 In the API, an empty `taker`, a `least` of 0 and a `life_ms` of 0 are refused. The library reads each as "none", which would open an offer to everybody or keep an old expiry.
 

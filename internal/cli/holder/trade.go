@@ -134,12 +134,7 @@ func (d deal) place(s *session.Session) error {
 
 func (d deal) try(s *session.Session, o *order) (told report, err error) {
 	desk, err := s.FindDesk()
-	if err == nil && !o.drawn {
-		err = keepFromSend(s, o, desk)
-	}
 	switch {
-	case errors.Is(err, client.ErrInDoubt):
-		return told, err
 	case err != nil:
 		return told, notAttempted{err}
 	case desk != nil && o.drawn && desk.IsCutOff(s.Cmd.Context()):
