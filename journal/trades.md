@@ -67,3 +67,35 @@ The oracle is the model's, on the real rules. It works out each fill and release
 3,000 seeds with trades, tills and controls passed, and 750 in which keys also change their roles. Only three takes a seed were filled there, so takes now aim at open offers, which gives thirteen. Of those, only the default 75 seeds were run. The twin that loses transitions rebooks desks' offers, takes and fills. Sales of wallets' offers are rebooked only in a test on real nodes.
 The rules passed at the first run, which proved little until the breaks did: all 26 are caught, and they include the model's 20 that concern trades.
 The one failure was the harness's. An owner who was cashing out drew a stale guard four times running, and the teller rightly refused each.
+
+## An independent check
+
+Somebody who wrote none of it traded from the manual, on real processes: five operators, four tellers on two hosts, four desks and six wallets. Three desks used the API, one desk and five wallets the commands, and one wallet the page in Chromium.
+Two desks repriced twice a second, and makers cancelled while others took. Every few seconds a host or a desk was killed, a host was frozen, two operators were killed, or two or three were frozen.
+
+A checker of its own kept every answer, and repeated every id at the end. It demanded one verdict for each id, a quoted price and the least, both legs under one id in both statements, no fill of a take begun after its offer's cancel was saved,
+the page's words equal to its statement, each balance equal to the sum of the verdicts, and a close at the deposits. The figures are counts, from four shared cores.
+
+| Program | Seconds | Faults | Takes | First in doubt | Filled | Filled on the page | Offers | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| As built | 60 | 12 | 1,738 | 7 | 574 | 6 | 89 | 0 |
+| As built | 130 | 23 | 3,598 | 34 | 1,904 | 15 | 175 | 0 |
+| With the first fixes | 70 | 12 | 1,949 | 33 | 1,105 | 11 | 94 | 0 |
+
+Faults found nothing. Reading did, and each find but the last was then shown on the unchanged commands:
+
+| What was false | Why | Now |
+| --- | --- | --- |
+| A desk's take from a desk that had just joined was refused as unknown, or was filled and its exact repeat was called another payment, with the advice to choose a new id. | A take's teller depends on whether the maker is in the roster, which a running desk reads every 2 s. The id's digest covered that teller. | A desk reads the roster for a maker that it does not know, which costs a take of a wallet's offer one read. The digest leaves the teller out, and a repeat looks for the note where the chain says that it went. |
+| An expired offer was "repriced", and with a new life was listed as open. | The desk went by its records, and had not received the releases. | It goes by the expiry too. |
+| A wallet's `cancel` with the id of a filled take or a payment said "cancelled". | A teller's verdict does not say what kind of order it was for. | If nothing is released, both clients read the advices, and refuse. |
+| `reconcile` and the runbook said that rows can come later. For a teller's lost trades they cannot. | Only the internals said so. | Both warn, before and after `--give-up`. The gap itself stays. |
+
+These held: amounts of 2^64 − 1, links edited to another asset or treasury, a frozen and a limited wallet, a wallet of two treasuries, stale and empty state folders, a desk that runs elsewhere, a recovered key that repeats a take, a hand-over, and ids shared with `pay`.
+A maker with a full mailbox sells 256 times more, since operators keep that many notes for it, and then takes are refused. Its cancel stayed in doubt for some ten seconds while those notes came, and then released the right amount.
+
+**Two wrong guesses.** I had the commands reserve a desk's trade id against `send`, as `pay` does. That record has other terms than the writer's, so a desk that had ever sent a message under an id could have made no trade.
+And it was not needed: the chain already refuses the message, which a test now shows. Then the digest's fix passed three times by luck. The search for a lost note still used the repeat's teller, and one of its two guesses is right half the time.
+
+Left as it is: a repeat of `offer` says "offered" after the offer has ended, as the first outcome. A wallet's `cancel` of a drawn id that made no offer is saved, since it closes that id. `fate` calls a trade `consumed`.
+An extension that a teller reads after the old expiry is too late, and the desk learns that only from the release.

@@ -2,6 +2,7 @@ package booking
 
 import (
 	"fmt"
+	"slices"
 
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/internal/format/ledger"
@@ -20,6 +21,8 @@ func (d *Draft) payDeal(batch []api.Outgoing, terms slip.Deal) (money.Verdict, e
 	case verdict.Outcome == money.Refused:
 		return verdict, verdict.Reason
 	case verdict.Done():
+		batch = slices.Clone(batch)
+		batch[0].To = d.Outputs[d.listed].To // a take's teller, by the roster of this draft
 		d.listPaid(batch, batch[0].Kind)
 		d.Change += len(batch) * movement.MaxBytes
 	}

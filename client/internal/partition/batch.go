@@ -76,7 +76,11 @@ func (w *Writer) checkBatch(id string, payments []api.Payment) error {
 // termsOf tells whether an idempotency key is repeated with the same payments.
 func termsOf(net *format.Network, batch []api.Outgoing) format.Hash {
 	if len(batch) == 1 {
-		return api.Fingerprint(&batch[0].Payment, net)
+		p := batch[0].Payment
+		if batch[0].Kind == api.KindTake { // whose teller depends on the roster, so a repeat may have another
+			p.To = format.Address{}
+		}
+		return api.Fingerprint(&p, net)
 	}
 	return net.Digest("payments", func(c *codec.Coder) {
 		codec.Each(c, &batch, api.MaxBatch, func(c *codec.Coder, out *api.Outgoing) { api.CodePayment(&out.Payment, c) })

@@ -75,7 +75,8 @@ func (w *Writer) confirmPaid(ctx context.Context, id string, s Settlement, batch
 
 // paymentsOf returns the notes and the payees of a saved id, from the cheapest source that has them.
 func (w *Writer) paymentsOf(ctx context.Context, id string, s Settlement, batch []api.Outgoing) (paid []api.Outgoing, _ error) {
-	if len(batch) == len(s.NoteIDs) {
+	isTake := len(batch) > 0 && batch[0].Kind == api.KindTake // whose repeat may name another teller
+	if len(batch) == len(s.NoteIDs) && !isTake {
 		for i, note := range s.NoteIDs {
 			paid = append(paid, api.Outgoing{NoteID: note, Payment: api.Payment{To: batch[i].To}})
 		}

@@ -86,6 +86,15 @@ func (w *Writer) traderIn(ctx context.Context, treasury format.Hash, id string) 
 	return t, nil
 }
 
+// tellerFor returns where this key finds a maker's offers. A desk asks whether a maker that it does not know has just joined.
+func (w *Writer) tellerFor(ctx context.Context, t *trader, maker format.Address) (_ format.Address, err error) {
+	account := t.account
+	if account != nil && account.Index(maker) < 0 {
+		account, err = w.refreshAccount(ctx, account)
+	}
+	return money.PlaceOf(t.tellers, maker, w.Key.Address(), account == nil || account.Index(maker) >= 0), err
+}
+
 // notBegun is the result of a call that has sent nothing. An earlier one with its id may have.
 func notBegun(err error) api.Result {
 	if errors.Is(err, api.ErrInvalid) || errors.Is(err, api.ErrKeyReused) {
@@ -216,14 +225,21 @@ func (w *Writer) Offers(ctx context.Context, treasury format.Hash, maker format.
 	if t.account != nil && maker == self {
 		offers, err = w.ownOffers(ctx)
 	} else {
-		look := &slip.Look{Ref: keyed.NewSource(t.treasury, w.Client.Now()).Ref, Maker: maker}
-		teller := money.PlaceOf(t.tellers, maker, self, t.account == nil || t.account.Index(maker) >= 0)
-		offers, err = w.askForOffers(ctx, teller, api.KindLook, look.Ref, look)
+		offers, err = w.look(ctx, &t, maker)
 	}
 	for _, o := range offers {
 		links = append(links, &offerlink.Link{Treasury: t.treasury, Maker: maker, Offer: o})
 	}
 	return links, err
+}
+
+func (w *Writer) look(ctx context.Context, t *trader, maker format.Address) ([]slip.Offer, error) {
+	teller, err := w.tellerFor(ctx, t, maker)
+	if err != nil {
+		return nil, err
+	}
+	look := &slip.Look{Ref: keyed.NewSource(t.treasury, w.Client.Now()).Ref, Maker: maker}
+	return w.askForOffers(ctx, teller, api.KindLook, look.Ref, look)
 }
 
 // askForOffers sends a look or a cancel, and returns what its answer lists.

@@ -27,23 +27,27 @@ var errListUnsent = fmt.Errorf("%w: a teller's mailbox is full, so it has yet to
 
 // dealAsDesk pays a deal as a batch, with one payment to each teller. Each has the terms as its memo, so the id's digest covers them.
 func (w *Writer) dealAsDesk(ctx context.Context, id string, t *trader, terms slip.Deal) api.Result {
-	o, kind := terms.Order(), api.KindTake
-	shares := []money.Share{{Teller: money.PlaceOf(t.tellers, o.Payee, w.Key.Address(), t.account.Index(o.Payee) >= 0), Amount: o.Amount}}
-	if offer, is := terms.(*slip.Offer); is {
-		kind, shares = api.KindOffer, money.Shares(t.tellers, offer)
-	}
 	if keyed.NamesSource(id) {
 		return api.KeyReused(id)
-	}
-	id = cmp.Or(id, remote.NewPayID())
-	memo, batch := codec.Encode(&slip.Any{Slip: terms}), make([]api.Outgoing, len(shares))
-	for i, share := range shares {
-		batch[i] = api.Outgoing{ID: id, Kind: kind, Payment: api.Payment{To: share.Teller, Asset: o.Asset, Amount: share.Amount, Memo: memo}}
 	}
 	if w.account.Load() == nil { // or the writer might take the key for a wallet's
 		if err := w.Claim(ctx); err != nil {
 			return notBegun(err)
 		}
+	}
+	o, kind := terms.Order(), api.KindOffer
+	var shares []money.Share
+	if offer, is := terms.(*slip.Offer); is {
+		shares = money.Shares(t.tellers, offer)
+	} else if teller, err := w.tellerFor(ctx, t, o.Payee); err != nil {
+		return notBegun(err)
+	} else {
+		kind, shares = api.KindTake, []money.Share{{Teller: teller, Amount: o.Amount}}
+	}
+	id = cmp.Or(id, remote.NewPayID())
+	memo, batch := codec.Encode(&slip.Any{Slip: terms}), make([]api.Outgoing, len(shares))
+	for i, share := range shares {
+		batch[i] = api.Outgoing{ID: id, Kind: kind, Payment: api.Payment{To: share.Teller, Asset: o.Asset, Amount: share.Amount, Memo: memo}}
 	}
 	results := make(chan api.Result, 1)
 	w.submit(batch, func(r api.Result) { results <- r })
