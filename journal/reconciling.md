@@ -88,7 +88,10 @@ The bank's own `reconcile` saw nothing, since it had never paid that desk.
 | Option | Verdict |
 | --- | --- |
 | Stop a lone key's returns until it has reconciled | A return that a desk has consumed shows nowhere, so every payer would have to list. |
-| **A member records each payout that has come back** | Chosen. It costs one live record of 19 bytes for each, and needs nobody to do anything. |
+| **A member records each payout that has come back** | Chosen. It costs one live record of about 25 bytes for each, and needs nobody to do anything. |
+
+The first version dropped every second return that was like the first. But a bank's own software may return a payout in equal parts, and a test of that failed.
+So the second is dropped only if either is older than the mark. Equal parts that a recovery comes between are taken for a repeat.
 
 It does not cover a lone payer, an heir whose leaver got the first return, or a bank that accepts the payout the second time. `--expect` shows the last two.
 The simulator's shady bank never repeated a return that its sum covered, in 100 seeds, so unit tests guard this rule.

@@ -2,22 +2,29 @@ package money
 
 import (
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/slip"
 )
 
 func TestAPayoutComesBackOnce(t *testing.T) {
-	c := newChain(desk)
-	c.balances = dollars(10)
-	var returns []*slip.Return
-	for at := range 2 {
-		paid := only[*slip.Transfer](t, c.do(t, Paid, func(d *Draft) Verdict { return d.Pay(Payment{To: bank, Ref: refAt(at + 1), Asset: "USD", Amount: 5}) }))
-		returns = append(returns, &slip.Return{Treasury: treasuryID, By: desk, Payment: paid.Payment, Why: slip.Why{Reason: slip.TurnedDown}})
-	}
-	for _, r := range returns {
-		for _, want := range []Outcome{Credited, Read} {
-			c.book(t, want, &Note{Stamp: &format.Stamp{Partition: bank, Number: 1}, From: bank, Slip: r})
+	for mark, second := range map[slip.Time]Outcome{5000: Read, 3000: Credited, 0: Credited} { // with no recovery between them, they are two parts
+		c := newChain(desk)
+		c.balances = dollars(15)
+		back := func(p slip.Payment, at int64) *Note {
+			note := from(bank, &slip.Return{Treasury: treasuryID, By: desk, Payment: p, Why: slip.Why{Reason: slip.TurnedDown}})
+			note.Stamp.Account, note.ID = format.Hash{}, format.NewNote(desk, time.UnixMilli(at), nil).ID
+			return note
 		}
+		var paid []slip.Payment
+		for i := range 3 {
+			pay := func(d *Draft) Verdict { return d.Pay(Payment{To: bank, Ref: refAt(i + 1), Asset: "USD", Amount: 5}) }
+			paid = append(paid, only[*slip.Transfer](t, c.do(t, Paid, pay)).Payment)
+		}
+		c.book(t, Credited, back(paid[0], 4000))
+		c.record(t, ReconciledKey, &Reconciled{Mark: mark})
+		c.book(t, second, back(paid[0], 6000))
+		c.book(t, Credited, back(paid[1], 6000))
 	}
 }
