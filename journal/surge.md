@@ -123,8 +123,33 @@ Later runs, on a far busier machine, were stopped with the clock, so these figur
 | A door's "busy" is a second opinion; no turning away | 2,900 | 1.3 s |
 | The same, with both kinds of turning away (chosen) | 2,800 | 0.6 s |
 
+### The final rules
+
+The first three rows ran in turn, and are of one payment in 32. The last two have 30,000 wallets, and ran while the machine was at its busiest.
+
+| surge | build | the surge's purchases that a teller signed | their time in its last 6 s, p50 | afterwards |
+| --- | --- | --- | --- | --- |
+| 6,000 | before the rules | all, 3,500 a second | 1.35 s | p99 of 1.1 s in the next 4 s, then 0.3 |
+| 6,000 | the rules | 97% | 0.90 s | p99 of 0.45 s in the next 4 s, then 0.3 |
+| 6,000 | the rules, with a teller late from 1 s and not 0.5 | 96% | 0.88 s | p99 of 0.8 s, then 0.4 |
+| 6,000 | the rules, on slow cores | 68%; shops credited 1,400 a second during it | 5 s | Each second's p99 was at most 1,015 ms from 4 s after it. No violation. |
+| 24,000 | the rules, on slow cores | 15%, 2,150 a second | never | Not recovered after 13 s. It was stopped before its check. |
+
+So sealed visits alone carry the plain surge on calm cores, and there the rules cost 3% of its purchases for shorter waits.
+
 ## Wrong guesses
 
 - That the seconds before a wallet had a socket were the port's queue. Most were the load's own limit on open visits, which 20,000 files set. So waiting wallets also hold back new ones here, which real wallets would not.
 - That the budget for handshakes was what the port ran out of. On one core the worker's pass is, so the rule goes by how long a connection has waited.
 - That a second opinion costs one more handshake. At first a door's "busy" did not count as one, so the wallet stayed at its first operator for 30 s, and half as much was credited.
+
+## What stands in the way
+
+- **Nine tenths of the steady rate is met only near the capacity.** At twice the capacity shops got from 0.6 to over 1.1 of 3,500 a second, by the machine's state. At four times it was 0.6.
+  Payouts and transfers are 40% of the surge, and are transitions, so they go first: 9,600 a second of them in the last row. Nothing paces those by their tellers.
+- **At four times the capacity, recovery takes over 13 s here.** Tellers and shops kept committing, in about 0.4 s. But an order that is turned away lasts about a second, and the load has room for some 6,000 visits,
+  so purchases waited 3 to 6 s for a place in the load itself. A load on several machines must say what the network does.
+- **Every hop takes 0.3 to 0.4 s in an overload,** since credit keeps the peers' queues full. A purchase has five.
+- Visits over TLS or HTTP are not turned away, and may take the desks' places. The TypeScript client still reads its mailbox each second while it waits.
+- A teller that returns to a long backlog is behind, so its orders are busy until it has drained that.
+- The simulator has the mailbox's rule in three scenes, and its random seeds send no awaited notes. The door's answer and the pool's pauses have models of their own, and only these runs join them.
