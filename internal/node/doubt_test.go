@@ -172,8 +172,9 @@ func TestARevocationIsConfirmedByEveryHolderOfShards(t *testing.T) {
 
 func TestANodeWithNoShardsIsNotReadyWithoutTheLists(t *testing.T) {
 	r := newRig(t, oneEach)
-	r.Stop(3, 4) // so that no shard can move
+	r.Stop(3, 4)
 	m := r.add(0)
+	m.disk.free.Store(2 * gib) // just the reserve: the disk is not low, but no shard can come
 	m.Dial = func(ctx context.Context, operator int, address string) (net.Conn, error) {
 		if operator != 0 {
 			return nil, errors.New("cut off")
@@ -181,6 +182,7 @@ func TestANodeWithNoShardsIsNotReadyWithoutTheLists(t *testing.T) {
 		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	}
 	m.Start()
+	m.awaitLog("no room for more of the operator's shards")
 	m.awaitUnready("revoked tokens and handovers")
 	_ = as[*wire.Problem](r, m.sendWith(r.token(9)))
 }
