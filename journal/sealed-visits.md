@@ -97,6 +97,48 @@ No answer of a new process can prove that the old one did not take the packet. T
 - **Pinging late for every verdict** failed the test that a held request leaves a frozen operator in 200 ms. So only a node that has just saved the order is spared.
 - **A register with the caller's time** would let a worker that was frozen between reading the clock and taking the lock admit a copy. The register's time only rises.
 
+## An independent review
+
+A reader who had written none of it looked for replays, wrong clocks and floods. **No hole was found in the format, and four in the limits around it.** All four are mended, each with a test that failed before.
+
+| hole | who could use it | mend |
+| --- | --- | --- |
+| A POST left the lobby once the door had closed on it, though its body had not ended. The HTTP server then waited for the rest with no deadline. | Anyone. Of 200 such requests, a real node still held 200 sockets after 15 s, and now none. Requests that were only slow were closed before too. | It leaves the lobby only with a whole body. |
+| The server writes a response's end after the handler returns, also with no deadline. | Anyone who sends requests and reads nothing | The connection goes back to the lobby first. |
+| After a malformed or overlong body, the server never noticed a hang-up. The visit kept three places. | A token's holder, up to its connections | Such a visit ends. A stated length past the limit gets 413 at once. |
+| The worker chose its meter before the hello. So up to 512 KiB behind it were free of the token's allowance of bytes, in every visit. | A token's holder. Its rate of requests did apply. | The worker asks the meter again after the hello. |
+
+The first three have one cause: Go's HTTP server reads and writes outside the handler, and here only the lobby bounds that.
+
+### What was read, and holds
+
+| question | answer |
+| --- | --- |
+| Is a key or a nonce used twice? | Each visit has a new enc, and each answer a new random nonce. A key seals passes for an hour, which at 40,000 a second is a thirtieth of GCM's limit for random nonces. |
+| Can a cut stream mislead? | A part of a frame is never taken. A dismissal declines requests only under the visit's key and before the welcome. |
+| Does the register forget too soon? | An entry outlives one whole turn of over 20 s, and a date passes for at most 20. All of a process's workers, loops and ports share one. It is never full, and only the rate of connections bounds it. |
+| Can a forged time or an old card do harm? | They cost a dial. A forged time, or a clock that has jumped ahead, can date a packet up to a day ahead. Whoever keeps it can have it arrive then, once, and the wallet was told "in doubt". |
+| Does a pass outlast anything? | It replaces only signatures. It shows a key with no custody, so a replaced key gains nothing. A handover needs a new key, so no old token fits again. |
+| Does a login fit another visit? | Its nonce depends on the door's key and the enc, and it names the operator. So an operator gains nothing by signing a card for another's door. |
+| Does a busy door's proof hold? | It covers the key, the date and the enc, and follows the one entry in the register. Another head under the same pass gives another proof. |
+| Can a reset make a doubt a refusal? | No. It can only lose a dismissal, which leaves a doubt. |
+| Are secrets stored? | The wallet's are sealed to its key. The door's private key has no copy on the heap. The key for passes is dropped and not overwritten, and opens no visit. |
+
+A resumed snapshot of a process's memory would take old packets again. The runbook already forbids that. `docs/promises.md` is true of visits.
+
+### What was run
+
+`promisecheck` had made sealed visits only through the commands. It now has regulars, which send each note once from a new client, and one rival that pays so. Their network sends first packets again, and delivers some only late.
+
+One untimed run had altered constants, on a crowded machine. Keys rotated every 3 s and lasted 35 s, and wallets' clocks jumped every few seconds, by 5 s to an hour either way.
+There were 12 regulars, and about two in three met their operator's two gateways in turn, as behind a balancer. The faults were kills and freezes of nodes and of gateways, a frozen majority, a reboot of all, a handover and a new key.
+Every check held. The regulars had 5,019 notes saved, 18 refused and 33 in doubt, and the rivals made 97 payments. Of 1,429 first packets that were sent later, 389 had not come before.
+
+A run of all the local faults, with nothing altered and with the busy door built, also held every check: 3,758 saved, 7 refused, 10 in doubt, 748 payments of rivals, and 1,491 late packets.
+An earlier one, which shared its cores with the altered run, was not judged. Mending a lost archive took over its minute, though it advanced throughout, and the test then ran out of time.
+
+Neither tried a door that is busy on purpose, a node's own wrong clock, or a real proxy before the POST. No client makes visits by POST yet.
+
 ## Not built
 
 - A resumption with no exchange would save 38 µs, and is no standard.

@@ -139,6 +139,8 @@ func (f *facts) counts() map[string]int {
 			counts["repeats"]++
 		case w.Killed:
 			counts["first tries whose writer was killed"]++
+		case w.Visit:
+			counts["sends of regulars, "+w.Outcome]++
 		case w.Amount == overdraft:
 			counts["overdrafts tried"]++
 		case f.duringOutage(w.span):
@@ -158,6 +160,12 @@ func (f *facts) countStories(counts map[string]int) {
 	counts["desks that joined, recovered and left"] = len(f.Careers)
 	counts["desks that handed over"] = len(f.Successions)
 	counts["payments of rival wallets"] = len(f.Rivals.Arrived)
+	for _, lost := range f.Copies {
+		counts["first packets sent again"]++
+		if lost {
+			counts["first packets that came only late"]++
+		}
+	}
 	counts["ids from two folders"] = len(f.IDs.Arrived)
 	for who, ids := range f.Crossed {
 		counts["ids crossed by "+crosserNames[who]] = len(ids.Arrived)
@@ -206,7 +214,7 @@ func thereIsEvidence(f *facts, complain complaint) {
 		"reads of a fate", "event logs", "balances from a reader", "balances from a disclosure",
 		"deals from wallets", "deals to send back", "standbys", "races of twins", "ids from two folders", "desks that joined, recovered and left",
 		"desks that handed over", "payments of rival wallets", "totals", "hoard: saved", "hoard: consumed", "payments in the ring",
-		"payments of the veteran", "gifts whose recall was saved",
+		"payments of the veteran", "gifts whose recall was saved", "first packets sent again",
 	}
 	for _, name := range crosserNames {
 		needed = append(needed, "ids crossed by "+name)

@@ -52,6 +52,7 @@ func honest() *record {
 
 		Successions: []succession{{Desks: 2 * estate, Declined: 1}},
 		Rivals:      rivalRecord{honestCrossing(), plenty - 1},
+		Copies:      []bool{false},
 		Ring:        []ringWallet{{Paid: []moment{second}, Seen: []link{{Number: 1, Hash: 71}}, Chains: [][]tag{{71}}, Balance: plenty}},
 		Veteran:     veteranRecord{Saved: 1, Balance: fortune - 1},
 		Gifts: []gift{
@@ -201,6 +202,7 @@ var doctorings = []struct {
 	{"totals match deposits", "money counted twice", func(r *record) { r.Market.Totals[0].Sum = 130 }},
 	{"totals match deposits", "a forgotten debt", func(r *record) { r.Market.Totals[1].Sum = 80 }},
 	{"there is evidence", "no market", func(r *record) { r.Market = marketRecord{} }},
+	{"there is evidence", "no sealed visits", func(r *record) { r.Copies = nil }},
 	{"there is evidence", "no roots", func(r *record) { r.Roots = nil }},
 }
 

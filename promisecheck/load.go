@@ -101,10 +101,14 @@ func (r *run) dial(via ...int) *client.Client {
 
 // dialTrusting makes a client whose wallets credit what an account's desks pay.
 func (r *run) dialTrusting(account *client.Account) *client.Client {
+	return must(client.New(r.trusting(account), r.token, client.Options{ReconcileAlone: true}))
+}
+
+func (r *run) trusting(account *client.Account) *client.Network {
 	network := must(client.LoadNetwork(r.networkFile))
 	network.Trusted = nil
 	network.Trust(account.ID(network), account.Tellers.Addresses)
-	return must(client.New(network, r.token, client.Options{ReconcileAlone: true}))
+	return network
 }
 
 func (r *run) close() {
@@ -174,6 +178,9 @@ func (r *run) execute(ctx context.Context, o loadOptions, during func() error) e
 		c, key := r.dial(), client.GenerateKey()
 		defer c.Close()
 		workers.Go(func() { offer(load, o.rate*0.7/wallets, func(due int) { r.send(c, key, due) }) })
+	}
+	for range regulars {
+		workers.Go(func() { r.sendAsRegular(load) })
 	}
 	for _, p := range r.parties[:desks] {
 		workers.Go(func() { p.trade(load, o.rate*0.3/desks) })

@@ -55,6 +55,7 @@ type write struct {
 	item
 	From    int
 	Repeat  bool `json:",omitempty"`
+	Visit   bool `json:",omitempty"` // a new client made it, in a sealed visit
 	Outcome string
 	Killed  bool   `json:",omitempty"` // this program closed the writer before it had an answer
 	Number  uint64 `json:",omitempty"` // of a saved payment's transition
@@ -168,6 +169,7 @@ type record struct {
 	Careers                  []career
 	Successions              []succession
 	Rivals                   rivalRecord
+	Copies                   []bool // of first packets that were sent later: whether the network had lost the original
 	Gifts                    []gift
 	Ring                     []ringWallet
 	Veteran                  veteranRecord

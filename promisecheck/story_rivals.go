@@ -29,28 +29,31 @@ func (r *run) payAsRivals(ctx, load context.Context) error {
 		return f.err
 	}
 	f.follow(desk)
-	devices := []*client.Client{f.client, r.dialTrusting(f.account)}
-	defer devices[1].Close()
+	second := &phone{run: r, load: load, network: r.trusting(f.account), key: key}
+	devices := []func(func(*client.Client)){func(errand func(*client.Client)) { errand(f.client) }, second.visit}
 
 	var round uint64
 	every(load, 200*time.Millisecond, func() {
 		round++
 		drawn := client.NewPayID()
 		var both sync.WaitGroup
-		for device, c := range devices {
+		for device, use := range devices {
 			note := keyedNote{ID: 2 * round, Amount: 1 + round%9}
 			useDrawn := round%3 == 1
 			if round%3 == 2 && device == 1 {
 				note.ID, useDrawn = note.ID+1, true
 			}
-			pay := func(ctx context.Context, id string, p client.Payment) (client.Result, error) {
+			pay := func(ctx context.Context, id string, p client.Payment) (result client.Result, err error) {
 				if useDrawn {
 					id = drawn
 				}
 				rest(ctx, rand.N(tick)) // so that the two meet at different steps
-				w := must(c.OpenWriter(ctx, key, client.WriterOptions{}))
-				defer w.Crash()
-				return w.Pay(ctx, id, p)
+				use(func(c *client.Client) {
+					w := must(c.OpenWriter(ctx, key, client.WriterOptions{}))
+					defer w.Crash()
+					result, err = w.Pay(ctx, id, p)
+				})
+				return result, err
 			}
 			both.Go(func() { r.tryID(ctx, &r.Rivals.idRecord, pay, deskKey.Address(), note) })
 		}

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"noterelay.example/noterelay/client"
+)
+
+const (
+	regulars  = 3
+	knockByte = 0xf1 // begins a first packet that has a wallet's requests
+	// latestCopy is a little longer than a node takes a first packet for.
+	latestCopy = 12 * time.Second
+)
+
+// A phone is a wallet that makes a new client for each errand, and keeps its cards and passes. Its network copies and delays packets.
+type phone struct {
+	*run
+	load    context.Context
+	network *client.Network
+	key     client.Key
+	memory  client.Memory
+}
+
+func (p *phone) visit(errand func(*client.Client)) {
+	c := must(client.New(p.network, p.token, client.Options{Holder: &p.key, Memory: &p.memory, Dial: p.dialTapped, ReconcileAlone: true}))
+	defer c.Close()
+	errand(c)
+}
+
+// sendAsRegular never repeats a note, so a refusal that a copy makes false will show.
+func (r *run) sendAsRegular(load context.Context) {
+	p := &phone{run: r, load: load, network: r.network, key: client.GenerateKey()}
+	every(load, 200*time.Millisecond, func() {
+		it, payment := r.newItem(100)
+		note := must(client.Seal(r.network, p.key, payment))
+		it.Note = tagOf(note.ID)
+		answer, results := r.begin(write{item: it, From: outside, Visit: true}), make(chan client.Result, 1)
+		p.visit(func(c *client.Client) {
+			c.Post([]client.Note{note}, func(_ int, result client.Result) { results <- result })
+			answer(<-results)
+		})
+	})
+}
+
+func (p *phone) dialTapped(ctx context.Context, _ int, address string) (net.Conn, error) {
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return &tapped{TCPConn: raw.(*net.TCPConn), phone: p}, nil
+}
+
+// A tapped connection may have its first packet sent again. If that is lost, so is all that follows.
+type tapped struct {
+	*net.TCPConn
+	phone *phone
+	first sync.Once
+	lost  bool
+}
+
+func (t *tapped) Write(packet []byte) (int, error) {
+	t.first.Do(func() {
+		if draw := rand.IntN(20); packet[0] == knockByte && draw < 7 {
+			t.lost = draw < 2
+			go t.phone.sendLater(t.RemoteAddr().String(), slices.Clone(packet), t.lost)
+		}
+	})
+	if t.lost {
+		return len(packet), nil
+	}
+	return t.TCPConn.Write(packet)
+}
+
+// sendLater sends nothing once the load has ended, since the drain must find all that will ever arrive.
+func (p *phone) sendLater(address string, packet []byte, lost bool) {
+	rest(p.load, rand.N(latestCopy))
+	raw, err := new(net.Dialer).DialContext(p.load, "tcp", address)
+	if err != nil {
+		return
+	}
+	defer func() { _ = raw.Close() }()
+	if _, err := raw.Write(packet); err == nil && p.load.Err() == nil {
+		add(p.record, &p.Copies, lost)
+	}
+	_ = raw.SetReadDeadline(time.Now().Add(time.Second)) // a node may drop the visit of a dialer that has gone
+	_, _ = io.Copy(io.Discard, raw)
+}
