@@ -8,12 +8,13 @@ import (
 	"noterelay.example/noterelay/internal/protocol/host"
 )
 
-// Read calls found with the highest root that a majority has, once a majority has
+// Read calls done with the highest root that a majority has, once a majority has
 // it. So no later read, at any operator, can return a lower one.
-func (as *Accounts) Read(s *host.Replica, caller host.Caller, descriptor *format.Account, diskFull bool, found func(*format.Root)) {
+func (as *Accounts) Read(s *host.Replica, descriptor *format.Account, diskFull bool,
+	done func(*format.Root, *wire.Problem)) {
 	id := descriptor.ID(as.h.Net)
 	if problem := as.admits(s, id, diskFull); problem != nil {
-		as.h.ReplyNow(caller, problem)
+		done(nil, problem)
 		return
 	}
 	loaded := as.loaded[id] != nil
@@ -32,9 +33,9 @@ func (as *Accounts) Read(s *host.Replica, caller host.Caller, descriptor *format
 		root := as.roots[read]
 		delete(as.roots, read)
 		if ok {
-			found(root)
+			done(root, nil)
 		} else {
-			as.h.ReplyNow(caller, as.h.Unavailable(s))
+			done(nil, as.h.Unavailable(s))
 		}
 	})
 }

@@ -66,16 +66,18 @@ func (rs *Reads) OnAnswer(m *wire.Answer) bool {
 
 // unlessReplaced calls then if the reader's key is still in force, and otherwise declines the call.
 func (rs *Reads) unlessReplaced(caller host.Caller, reader Reader, then func()) {
-	rs.keyReplaced(reader, func(replaced bool, problem *wire.Problem) {
-		switch {
-		case problem != nil:
-			rs.h.ReplyNow(caller, problem)
-		case replaced:
-			rs.h.ReplyNow(caller, wire.Problemf(wire.Denied, "this key has been replaced, so it reads nothing of an account"))
-		default:
-			then()
-		}
-	})
+	rs.afterAll(caller, then, rs.isInForce(reader))
+}
+
+func (rs *Reads) isInForce(reader Reader) step {
+	return func(done func(*wire.Problem)) {
+		rs.keyReplaced(reader, func(replaced bool, problem *wire.Problem) {
+			if problem == nil && replaced {
+				problem = wire.Problemf(wire.Denied, "this key has been replaced, so it reads nothing of an account")
+			}
+			done(problem)
+		})
+	}
 }
 
 // Approved calls then, unless t is a new amendment that a replaced key has approved. Otherwise it declines the call.

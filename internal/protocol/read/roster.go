@@ -18,17 +18,31 @@ type Reader struct {
 
 // AsMember calls then if the latest version of an account admits the reader, whose key is still in force. Otherwise it declines the call.
 func (rs *Reads) AsMember(caller host.Caller, reader Reader, known *format.Account, then func()) {
-	rs.latest(known.ID(rs.h.Net), func(answer *wire.Roster) {
-		latest := known.Newer(answer.Account)
-		switch {
-		case answer.Problem != nil:
-			rs.h.ReplyNow(caller, answer.Problem)
-		case !latest.AdmitsKey(reader.Address, &reader.Custody):
-			rs.h.ReplyNow(caller, wire.Problemf(wire.Denied, "this key may not read that: only an account's members and auditors may"))
-		default:
-			rs.unlessReplaced(caller, reader, then)
-		}
-	})
+	rs.afterAll(caller, then, rs.isListed(reader, known), rs.isInForce(reader))
+}
+
+// Root replies with an account's root, if the reader is a member.
+func (rs *Reads) Root(s *host.Replica, caller host.Caller, reader Reader, known *format.Account) {
+	var root *format.Root
+	find := func(done func(*wire.Problem)) {
+		rs.accounts.Read(s, known, !rs.lanes.Takes(s), func(found *format.Root, problem *wire.Problem) {
+			root = found
+			done(problem)
+		})
+	}
+	rs.afterAll(caller, func() { rs.h.ReplyNow(caller, root) }, find, rs.isListed(reader, known), rs.isInForce(reader))
+}
+
+func (rs *Reads) isListed(reader Reader, known *format.Account) step {
+	return func(done func(*wire.Problem)) {
+		rs.latest(known.ID(rs.h.Net), func(answer *wire.Roster) {
+			if answer.Problem == nil && !known.Newer(answer.Account).AdmitsKey(reader.Address, &reader.Custody) {
+				done(wire.Problemf(wire.Denied, "this key may not read that: only an account's members and auditors may"))
+				return
+			}
+			done(answer.Problem)
+		})
+	}
 }
 
 // latest finds out what a majority has committed of an account's amendments.

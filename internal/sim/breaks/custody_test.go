@@ -6,7 +6,7 @@ var custody = []breakage{
 	broken("a replica that missed a recovery vouches for the old signer", "TestAnOperatorThatMissedARecoveryKnowsWhichSignerIsInUse", "stale read",
 		edit{"protocol/read/replaced.go", "rs.chains.Barrier(s, m.Mailbox, rs.orDecline(", "func(done func(bool)) { done(true) }(rs.orDecline("}),
 	broken("a member's key is not checked", "TestAReplacedKeyReadsNothingOfItsAccount", "outsider read",
-		edit{"protocol/read/roster.go", "rs.unlessReplaced(caller, reader, then)", "then()"}),
+		edit{"protocol/read/roster.go", "find, rs.isListed(reader, known), rs.isInForce(reader))", "find, rs.isListed(reader, known))"}),
 	broken("a replica that missed a replacement lets the old key read", "TestAReplacedKeyReadsNothingOfItsAccount", "outsider read",
 		edit{"protocol/chain/custody.go", "return held.Generation() > 0", "return false"}),
 	broken("an approval's key is not checked", "TestAReplacedKeyApprovesNoAmendment", "not a *wire.Problem",

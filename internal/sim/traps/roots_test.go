@@ -8,6 +8,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim"
+	"noterelay.example/noterelay/internal/sim/scene"
 )
 
 // foldTime is enough for every operator to have had its turn, and too short for a stranded tail's rescue.
@@ -151,4 +152,18 @@ func TestARootIsReadFromAMajorityOrNotAtAll(t *testing.T) {
 	each(crash, n[0], n[1])
 	s.Heal()
 	s.want(s.Root(n[4], desk).Height() == 3, "the operator that missed the root returns it")
+}
+
+func TestAReadOfARootAsksAllItsQuestionsAtOnce(t *testing.T) {
+	s, n := five(t)
+	desk, _ := s.twoDesks()
+	ranks, asked := s.Hold(sim.Is[*wire.Rank]), s.Hold(sim.Is[*wire.AskTip])
+	read := desk.Call(n[0], &wire.ReadRoot{Account: *desk.Account})
+	s.Run(20 * time.Millisecond)
+	s.want(len(ranks.Held) > 0 && len(asked.Held) > 0, "the roster is asked for before the root is known")
+	ranks.Release()
+	s.Run(20 * time.Millisecond)
+	s.want(len(read.Replies) == 0, "the root waits for the roster")
+	asked.Release()
+	s.want(scene.Reply[*format.Root](s.Scene, read).Height() == 2, "the member gets it")
 }
