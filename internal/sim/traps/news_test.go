@@ -1,6 +1,8 @@
 package traps
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -102,4 +104,48 @@ func TestNoReaderWaitsAtAnOperatorThatIsCutOff(t *testing.T) {
 	s.fails(following, wire.NoMajority)
 	s.fails(awaiting, wire.NoMajority)
 	s.want(s.Now-began < time.Second, "both are sent away within a second")
+}
+
+// Each link to or from the follower's operator is cut or whole, in all 256 ways, while a note is saved elsewhere.
+func TestNoOneWayCutStrandsAFollower(t *testing.T) {
+	for cuts := range 256 {
+		s, n := five(t)
+		w := s.Writer()
+		following := s.follow(n[4], w)
+		for i, peer := range n[:4] {
+			if cuts>>i&1 == 1 {
+				s.Cut(peer, n[4])
+			}
+			if cuts>>(4+i)&1 == 1 {
+				s.Cut(n[4], peer)
+			}
+		}
+		began, note := s.Now, s.Save(n[0], w.Address)
+		if page, served := s.Await(following).(*wire.Page); served {
+			s.want(slices.Contains(ids(notesOf(page.Runs)), note.ID), fmt.Sprintf("cuts %08b: the page has the note", cuts))
+		}
+		s.want(s.Now-began < time.Second, fmt.Sprintf("cuts %08b: it is served or sent away within a second", cuts))
+	}
+}
+
+func TestAFollowerGoesOnWhileItsPeersAreWiped(t *testing.T) {
+	s, n := five(t)
+	w := s.Writer()
+	following := s.follow(n[4], w)
+	for i := range 12 {
+		if i%3 == 0 {
+			s.Converge()
+			for _, victim := range []*sim.Node{n[i/3], n[(i/3+1)%4]} {
+				victim.Wipe()
+				victim.Start()
+			}
+		}
+		var page *wire.Page
+		began, note := s.Now, s.Save(n[(i/3+2)%4], w.Address)
+		for page == nil || !slices.Contains(ids(notesOf(page.Runs)), note.ID) {
+			page = scene.Reply[*wire.Page](s.Scene, following)
+			following = w.Call(n[4], &wire.Fetch{Cursor: page.Cursor, Wait: true})
+			s.want(s.Now-began < 500*time.Millisecond, "the follower does not wait")
+		}
+	}
 }
