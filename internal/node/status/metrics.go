@@ -84,11 +84,13 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	gauge("unproven_resume_timestamp_seconds", "When writes last resumed from a majority of disks that may be old, or on the word of a durable counter, or 0 if not since this start.", resumed, nil)
 	gauge("operators_needed", "How many operators make a majority.", float64(s.Network.Majority()), nil)
-	others := s.gatherOperators(s.life, s.Cluster.Contacts(), peer.TopicHealth, &wish{})
+	// An operator that this node already misses is not asked, or each scrape would wait for it.
+	missed := func(id wire.NodeID) bool { return s.Stance.From(int(id.Operator)).Votes.Len() != s.voting() }
+	others := s.gatherOperators(s.life, slices.DeleteFunc(s.Cluster.Contacts(), missed), peer.TopicHealth, &wish{})
 	var voting float64
 	for i, r := range s.byOperator(s.report, others) {
 		// A node speaks for its siblings by gossip, which does not tell of one whose disk hangs.
-		votes := s.votes(r) && s.Stance.From(i).Votes.Len() == s.voting()
+		votes := s.votes(r) && !missed(wire.NodeID{Operator: uint8(i)})
 		gauge("operator_voting", "Whether an operator answers this node, and votes in every shard.", flag(votes),
 			prometheus.Labels{"operator": strconv.Itoa(i), "name": s.Network.Seat(i).Name})
 		voting += flag(votes)
