@@ -33,13 +33,17 @@ func (c *Cluster) Behind(core *protocol.Core) (shards wire.ShardSet) {
 
 // Wanted returns the shards that a loop should hold.
 // Unlike the protocol's own list, it has those that the loop still waits to claim.
+// It lacks one that comes only to even out the load, while a sibling still serves it.
 func (c *Cluster) Wanted(core *protocol.Core) wire.ShardSet {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	shards, planner := core.Wanted(), c.loopOf(core).planner
+	var shards wire.ShardSet
+	ordered, planner := core.Wanted(), c.loopOf(core).planner
 	for _, held := range c.planner.Table {
-		if planner.Due(held.Shard) && !core.Shard(held.Shard).Current() {
-			shards.Add(held.Shard)
+		id, current := held.Shard, core.Shard(held.Shard).Current()
+		evensLoad := planner.ByLoad(id) && !current && held.Current && held.Node != core.Self().Index
+		if planner.Due(id) && !current || ordered.Has(id) && !evensLoad {
+			shards.Add(id)
 		}
 	}
 	return shards

@@ -77,6 +77,10 @@ func (b *Balancer) Hear(now time.Duration, node uint32, loads []Load) {
 	b.reports[node] = report{now, loads}
 }
 
+// Disregard forgets the load so far, since a node is catching up. That one lacks its clients and drops transitions,
+// so its work is not what it will be.
+func (b *Balancer) Disregard() { b.sum, b.lasting.work = nil, nil }
+
 // Busy reports whether any node has lately had work.
 func (b *Balancer) Busy() bool { return len(b.reports) > 0 }
 
@@ -89,7 +93,7 @@ func (b *Balancer) Step(now time.Duration, p *Planner) bool {
 		}
 	}
 	if !b.Busy() || p.rearranging() {
-		b.sum, b.lasting.work = nil, nil
+		b.Disregard()
 	}
 	if b.sum == nil { // by the next step, every node has reported on the same traffic
 		b.begin(now, p)

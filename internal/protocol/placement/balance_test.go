@@ -199,3 +199,38 @@ func TestARetiringNodeWaitsForNoOtherOperator(t *testing.T) {
 type emptyNode struct{ *bench }
 
 func (emptyNode) Shard(format.Shard) *host.Replica { return nil }
+
+func TestANodeThatLagsFollowsPinsOnlyOnceItIsLevel(t *testing.T) {
+	b, own := newBench(t, 1, 2), share(0, 0, 1)
+	b.after(0)
+	b.after(settle)
+	b.lagging = true
+	b.Pins.Merge(Pins{Version: 1, List: []Pin{{own[0], 0, 1}}})
+	b.after(time.Minute)
+	b.expect("while it lags", moved, nil)
+	b.lagging = false
+	b.after(time.Millisecond)
+	b.expect("once it is level", moved, own[:1])
+}
+
+func TestANodeThatLagsStillRelievesOneThatRetires(t *testing.T) {
+	b := newBench(t, 1, 2)
+	b.after(0)
+	b.lagging, b.members[0] = true, Member{Retiring: true}
+	b.after(time.Millisecond)
+	b.after(settle)
+	b.expect("once the nodes have settled", moved, share(0, 0, 1)[:movesAtOnce])
+}
+
+func TestTheLoadOfACatchUpMovesNothing(t *testing.T) {
+	o, work := newOperator(1024, 4), desks(0, 1e6)
+	for range 100 {
+		o.Disregard()
+		if o.carry(work, WeighEvery) > 0 {
+			t.Fatal("it moved shards while a node was catching up")
+		}
+	}
+	if o.carry(work, 10*time.Second) == 0 {
+		t.Error("it moved none afterwards")
+	}
+}

@@ -10,3 +10,6 @@ func (p *Planner) Due(id format.Shard) bool {
 	held := p.Table[id]
 	return held.Node == p.Self || !held.Current || p.isSilent(held.Node)
 }
+
+// ByLoad reports whether new pins, and no change of the nodes, gave a shard the home that it should now have.
+func (p *Planner) ByLoad(id format.Shard) bool { return p.turnsEnd[id] != 0 }

@@ -40,6 +40,7 @@ type Replicas interface {
 	Prospect(format.Shard) catchup.Prospect
 	Company(format.Shard) catchup.Company
 	LastSpoken(format.Shard) format.Epoch
+	Level() bool
 }
 
 // A Planner works out what one node should take and give up. It does no I/O.
@@ -329,7 +330,7 @@ func (p *Planner) hasTurn(now time.Duration, id format.Shard, replicas Replicas)
 			turnAt -= turn
 		}
 	}
-	if now < turnAt {
+	if now < turnAt || p.ByLoad(id) && !replicas.Level() { // what a node has missed comes before a better balance
 		p.waiting = true
 		return false
 	}

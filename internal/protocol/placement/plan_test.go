@@ -17,6 +17,7 @@ const testShards = 64
 
 // A bench is one planner, over replicas that only record their orders.
 type bench struct {
+	lagging bool
 	*testing.T
 	Planner
 	now     time.Duration
@@ -45,6 +46,7 @@ func (b *bench) Word(node uint32, _ format.Shard) host.Word {
 func (b *bench) Prospect(format.Shard) catchup.Prospect { return b.prospect }
 func (b *bench) Company(format.Shard) catchup.Company   { return b.company }
 func (b *bench) LastSpoken(format.Shard) format.Epoch   { return 0 }
+func (b *bench) Level() bool                            { return !b.lagging }
 
 func (b *bench) Outrank(id format.Shard, epoch format.Epoch) {
 	b.shards[id].LearnEpoch(0, epoch)
