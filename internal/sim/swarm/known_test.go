@@ -11,22 +11,22 @@ import (
 // by just this much, and passes every other check. Any change to the protocol's timing draws all seeds anew, and so changes both lists.
 var (
 	knownMisses = map[string]string{
-		"one-slow-node/1 aim":  "the worst p99: 58.730157ms, which is over 30.498264ms",
-		"one-slow-node/2 aim":  "the worst p99: 63.994176ms, which is over 30.006978ms",
-		"one-slow-node/3 aim":  "the worst p99: 58.364991ms, which is over 30.095938ms",
-		"one-slow-node/4 aim":  "the worst p99: 63.969927ms, which is over 29.925614ms",
-		"one-slow-node/5 aim":  "the worst p99: 60.296472ms, which is over 30.089212ms",
-		"one-slow-node/6 aim":  "the worst p99: 71.299919ms, which is over 30.13248ms",
-		"one-slow-node/6 goal": "the worst p99: 71.299919ms, which is over 30.13248ms",
-		"one-slow-node/7 aim":  "the worst p99: 51.26672ms, which is over 30.385404ms",
-		"one-slow-node/8 aim":  "the worst p99: 60.549468ms, which is over 30.629616ms",
-		"two-ailing/1 aim":     "the worst p99: 441.106836ms, which is over 300ms",
-		"two-ailing/2 aim":     "the worst p99: 928.330506ms, which is over 300ms",
-		"two-ailing/3 aim":     "the worst p99: 429.29615ms, which is over 300ms",
-		"two-ailing/5 aim":     "the worst p99: 349.773685ms, which is over 300ms",
-		"two-ailing/6 aim":     "the worst p99: 407.587035ms, which is over 300ms",
-		"two-ailing/7 aim":     "the worst p99: 382.189134ms, which is over 300ms",
-		"two-ailing/8 aim":     "the worst p99: 1.10373304s, which is over 300ms",
+		"one-slow-node/1 aim":  "the worst p99: 51.650543ms, which is over 30.66521ms",
+		"one-slow-node/2 aim":  "the worst p99: 60.372041ms, which is over 30.720218ms",
+		"one-slow-node/3 aim":  "the worst p99: 58.652384ms, which is over 30.861606ms",
+		"one-slow-node/4 aim":  "the worst p99: 58.333581ms, which is over 29.925614ms",
+		"one-slow-node/5 aim":  "the worst p99: 48.825989ms, which is over 29.253118ms",
+		"one-slow-node/6 aim":  "the worst p99: 490.950866ms, which is over 31.531354ms",
+		"one-slow-node/6 goal": "the worst p99: 490.950866ms, which is over 31.531354ms",
+		"one-slow-node/7 aim":  "the worst p99: 58.665999ms, which is over 30.818534ms",
+		"one-slow-node/8 aim":  "the worst p99: 48.49292ms, which is over 31.43665ms",
+		"two-ailing/1 aim":     "the worst p99: 469.033013ms, which is over 300ms",
+		"two-ailing/2 aim":     "the worst p99: 584.978122ms, which is over 300ms",
+		"two-ailing/3 aim":     "the worst p99: 478.547934ms, which is over 300ms",
+		"two-ailing/5 aim":     "the worst p99: 413.6841ms, which is over 300ms",
+		"two-ailing/6 aim":     "the worst p99: 479.141212ms, which is over 300ms",
+		"two-ailing/7 aim":     "the worst p99: 460.36969ms, which is over 300ms",
+		"two-ailing/8 aim":     "the worst p99: 978.152227ms, which is over 300ms",
 	}
 	unrecoveredSeeds = []uint64{}
 )
