@@ -42,6 +42,13 @@ Judging a page of 9,700 notes took 20 to 95 ms, and opening it 95 to 140, one af
 **What binds is the shop's CPU:** 75 µs to open a direct note, of which 45 are its exchange and 24 its signature. So 100,000 a second take 7.5 cores.
 At 5,000 other notes a second the wallets take 4 to 5 more, the 14 are full, and every purchase in that process slows down, whichever its shop.
 
+## Faults in a drain
+
+A `desk run` drained 60,000 notes while four wallets bought. One operator was killed and one frozen, the desk was frozen and taken over, and its successor was killed with a third operator.
+In both runs the balance, the events and the statement had each note once, and over nine purchases in ten passed. A request that was paid before and after the shop's return was credited once, and the other wallet got its money back. The close, which only the second run finished, was sound.
+
+In one run of 3,000 payments at once from one wallet, an operator was frozen and the tellers' host killed. 1,795 were saved, and the rest on their repeat. The shop got 3,000, and the wallet spent 3,000.
+
 ## A teller
 
 A teller cannot know what an unopened note means for a later order: it may freeze, cancel or fund it. So it keeps the order of arrival.

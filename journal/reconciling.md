@@ -80,6 +80,14 @@ Two of its first failures were the check's own: a note to oneself is lost only w
 
 At first `--expect` was compared with the total less the losses. The banks still have that money, so their figure failed every later close, and a made-up deposit of the same size made it pass. It is now compared with both together.
 
+## Write-offs on separate processes
+
+Six desks, six wallets and two tellers paid each other for 6 s, and were killed. Half of the shards then went back to a backup at all five operators, and each member reconciled by the commands.
+In four of five runs the close named what was missing, and after `--accept-openings` its figures were the sums of the desks' and the wallets' balances. Two of those also had an opening position, of 10 and of 77, from tellers' `awaited` rows, and so failed `--expect`.
+
+- In the fifth run an active teller that had rebooked did not answer the close for 36 to 65 s. The machine was heavily overloaded. Three more runs with its errors printed did not repeat that, so the cause is not known.
+- Twice, one operator then got back its disk from just before the recovery. That node stayed at `catching up`, for 90 s in the longer try, and gave no reason. The other four served, and no lost note came back.
+
 ## A bank's lost return
 
 No recovery stops a bank from consuming. So if the transition in which it turned a payout down is lost, it returns that payout again. The desk checked only the sum that it had paid the bank, and ended with 940 for 900, in a close with no fault.
