@@ -37,7 +37,8 @@ func (rs *Reads) isListed(reader Reader, known *format.Account) step {
 	return func(done func(*wire.Problem)) {
 		rs.latest(known.ID(rs.h.Net), func(answer *wire.Roster) {
 			if answer.Problem == nil && !known.Newer(answer.Account).AdmitsKey(reader.Address, &reader.Custody) {
-				done(wire.Problemf(wire.Denied, "this key may not read that: only an account's members and auditors may"))
+				done(wire.Problemf(wire.Denied,
+					"this key may not read that: only an account's members and auditors may"))
 				return
 			}
 			done(answer.Problem)

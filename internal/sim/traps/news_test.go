@@ -122,7 +122,8 @@ func TestNoOneWayCutStrandsAFollower(t *testing.T) {
 		}
 		began, note := s.Now, s.Save(n[0], w.Address)
 		if page, served := s.Await(following).(*wire.Page); served {
-			s.want(slices.Contains(ids(notesOf(page.Runs)), note.ID), fmt.Sprintf("cuts %08b: the page has the note", cuts))
+			has := slices.Contains(ids(notesOf(page.Runs)), note.ID)
+			s.want(has, fmt.Sprintf("cuts %08b: the page has the note", cuts))
 		}
 		s.want(s.Now-began < time.Second, fmt.Sprintf("cuts %08b: it is served or sent away within a second", cuts))
 	}
