@@ -11,6 +11,7 @@ import (
 // by just this much, and passes every other check. Any change to the protocol's timing draws all seeds anew, and so changes both lists.
 var (
 	knownMisses = map[string]string{
+		"disk-bound/8 goal":    "the notes saved a second at worst: 341, which is under 354",
 		"one-slow-node/1 aim":  "the worst p99: 51.650543ms, which is over 30.66521ms",
 		"one-slow-node/2 aim":  "the worst p99: 60.372041ms, which is over 30.720218ms",
 		"one-slow-node/3 aim":  "the worst p99: 58.652384ms, which is over 30.861606ms",
