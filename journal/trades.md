@@ -81,6 +81,7 @@ the page's words equal to its statement, each balance equal to the sum of the ve
 | As built | 60 | 12 | 1,738 | 7 | 574 | 6 | 89 | 0 |
 | As built | 130 | 23 | 3,598 | 34 | 1,904 | 15 | 175 | 0 |
 | With the first fixes | 70 | 12 | 1,949 | 33 | 1,105 | 11 | 94 | 0 |
+| With all the fixes | 50 | 8 | 1,278 | 13 | 642 | 7 | 60 | 0 |
 
 Faults found nothing. Reading did, and each find but the last was then shown on the unchanged commands:
 
