@@ -149,6 +149,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [seen-advices](seen-advices.md): A fetch that skips what its wallet has seen
 - [push](push.md): Telling readers, in place of asking
 - [returns](returns.md): What operators that return cost the others
+- [hops](hops.md): Where a root's and a write's time goes between far operators
 - [cheap-clients](cheap-clients.md): What a wallet's run costs its own machine
 - [purchases-first](purchases-first.md): New purchases pass old mail
 
