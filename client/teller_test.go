@@ -183,9 +183,17 @@ func TestAnOrderOfADesksReplacedKeyGetsNoVerdict(t *testing.T) {
 	stolen := c.desks[0]
 	try.Value(c.client.Recover(t.Context(), recoveryOf(stolen)))
 	c.sendSlip(stolen, c.orderAt(0))
-	var last atomic.Pointer[client.Event]
-	try.OK(t, c.open(c.client, c.home(stolen), client.WriterOptions{OnCommit: last.Store}).Receive(t.Context()))
-	if e := last.Load(); len(e.Received) != 1 || len(e.Relayed) > 0 {
-		t.Errorf("the teller consumed %+v, and sent %+v", e.Received, e.Relayed)
+	var consumed, sent atomic.Int32
+	count := func(e *client.Event) {
+		for _, note := range e.Received {
+			if note.Kind != client.KindList { // the recovery sends one, to end the thief's offers
+				consumed.Add(1)
+			}
+		}
+		sent.Add(int32(len(e.Relayed)))
+	}
+	try.OK(t, c.open(c.client, c.home(stolen), client.WriterOptions{OnCommit: count}).Receive(t.Context()))
+	if consumed.Load() != 1 || sent.Load() > 0 {
+		t.Errorf("the teller consumed %d notes, and sent %d", consumed.Load(), sent.Load())
 	}
 }

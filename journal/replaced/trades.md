@@ -6,3 +6,5 @@
 | `TestEachKindOpensOnlyInItsKindOfNote` | An offer and a take may be in either kind of note, as a recall may. | The same test for all other slips. The simulator's forgers send both as outputs. |
 | The economy's cashing out | Its orders have no guard. A stale one was drawn at random, and four in a row used up the rounds. | The same limit of rounds. All other orders still draw guards, and `checkGuard` judges them. |
 | Eight breaks of tellers' rules | Their text follows lines that have moved. | The same breaks, with the same symptoms |
+
+`TestAnOrderOfADesksReplacedKeyGetsNoVerdict` looked at the teller's last transition, which by chance could also hold the list that a recovery now sends. It now counts over all transitions, and leaves lists out. Nobody else has checked that.
