@@ -26,6 +26,7 @@ type mending struct {
 	*Keeper
 	batch
 	open    int  // chains that are being fetched
+	early   int  // of those, the ones begun before a pass fell due
 	lapped  bool // it has come to the end of the list
 	storing bool
 	gained  bool // some history, with no pack
@@ -45,6 +46,7 @@ type debt struct {
 	sources    []source // that have not failed yet
 	offers     []uint64 // where those that have failed could go on
 	unpaid     bool     // all were asked for the next block, and none gave it
+	late       bool     // begun while a pass was due
 }
 
 // A source is a node that may have a chain's history.
@@ -68,8 +70,9 @@ func (k *Keeper) mend() {
 func (m *mending) full() bool { return m.bytes >= m.h.Tiers.PackBytes }
 
 // fill takes on more chains, or stores the pack once all have ended.
+// A pass that is due must wait for the chains begun before it. A long one takes many round trips, so the other places stay in use until then.
 func (m *mending) fill() {
-	for m.open < mendedAtOnce && !m.full() && !m.lapped && !m.passDue() {
+	for m.open < mendedAtOnce && !m.full() && !m.lapped && (m.early > 0 || !m.passDue()) {
 		m.takeNext()
 	}
 	if m.open > 0 || m.storing {
@@ -111,8 +114,12 @@ func (m *mending) takeNext() {
 	forest := m.chains.Forest(name)
 	next, last := m.nextHole(name, forest)
 	if s := m.h.ShardOf(name); s != nil && next > 0 {
+		d := &debt{mending: m, shard: s, name: name, forest: forest, next: next, last: last, part: -1, sources: m.sourcesOf(s, name), late: m.passDue()}
 		m.open++
-		(&debt{mending: m, shard: s, name: name, forest: forest, next: next, last: last, part: -1, sources: m.sourcesOf(s, name)}).soon()
+		if !d.late {
+			m.early++
+		}
+		d.soon()
 	}
 }
 
@@ -152,6 +159,9 @@ func (d *debt) step() (cost int) {
 	}
 	if d.next > d.last || d.full() || d.shard.Erased() || len(d.sources) == 0 {
 		d.open--
+		if !d.late {
+			d.early--
+		}
 		d.fill()
 		return 0
 	}
