@@ -25,7 +25,7 @@ const (
 // has consumed, so second copies, kept notes and notes that the owner leaves waiting are no backlog.
 type pace struct {
 	ahead   []landing
-	waiting int // notes in those
+	waiting int // notes in those, but for the ones that were there when the pacing began
 
 	finished   float64 // notes consumed, each fading over lateAfter
 	finishedAt time.Duration
@@ -87,8 +87,20 @@ func (c *chain) keepPace(e *entry) {
 	}
 	p.finished, p.finishedAt = p.finishedLately(now)+float64(len(e.Consumed)), now
 	if p.declined || len(p.ahead) > 0 && now-p.ahead[0].at > lateAfter { // an owner may keep up only because of the pacing
+		if now >= p.until && !p.declined {
+			p.forgive()
+		}
 		p.until, p.declined = now+pacedFor, false
 	}
+}
+
+// forgive keeps what waits already from filling the room. It may have come while the owner was away, and so it does not show
+// that notes come faster than they are finished.
+func (p *pace) forgive() {
+	for i := range p.ahead {
+		p.ahead[i].notes = 0
+	}
+	p.waiting = 0
 }
 
 // finishedLately is about how many notes the owner consumes in lateAfter.

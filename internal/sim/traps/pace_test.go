@@ -52,6 +52,17 @@ func (c *counter) finish(runs int) (left int) {
 	return len(waiting) - runs
 }
 
+// stayAway commits nothing. The chain is read meanwhile, as by waiting wallets, or else it would be unloaded with its pace.
+func (c *counter) stayAway(d time.Duration) {
+	const step = 100 * time.Millisecond
+	for range d / step {
+		for _, n := range c.N[:3] {
+			c.Await(c.teller.Call(n, &wire.ReadChain{Partition: c.teller.Address}))
+		}
+		c.Run(step)
+	}
+}
+
 // fallBehind has twice as much offered as the teller finishes, for some seconds.
 func (c *counter) fallBehind() (declined, left int) {
 	for range 60 {
@@ -82,7 +93,7 @@ func TestATellerThatIsOfflineCausesNoRefusal(t *testing.T) {
 		c := newCounter(t)
 		if wasBehind {
 			c.fallBehind()
-			c.Run(2 * time.Second) // which a wallet waits out
+			c.stayAway(2 * time.Second) // which a wallet waits out
 		} else {
 			c.offer(3, true)
 			c.finish(3)
@@ -91,7 +102,25 @@ func TestATellerThatIsOfflineCausesNoRefusal(t *testing.T) {
 			if declined := c.offer(3, true); declined > 0 {
 				t.Fatalf("%d runs were declined", declined)
 			}
+			c.stayAway(100 * time.Millisecond)
+		}
+	}
+}
+
+func TestWhatCameWhileATellerWasAwayCausesNoRefusal(t *testing.T) {
+	for _, awaited := range []bool{false, true} { // a stranger's notes, or orders
+		c := newCounter(t)
+		c.offer(3, true)
+		c.finish(3)
+		for range 30 {
+			c.offer(3, awaited)
+			c.stayAway(100 * time.Millisecond)
+		}
+		for c.finish(10) > 0 {
 			c.Run(100 * time.Millisecond)
+			if declined := c.offer(1, true); declined > 0 {
+				t.Fatal("an order was declined, though the teller finishes ten for each that comes")
+			}
 		}
 	}
 }
