@@ -31,7 +31,7 @@ type programs interface {
 	// collect is a wallet's collection, and clear consumes all that waits.
 	collect(ctx context.Context, s *session) error
 	clear(ctx context.Context, s *session) error
-	// buy tries once to pay a shop, and records that. The first try draws the order's id.
+	// buy tries once to pay a shop. The first try draws the order's id.
 	buy(ctx context.Context, s *session, o *order) verdict
 	// empty is clear for a wallet that has no session.
 	empty(ctx context.Context, c *client.Client, w *wallet) error

@@ -103,7 +103,6 @@ func (r realPrograms) trade(ctx context.Context, s *session, o *order) verdict {
 	traded.Err = err
 	v := verdictOf(traded.Result)
 	s.wallet.read(v.Advice)
-	r.recordTry(o.buyer.key, o.id, paymentOf(o.id), &o.Payment, traded.Result)
 	if o.id != "" {
 		r.record.Takes.Add(history.Take{Payment: paymentOf(o.id), Least: o.take.Least, Got: traded.Got})
 	}
