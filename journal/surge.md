@@ -151,5 +151,35 @@ So sealed visits alone carry the plain surge on calm cores, and there the rules 
   so purchases waited 3 to 6 s for a place in the load itself. A load on several machines must say what the network does.
 - **Every hop takes 0.3 to 0.4 s in an overload,** since credit keeps the peers' queues full. A purchase has five.
 - Visits over TLS or HTTP are not turned away, and may take the desks' places. The TypeScript client still reads its mailbox each second while it waits.
-- A teller that returns to a long backlog is behind, so its orders are busy until it has drained that.
+- Replicas do not know which notes were awaited, so any notes fill a late teller's room. While strangers send it more than it finishes, orders are busy.
+- In Go a take or an offer that ends as busy never says `ErrNotOrdered`, so it must be repeated.
 - The simulator has the mailbox's rule in three scenes, and its random seeds send no awaited notes. The door's answer and the pool's pauses have models of their own, and only these runs join them.
+
+## What testing found
+
+**A teller's absence made orders busy after its return.** On a local network of processes, four wallets with a timeout of 30 s ordered 40 times a second.
+Both tellers were killed for about 15 s, and a stranger left 60,000 ordinary notes for each. Then 345 of 1,244 orders ended as busy, though the tellers drained thousands a second.
+The backlog filled the room, and so the room was shut until it had gone.
+
+What waits when the pacing begins now takes no room. The same run then saved all 1,127 orders. Each is one run, on a shared machine.
+
+| option | why not |
+| --- | --- |
+| Forgive only after 2 s without a commit | A failover is shorter, and a stranger's one burst would still shut the room. |
+| Count only awaited notes | Only the operator that took a note knows that, so each would have a room of its own. |
+
+The cost is that a surge gets its first half second or so of backlog on top of the room, once. No surge was timed with it. A backlog that takes long to drain still fills the room with the orders that come meanwhile.
+
+The first two scenes for this passed without the fix. A chain that nobody reads is unloaded after a second, and its pace with it. The scene of the offline teller leant on that too, so both now read the chain, as waiting wallets do.
+
+**The benchmark's checker did not hold `ErrNotOrdered` to its word.** A shopper who left was recorded as in doubt, so a debit for that order would have passed. It is now recorded as refused. The figures were right: that purchase is infinitely slow.
+
+**No false answer was found.** A proxy kept a returning wallet's knock, and sent it again after the call had ended. The node was crowded by 2,500 altered copies.
+
+| the knock | the wallet heard | the copy | paid |
+| --- | --- | --- | --- |
+| got a "busy" that the proxy made up | in doubt | was let in | once |
+| was turned away by the node, twice | not ordered | was rebuffed | never |
+| was let in, and a second copy turned away, twice | in doubt | was rebuffed | once |
+
+With tellers slowed to 0.7 s a transition under a stranger's notes, 40 wallets paid and took from Go and TypeScript. None that was told "refused" or "not ordered" was debited.

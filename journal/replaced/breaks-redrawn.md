@@ -9,4 +9,8 @@ The economy's simulator began to lose sweeps, estates and notes, and to trade. T
 | A late return counts twice | "forgery credited" | "money made or lost", on seed 5 |
 | An account's arrears are never collected | "wrong rebooking" | None of the 300 seeds catches it. `TestAnAccountsNextCreditPaysItsArrears` does. |
 
-So the simulator no longer credits an account that is in arrears within its default seeds. Nobody else has checked these four.
+So the simulator no longer credits an account that is in arrears within its default seeds.
+
+**Checked by somebody who did not make them.** Each break was switched on alone, and failed with the words and on the seed above. No patch was changed.
+The first three are as strict: the same test fails, on a breach of a money rule that the break explains.
+The fourth is caught exactly ("has 80, want 30"), but it is narrower. No random run now joins an account's arrears with other faults, so a seed that does is still wanted.
