@@ -6,7 +6,11 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node"
+	"noterelay.example/noterelay/internal/node/peer"
+	"noterelay.example/noterelay/internal/outlook"
 	"noterelay.example/noterelay/internal/protocol/placement"
 )
 
@@ -56,4 +60,43 @@ func TestBusyShardsArePartedWhileNodesFail(t *testing.T) {
 	for _, key := range busy {
 		r.expectInbox(r.client, key, sent[key.Address()]...)
 	}
+}
+
+// A move cannot end while its source's disk hangs. Load balancers keep the target, but no guard counts on the shard.
+func TestAMoveByLoadHidesNoLackFromTheGuards(t *testing.T) {
+	r := newRig(t, []int{2, 1, 1, 1, 1})
+	source, target, other := r.machines[0][0], r.machines[0][1], r.first(3)
+	r.awaitPlacement(0, 0, 1)
+	r.await("the copy is whole", target.callsItselfWhole)
+	homes := placement.First(rigShards, 2).Homes()
+	left := len(slices.DeleteFunc(slices.Clone(homes), func(home uint32) bool { return home != 0 }))
+	own := rigShards - left
+	homes[slices.Index(homes, 0)] = 1
+	pins := new(placement.Pins).Next([]uint32{0, 1}, homes)
+
+	resume := source.hangInSync()
+	for _, m := range r.machines[0] {
+		notice := &wire.Notice{Topic: peer.TopicPins, Data: codec.Encode(&pins)}
+		m.pose(wire.NodeID{Index: 9}).write(&wire.Envelope{Messages: []wire.Message{{Body: notice}}})
+	}
+	r.await("the move has begun", func() bool {
+		holding, err := target.admin().Holding(t.Context())
+		return err == nil && holding.Shards > own
+	})
+	target.awaitReady()
+	target.awaitMetric("shards_wanted", own)
+
+	source.awaitMetric("disk_hung", 1)
+	if target.callsItselfWhole() {
+		t.Error("'node ready' passes, though no node of the operator votes in the moving shard")
+	}
+	r.Stop(4)
+	other.awaitRefusals(nothing, outlook.Refusals{NoMajority: left})
+
+	resume()
+	r.Restart(4)
+	target.awaitMetric("shards_wanted", own+1)
+	target.awaitReady()
+	r.await("the copy is whole again", target.callsItselfWhole)
+	other.awaitRefusals(nothing, nothing)
 }

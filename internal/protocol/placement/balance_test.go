@@ -234,3 +234,26 @@ func TestTheLoadOfACatchUpMovesNothing(t *testing.T) {
 		t.Error("it moved none afterwards")
 	}
 }
+
+func TestAShardOnItsWayByLoadIsDueOnceItsSourceStopsServing(t *testing.T) {
+	id := share(0, 0, 1)[0]
+	for name, stop := range map[string]func(*bench){
+		"it freezes": func(b *bench) { b.Table[id].Current = false },
+		"it dies":    func(b *bench) { delete(b.members, 0) },
+	} {
+		b := newBench(t, 1, 2)
+		b.after(0)
+		b.after(settle)
+		b.Pins.Merge(Pins{Version: 1, List: []Pin{{id, 0, 1}}})
+		b.after(time.Millisecond)
+		b.expect("after the pin", moved, []format.Shard{id})
+		if !b.ByLoad(id) || b.Due(id) {
+			t.Errorf("before %s, the shard moves by load: %t, and is due: %t", name, b.ByLoad(id), b.Due(id))
+		}
+		stop(b)
+		b.after(time.Millisecond)
+		if !b.Due(id) {
+			t.Errorf("after %s, the shard is not due", name)
+		}
+	}
+}

@@ -167,3 +167,24 @@ func TestAReadOfARootAsksAllItsQuestionsAtOnce(t *testing.T) {
 	asked.Release()
 	s.want(scene.Reply[*format.Root](s.Scene, read).Height() == 2, "the member gets it")
 }
+
+// The roster answers before the removal, and the root only after it.
+func TestARemovedDeskCannotKeepAReadOpenForLaterRoots(t *testing.T) {
+	s, n := five(t)
+	desks := boundDesks(s.Scene, 3)
+	stayer, leaver := desks[0], desks[2]
+	s.rootReaches(n[0], stayer, 3)
+	s.Converge()
+	ranks := s.Hold(sim.Is[*wire.Rank], sim.To(n[4]))
+	read, limit := leaver.Call(n[4], &wire.ReadRoot{Account: *leaver.Account}), s.Now+wire.DoubtAfter+foldTime
+	s.Run(moment)
+	amend(s.Scene, leaver.Account, leaves(leaver), desks...)
+	s.want(len(read.Replies) == 0, "the read outlasts the removal")
+	s.fails(leaver.Call(n[1], &wire.ReadRoot{Account: *leaver.Account}), wire.Denied)
+
+	s.Run(limit - s.Now)
+	s.Commit(n[0], stayer, stayer.Next(nil))
+	s.rootReaches(n[0], stayer, 4)
+	ranks.Release()
+	scene.Reply[*wire.Problem](s.Scene, read)
+}
