@@ -186,5 +186,5 @@ func TestARemovedDeskCannotKeepAReadOpenForLaterRoots(t *testing.T) {
 	s.Commit(n[0], stayer, stayer.Next(nil))
 	s.rootReaches(n[0], stayer, 4)
 	ranks.Release()
-	scene.Reply[*wire.Problem](s.Scene, read)
+	_ = scene.Reply[*wire.Problem](s.Scene, read)
 }
