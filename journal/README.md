@@ -168,6 +168,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [quick-ci](quick-ci.md): A CI run of a quarter of an hour
 - [thin-load](thin-load.md): A thin load
 - [after-the-cures](after-the-cures.md): Payments after the cures of the known losses
+- [after-the-loops](after-the-loops.md): Whole workloads after the loops, in turn with the last release
 - [where-the-time-goes](where-the-time-goes.md): The main job on 26 machines, beside its limits
 
 ## Bugs
@@ -508,6 +509,8 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [second-tab-keeps-a-paid-payment-in-doubt](bugs/second-tab-keeps-a-paid-payment-in-doubt.md): A second tab kept a paid payment in doubt
 - [second-treasury-moves-a-sweep](bugs/second-treasury-moves-a-sweep.md): A swept wallet's past statement closed too low once a second treasury paid it
 - [seed-5280-recovers-slowly](bugs/seed-5280-recovers-slowly.md): A seed recovers slowly from an overload (open)
+- [given-up-disk-brings-back-payments](bugs/given-up-disk-brings-back-payments.md): A disk that a recovery gave up brings back payments
+- [a-long-chain-holds-up-mending](bugs/a-long-chain-holds-up-mending.md): A long chain held up the mending of an archive
 - [seeds-that-the-simulator-misjudged](bugs/seeds-that-the-simulator-misjudged.md): Four seeds that failed through no fault of the nodes
 - [senders-shard-stops-a-recipient](bugs/senders-shard-stops-a-recipient.md): One deposit stops a desk's mailbox while its sender's shard is down
 - [settle-hides-collected-notes](bugs/settle-hides-collected-notes.md): TypeScript's `settle()` hid notes from `collect()`

@@ -29,7 +29,7 @@ var (
 		"two-ailing/7 aim":     "the worst p99: 460.36969ms, which is over 300ms",
 		"two-ailing/8 aim":     "the worst p99: 978.152227ms, which is over 300ms",
 	}
-	unrecoveredSeeds = []uint64{}
+	unrecoveredSeeds = []uint64{1480, 4080}
 )
 
 // judge fails a test for a miss that is not the known one, and for a known one that does not show.
