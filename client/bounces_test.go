@@ -204,3 +204,67 @@ func TestAPayoutThatABankReturnsAgainAfterARecoveryIsCreditedOnce(t *testing.T) 
 	turnsItDown()
 	a.closesWith(2*deposit-100, 0)
 }
+
+func TestABankThatHasReconciledKeepsNoPayoutThatItHadReturned(t *testing.T) {
+	a := newHalvedAudited(t, 2, spared, spared, spared)
+	desk, bank := a.desks[0], a.keyOn(restored)
+	a.amend(func(r *client.Roster) { r.AddBank(bank.Address()) }, a.desks...)
+	a.pay(desk, usd(bank, 100))
+	a.receive(bank, 1)
+	a.pay(desk, usd(bank, 40))
+	a.awaitWaiting(bank, 1)
+	a.losingWithoutTellers(func() {
+		a.receiveWith(bank, turnDown, 1)
+		a.receive(desk, 1)
+	})
+	a.reconcile(bank, desk)
+	a.reconcileAll(desk)
+	if note := a.receive(bank, 1)[0]; !note.Returned {
+		t.Errorf("the bank saw %+v", note)
+	}
+	a.expectBalance(bank, 100)
+	a.expectBalance(desk, deposit-100)
+	a.closesWith(2*deposit-100, 0)
+}
+
+func TestAnHeirDropsTheRepeatOfAReturnThatItsLeaverTook(t *testing.T) {
+	a := newHalvedAudited(t, 2, spared, spared, spared)
+	leaver, heir, bank := a.desks[0], a.desks[1], a.keyOn(restored)
+	a.amend(func(r *client.Roster) { r.AddBank(bank.Address()) }, a.desks...)
+	a.pay(leaver, usd(bank, 100)) // which would cover a second return
+	a.receive(bank, 1)
+	a.pay(leaver, usd(bank, 40))
+	a.awaitWaiting(bank, 1)
+	a.losingWithoutTellers(func() {
+		a.receiveWith(bank, turnDown, 1)
+		a.receive(leaver, 1)
+	})
+	a.reconcileAll(leaver)
+	try.OK(t, a.handOver(leaver, heir))
+	a.receive(heir, 1)
+	try.OK(t, a.leave(leaver, a.desks...))
+	a.receiveWith(bank, turnDown, 1)
+	a.receive(heir, 1)
+	a.expectBalance(heir, 2*deposit-100)
+}
+
+func TestALonePayerDropsTheRepeatOfAReturn(t *testing.T) {
+	w := newHalvedWorld(t)
+	payer, payee := w.keyOn(spared), w.keyOn(restored)
+	anyone := client.WriterOptions{Credit: &client.Policy{Anyone: true}}
+	w.send(usd(payer, 200))
+	w.receiveWith(payer, anyone, 1)
+	w.pay(payer, usd(payee, 100)) // which would cover a second return
+	w.receiveWith(payee, anyone, 1)
+	w.pay(payer, usd(payee, 40))
+	w.awaitWaiting(payee, 1)
+	turnsItDown := func() {
+		w.receiveWith(payee, turnDown, 1)
+		w.receiveWith(payer, anyone, 1)
+		w.expectBalance(payer, 100)
+	}
+	w.losing(turnsItDown)
+	turnsItDown()
+	w.reconcile(payee, payer) // whose rows must not call the repeat a payment
+	w.expectBalance(payee, 100)
+}

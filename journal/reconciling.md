@@ -101,8 +101,28 @@ The bank's own `reconcile` saw nothing, since it had never paid that desk.
 The first version dropped every second return that was like the first. But a bank's own software may return a payout in equal parts, and a test of that failed.
 So the second is dropped only if either is older than the mark. Equal parts that a recovery comes between are taken for a repeat.
 
-It does not cover a lone payer, an heir whose leaver got the first return, or a bank that accepts the payout the second time. `--expect` shows the last two.
 The simulator's shady bank never repeated a return that its sum covered, in 100 seeds, so unit tests guard this rule.
+
+A review found that neither client can return a payout in parts. Each copies the transfer's whole `Payment` into its return, so only software that writes its own slips makes one. It then closed four gaps.
+
+| Gap | Rule |
+| --- | --- |
+| A lone payer was credited twice. | It keeps the same record, in Go and in TypeScript. It consumes before it reconciles, so the rule reads the network's mark as well as the chain's. |
+| An heir took what its leaver had taken. | A hand-over moves the records with the sums. A desk that leaves with no hand-over does not. The client adds that table, since one more note would change the simulator's random draws. So the simulator does not run this. |
+| A payee kept a payment whose return it had rebooked. | The open survivor now decides the transfer. Before, it only dropped a second return, so an application that changed its mind doubled the money. That held for desks too. |
+| A desk's listing lacked a bank's return that it had consumed. | Its movement keeps that stamp's place. A listing leaves out a dropped repeat, which it would have called a payment. |
+
+The first version of the third rule failed in the simulator. Two wallets that pay one request share a `Ref`, and a survivor names no payer, so the shop turned down the wrong one. Requests are now left to the rules as before.
+
+Two ways to save the later of two equal parts were worked through, and not built.
+
+| Option | Why not |
+| --- | --- |
+| The doubtful return goes to suspense, where a person may dismiss it | It must come out of the sum that was paid, or a bank could fill the suspense. A dismissal does not restore that sum, so a true repeat would leave a later honest return uncovered. That moves the loss to banks that run our software. |
+| Only the bank's `reconcile` guards, from the payers' rows | Nothing stops a bank from consuming first, and nothing tells it whose rows it needs. |
+
+A dropped part takes nothing from the sum, so the bank can still return it in other amounts. An exact rule needs each payout's amount at its payer, which is a live record for every payout and not only for those that come back.
+A bank that consumes before it has reconciled with its payers' rows can still keep a payout that it had returned. `--expect` shows that.
 
 ## A lone key's last message
 
@@ -111,6 +131,7 @@ Counting only those dated before the mark fails when a second `node recover` rai
 
 A key whose last output is a return to an earlier payee still gets that warning. The payee's rows end it, and the balances stay right, though the return is then called `awaited`.
 Counting returns would hide a loss: a key that runs while old disks resume, before anyone marks the recovery, can give a return a lost payment's number.
+So can any key after the mark, since it still consumes. Operators give only the highest stamp that waits, so that return would hide the lost payment beside it. Ending the warning needs them to give every stamp.
 
 ## Guards
 

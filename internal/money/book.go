@@ -157,6 +157,8 @@ func (d *Draft) transfer(note *Note, t *slip.Transfer) Verdict {
 		return d.message(note.Stamp, t.Asset, t.Memo)
 	case t.Payer != note.From && note.Stamp.Account == format.Hash{}: // only a member keeps another's money
 		why.Reason = slip.Untrusted
+	case d.wasSentBack(note, t):
+		why.Reason = slip.TurnedDown
 	case t.Payee == d.facts.Self:
 		why = d.acceptTransfer(note, t)
 	case d.facts.Account.EverBank(t.Payee):

@@ -123,6 +123,8 @@ func (d *Draft) inherit(stamp *format.Stamp, estate *slip.Estate) Verdict {
 			d.set(record.Key, record.Value)
 		} else if strings.HasPrefix(record.Key, DisputedTable) && codec.Decode(record.Value, &handed) == nil {
 			d.addDisputes(record.Key, handed...)
+		} else if strings.HasPrefix(record.Key, CameBackTable) && codec.Decode(record.Value, new(cameBack)) == nil {
+			d.set(record.Key, record.Value)
 		}
 	}
 	for _, left := range estate.Keys {

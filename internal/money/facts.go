@@ -30,6 +30,8 @@ type Facts struct {
 
 	Now      slip.Time
 	LowDisks bool
+	// Mark is the time of the network's last recovery. A lone key consumes before its chain has answered for that.
+	Mark slip.Time
 	// Recovered says that a thief may have written records. One that makes no sense then counts as absent.
 	Recovered bool
 	// Unread says that the Register lacks some Lasting records, which are in an archive.

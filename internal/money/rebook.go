@@ -7,6 +7,7 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/format/till"
 )
 
 // A survivor is a note that has outlasted the transition which paid it. Rebooking does what that transition did, but for
@@ -131,17 +132,30 @@ func bareFingerprint(from format.Address, o *slip.Order) fingerprint {
 
 // causedSurvivor reports whether a survivor has waited for this payment or its return, and ends that wait.
 func (d *Draft) causedSurvivor(p *slip.Payment, isReturn bool) bool {
-	if !d.hasRebooked() {
+	if !d.awaitsCause(p, isReturn) {
 		return false
 	}
 	key := survivorKey(p.Ref, isReturn)
 	record, _ := load[rebooked](d, key)
-	if !record.open || !record.is(p) {
-		return false
-	}
 	record.open = false
 	d.put(key, &record)
 	return true
+}
+
+// awaitsCause reports a survivor that waits for this payment or its return.
+func (d *Draft) awaitsCause(p *slip.Payment, isReturn bool) bool {
+	if !d.hasRebooked() {
+		return false
+	}
+	record, _ := load[rebooked](d, survivorKey(p.Ref, isReturn))
+	return record.open && record.is(p)
+}
+
+// wasSentBack reports a transfer that a lost transition has sent back, so that its payer has the money.
+// All who pay one request of a shop's have the same Ref, and a survivor does not say whose payment it returned.
+func (d *Draft) wasSentBack(note *Note, t *slip.Transfer) bool {
+	shared := d.facts.Account != nil && t.Payer != note.From && till.IsRequest(t.Ref)
+	return !shared && d.awaitsCause(&t.Payment, true)
 }
 
 // hasSurvived is causedSurvivor for a return.

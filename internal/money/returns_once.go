@@ -10,11 +10,12 @@ import (
 // A recovery can lose the transition in which a bank turned a payout down, and keep its return. No recovery stops
 // a bank from consuming, so it returns that payout again. The sum that it was paid may cover both.
 
-const cameBackPrefix = ReconciledKey + "p" // a cameBack for each payout that has come back
+// CameBackTable has a cameBack for each payout that has come back. A hand-over moves it with the sums that were paid out.
+const CameBackTable = ReconciledKey + "p"
 
 func cameBackKey(r *slip.Return) string {
 	digest := sha256.Sum256(codec.Encode(&r.Payment))
-	return cameBackPrefix + string(digest[:16])
+	return CameBackTable + string(digest[:16])
 }
 
 // A cameBack is when a return was made.
@@ -24,16 +25,13 @@ func (c *cameBack) Code(coder *codec.Coder) { codec.Uint(coder, &c.at) }
 
 // hasComeBack reports a return like an earlier one, if a recovery may have lost the making of either. Otherwise they are equal parts of a payout.
 func (d *Draft) hasComeBack(r *slip.Return) bool {
-	if d.facts.Account == nil {
-		return false
-	}
 	first, found := load[cameBack](d, cameBackKey(r))
-	return found && MayBeLost(min(first.at, d.noteTime), d.reconciled().Mark)
+	return found && MayBeLost(min(first.at, d.noteTime), max(d.facts.Mark, d.reconciled().Mark))
 }
 
-// noteComeBack records the return of a member's payout. An earlier release's return need not name a payment of its own.
+// noteComeBack records the return of a payout. An earlier release's return need not name a payment of its own.
 func (d *Draft) noteComeBack(note *Note, r *slip.Return) {
-	if d.facts.Account != nil && note.Plain == nil {
+	if note.Plain == nil {
 		d.put(cameBackKey(r), &cameBack{d.noteTime})
 	}
 }

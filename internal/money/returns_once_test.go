@@ -28,3 +28,20 @@ func TestAPayoutComesBackOnce(t *testing.T) {
 		c.book(t, Credited, back(paid[1], 6000))
 	}
 }
+
+func TestALonePayerKnowsARepeatBeforeItHasReconciled(t *testing.T) {
+	c := newChain(alice)
+	c.balances, c.Mark = dollars(10), 5000
+	var paid slip.Payment
+	for i := range 2 {
+		pay := func(d *Draft) Verdict { return d.Pay(Payment{To: bob, Ref: refAt(i + 1), Asset: "USD", Amount: 5}) }
+		paid = only[*slip.Transfer](t, c.do(t, Paid, pay)).Payment
+	}
+	back := func(amount uint64) *Note {
+		paid.Amount = amount
+		return fromLone(bob, &slip.Return{By: alice, Payment: paid, Why: slip.Why{Reason: slip.TurnedDown}})
+	}
+	c.book(t, Credited, back(5))
+	c.book(t, Read, back(5))
+	c.book(t, Credited, back(4)) // the repeat has taken nothing from the sum that was paid
+}

@@ -93,7 +93,12 @@ export class Draft {
     private readonly register: Register,
   ) {
     this.#edits = new Edits(register);
-    this.#facts = { ...factsOf(terms.network, terms.key), policy: () => this.policy, holds: (to) => this.#mustHold(to) };
+    this.#facts = {
+      ...factsOf(terms.network, terms.key),
+      policy: () => this.policy,
+      holds: (to) => this.#mustHold(to),
+      recovered: terms.recovered,
+    };
     this.#books = new Books(this.#facts, this.#edits, head.balances);
     this.policy = statePolicy(this.#edits, terms.key.address, terms);
   }

@@ -1,12 +1,14 @@
 // A recovery can lose the end of a chain, and keep notes which that had paid. So a key pays nothing from its own balance
 // until its chain has answered for the last recovery. The command `noterelay reconcile` does that, and rebooks those notes.
 import { equalBytes } from "@noble/curves/utils.js";
-import { bool, encode, struct, text, u64 } from "./codec.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bool, encode, struct, text, u64, type Of } from "./codec.js";
 import { Address, zeroHash } from "./format.js";
 import type { Order } from "./keyed.js";
 import type { Head, Payout } from "./ledger.js";
 import type { Verdict } from "./outcome.js";
 import { Edits, recordName, type Register } from "./register.js";
+import { Payment } from "./slips/slip.js";
 
 const Reconciled = struct({ mark: u64, from: u64, through: u64, open: bool, rebooked: bool });
 const Rebooked = struct({ payee: Address, asset: text(32), amount: u64, open: bool });
@@ -35,6 +37,30 @@ export const isRebooked = ({ terms }: Payout): boolean => terms.every((byte) => 
 
 /** Reports whether the payment that was rebooked under a ref is this one. */
 export function wasRebookedAs(register: Register, ref: Uint8Array, { to, asset, amount }: Order): boolean {
-  const record = new Edits(register).read(recordName("Rs", ref, Uint8Array.of(0)), Rebooked);
+  return isOf(new Edits(register).read(recordName("Rs", ref, Uint8Array.of(0)), Rebooked), to, asset, amount);
+}
+
+function isOf(record: Of<typeof Rebooked> | undefined, to: Uint8Array, asset: string, amount: bigint): boolean {
   return record?.asset === asset && record.amount === amount && [to, zeroHash].some((payee) => equalBytes(payee, record.payee));
+}
+
+/** Reports whether a lost transition has sent a payment back, and ends that return's wait. */
+export function returnSurvived(edits: Edits, { ref, payee, asset, amount }: Payment): boolean {
+  const name = recordName("Rs", ref, Uint8Array.of(1));
+  const record = edits.read(name, Rebooked);
+  if (!record?.open || !isOf(record, payee, asset, amount)) return false;
+  edits.set(name, encode(Rebooked, { ...record, open: false }));
+  return true;
+}
+
+const cameBackKey = (payment: Payment) => recordName("Rp", sha256(encode(Payment, payment)).subarray(0, 16));
+
+/** Reports a return like an earlier one, if a recovery may have lost the making of either. */
+export function hasComeBack(edits: Edits, payment: Payment, made: bigint, mark: bigint): boolean {
+  const [first, answered] = [edits.read(cameBackKey(payment), u64), edits.read(reconciledKey, Reconciled)?.mark ?? 0n];
+  return first !== undefined && [first, made].some((time) => time < mark || time < answered);
+}
+
+export function noteComeBack(edits: Edits, payment: Payment, made: bigint): void {
+  edits.set(cameBackKey(payment), encode(u64, made));
 }

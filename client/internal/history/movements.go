@@ -31,7 +31,9 @@ func MovementAt(n *api.Incoming, account format.Hash, trusted []format.Hash) mov
 		return m
 	}
 	m := n.Movement(account)
-	if api.ByDesk(n) && n.Stamp.Account == account && !n.Declines() && n.Kind != api.KindAdvice {
+	// A bank that has lost the making of a return learns of it from this chain's listing.
+	cameBack := n.Kind == api.KindReturn && m.Kind != movement.Uncredited && !n.Direct() && n.Stamp.Number > 0
+	if cameBack || api.ByDesk(n) && n.Stamp.Account == account && !n.Declines() && n.Kind != api.KindAdvice {
 		m.Place = &movement.Place{Number: n.Stamp.Number, Index: n.Stamp.Index}
 	}
 	return m

@@ -234,7 +234,7 @@ func (w *Writer) commitDuty(ctx context.Context, take func()) error {
 }
 
 // estateTables are those of the register that go to an heir.
-var estateTables = append([]string{upgrade.SuspensePrefix}, money.EstateTables...)
+var estateTables = append([]string{money.CameBackTable, upgrade.SuspensePrefix}, money.EstateTables...)
 
 // recordsInEstate keeps both desks' transitions small enough for operators that are short of space.
 const recordsInEstate = 100

@@ -26,7 +26,7 @@ func ListSurvivors(
 		return nil, err
 	}
 	l := &lister{Listing: api.Listing{By: key.Address(), Of: payer, After: after, Mark: mark}, has: map[api.RowName]bool{}, parcels: map[movement.Place]bool{}}
-	l.Rows = []api.Survivor{}
+	l.Rows, l.cameBack = []api.Survivor{}, map[slip.Ref]bool{}
 	for note, err := range c.Inbox(ctx, key) { // a note moves from the mailbox into the chain, so this looks in that order
 		if err != nil {
 			return nil, err
@@ -61,6 +61,8 @@ type lister struct {
 	api.Listing
 	has     map[api.RowName]bool
 	parcels map[movement.Place]bool
+	// cameBack has the returns that the chain has taken. The record of a repeat does not say that it was a return.
+	cameBack map[slip.Ref]bool
 	// unplaced says that the chain has consumed a note without recording its stamp, and since then none that is known to be earlier than After.
 	unplaced bool
 }
@@ -116,6 +118,12 @@ func (l *lister) addConsumed(m *movement.Movement, atTeller bool) {
 	if sender != l.Of || m.Kind.Sign() < 0 || m.Direct || m.Treasury != (format.Hash{}) {
 		return
 	}
+	isReturn := m.Kind == movement.Refunded || m.Kind == movement.Suspended
+	if isReturn {
+		l.cameBack[m.Ref] = true
+	} else if m.Kind == movement.Uncredited && m.Ref != (slip.Ref{}) && l.cameBack[m.Ref] {
+		return
+	}
 	if m.Place == nil || m.Place.Number <= l.After {
 		l.unplaced = m.Place == nil
 		return
@@ -123,8 +131,7 @@ func (l *lister) addConsumed(m *movement.Movement, atTeller bool) {
 	if l.parcels[*m.Place] {
 		return
 	}
-	row := api.Survivor{Number: m.Place.Number, Ref: m.Ref, Asset: m.Asset, Amount: m.Amount, Trade: m.Trade}
-	row.Return = m.Kind == movement.Refunded || m.Kind == movement.Suspended
+	row := api.Survivor{Number: m.Place.Number, Ref: m.Ref, Asset: m.Asset, Amount: m.Amount, Trade: m.Trade, Return: isReturn}
 	if !atTeller && m.Party != (format.Address{}) {
 		row.Payer, row.Payee = m.Party, l.By
 	}

@@ -43,7 +43,7 @@ type Movement struct {
 	Direct bool           // it came by a direct note
 	Via    format.Address // the desk that passed it on to this key
 	Payee  format.Address // to whom this desk passed it on; or the desk that has left, whose leg or release this is
-	Place  *Place         // of a note from this desk's own account, or of a payment to a lone key
+	Place  *Place         // of a note from this desk's own account, a return that it took, or a payment to a lone key
 	Ref    slip.Ref       // of an advice, a payment or a return that came, or a payment with no ID
 	Trade  *slip.Trade    // of a leg, a release, or a take that came back
 

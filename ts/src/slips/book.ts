@@ -10,6 +10,7 @@ import type { Line } from "../heirs.js";
 import { usable, type Key } from "../keys.js";
 import { Balances, credit, maxOpenAssets } from "../ledger.js";
 import { isHome, type Network } from "../network.js";
+import { hasComeBack, noteComeBack, returnSurvived } from "../reconciled.js";
 import { recordName, type Edits, type Policy } from "../register.js";
 import { timeOf, type Content } from "../seal.js";
 import { reasons } from "./reasons.js";
@@ -24,6 +25,8 @@ export interface Facts {
   heirs: Map<string, Line>;
   /** Reports whether an answer must wait in the register, for room or for its turn. */
   holds(to: Uint8Array): boolean;
+  /** When the operators last recovered from too many old disks. */
+  recovered?: bigint | undefined;
 }
 
 export function factsOf({ tellers }: Network, { address }: Key): Facts {
@@ -191,6 +194,8 @@ export class Books {
     const [bySigner, toSelf] = [equalBytes(payment.payer, note.from), equalBytes(payment.payee, this.facts.self)];
     // Nobody passes a message on.
     if (payment.amount === 0n) return bySigner && toSelf ? this.#message(stamp, payment.asset, memo) : read(reasons.unreadable);
+    if ((bySigner || isOfAccount(stamp)) && returnSurvived(this.edits, payment))
+      return { outcome: "sent back", reason: reasons.turnedDown };
     let refusal: Why | undefined = why(reasons.misrouted);
     if (!bySigner && !isOfAccount(stamp)) refusal = why(reasons.untrusted);
     else if (toSelf) refusal = this.#accept(note, payment.asset, payment.amount);
@@ -203,15 +208,18 @@ export class Books {
   }
 
   /** A payee, or its heir, may return as much as it was paid. */
-  #returned({ from }: Arrival, { treasury, by, payment, why, trade }: Omit<SlipOf<"return">, "type">): Verdict {
+  #returned({ id, from }: Arrival, { treasury, by, payment, why, trade }: Omit<SlipOf<"return">, "type">): Verdict {
     const ours = !trade && equalBytes(treasury, zeroHash) && equalBytes(by, this.facts.self);
     if (!ours || this.#sum(this.#paidOutKey(payment)) < payment.amount) return read(reasons.neverPaid);
+    const made = BigInt(timeOf(id));
+    if (hasComeBack(this.edits, payment, made, this.facts.recovered ?? 0n)) return read(reasons.neverPaid);
     if (!equalBytes(from, payment.payee)) {
       const line = this.facts.heirs.get(bytesToHex(payment.payee));
       if (!line) return { outcome: "waits", reason: 0, heirsOf: payment.payee };
       if (!includes(line.heirs, from)) return read(reasons.neverPaid);
     }
     this.#changePaidOut(payment, -payment.amount);
+    noteComeBack(this.edits, payment, made);
     return this.#undo(payment, why.reason);
   }
 
