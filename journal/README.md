@@ -170,6 +170,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [after-the-cures](after-the-cures.md): Payments after the cures of the known losses
 - [after-the-loops](after-the-loops.md): Whole workloads after the loops, in turn with the last release
 - [where-the-time-goes](where-the-time-goes.md): The main job on 26 machines, beside its limits
+- [where-the-time-goes-2](where-the-time-goes-2.md): The same after sealed visits and paced orders, and the overload that still lasts
 
 ## Bugs
 
