@@ -1,6 +1,6 @@
 # A disk that a recovery gave up brings back payments, and never catches up
 
-**Open.** Only the runbook has changed: it now forbids the step that causes this.
+**Fixed for the steps below,** with the gaps at the end. So the runbook still forbids the step that causes this.
 
 **Found by** a look into a node that stayed at "catching up" after it was given back a disk from before `node recover`.
 
@@ -23,6 +23,30 @@
 Its chain has also gone on from an earlier transition. The old disk has committed other transitions at those numbers, so the peers' pages never join on, and that shard never becomes current.
 To stay out of that shard is safe, but no rule chose it.
 
-**What a fix needs.** A replica whose disk is from before a recovery that did not merge it must drop that copy before it offers any run. The [recovery mark](../recovery-mark.md) may be enough to tell.
+**What a trace showed.** The old disk starts as bad, and the first envelope of a peer gives it the [recovery mark](../recovery-mark.md), which it saves. A later one shows that its operator's epoch has leapt, from 1 to 513.
+From then on it is an ordinary restored backup: it claims above that epoch, and keeps all that it holds. The tags in the names of a store's logs do not help, since they only notice two histories mixed in one folder.
 
-**Not tried.** Whether a close notices the money, and whether `node mark-recovery` and a second `reconcile` with the payee's rows take it back.
+**The fix,** in `internal/node/loop/givenup.go`, changes nothing in the protocol. A node suspects its disk when a peer has a higher mark than the disk had at the start, and a replica that it held then is superseded.
+It then sends only empty envelopes. Once three other operators vote in all its shards, it moves every loop's store to `given-up-…`, which nothing deletes, and starts empty.
+It stops looking once a voter confirms the epoch of one of its current replicas, or its administrator agrees to a merge. `TestADiskThatARecoveryGaveUpBringsBackNoPayment` guards it.
+
+| Option | Why not |
+| --- | --- |
+| The mark alone | An operator that was down for `mark-recovery` lacks it too, and so may one that crashed during a merge. |
+| The write counter | A swap of disks mostly needs a reboot, which loses the counter. |
+| Setting the store aside at once | A recovery may be waiting for this very node, whose sibling has outranked it while other shards have raised the mark. It may have the only copy. |
+| Asking the peers who outranked it | A peer that has restarted does not know. |
+| Counting only a mark that is dated before the start | Built first, and it missed the disk in one of two runs. Each shard's merge raises the mark by at least 1 ms, so it was 1.2 s ahead of the clock in the other. |
+
+**What it costs.** A harmless backup from before a recovery is set aside too. So may be the disk of a node that was down for a mark while its siblings took its shards. Both then catch up in full.
+
+**Gaps,** from reading the code.
+
+- The suspicion is not saved, and the mark is. So a restart between the peers' first envelope and the move hides the disk. That took 14 ms with the others up, but it lasts for as long as fewer than three vote.
+- An image of a whole machine, with its write counter, starts as current. It can send before it hears a peer, and a peer that is as old can confirm it.
+- One loop's old folder among current ones is not noticed, since the node goes by the highest of its loops' marks.
+- A disk whose epochs no peer recorded may be ahead of its successor's, and so not be superseded.
+
+A whole fix belongs in the protocol: a replica would keep the mark at which it last voted, and be erased if it is superseded and that mark is behind.
+
+**Not tried.** Whether a close notices the money, and whether `node mark-recovery` and a second `reconcile` with the payee's rows take it back. No test covers the wait for three voters.
