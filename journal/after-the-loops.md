@@ -94,3 +94,18 @@ So the window is missed in the last six seconds, probably while the two that ret
 
 `wallets-two-lost` did not run, for lack of time. Its published figures are still [those of `cf122e5d`](after-the-cures.md), and whether its worst waits are the load's own collections is still open.
 These runs also do not give what visits add to a node, which needs the same workload on open connections.
+
+## `wallets-two-lost`
+
+This ran later, at c6c7342c: whole, with the real load, `--server-cpus 0-9 --client-cpus 10-31`, and three runs of each commit in turn. All 674,602 payments were acknowledged in each, with no violation. Times are p99s in ms.
+
+| | c3bb6bc6 | c6c7342c | goal |
+| --- | --- | --- | --- |
+| Window | 720, 733, 672 | 204, 178, 403 | 100, missed |
+| Purchases | 1,695, 2,179, 2,933 | 494, 385, 1,368 | 500, missed once |
+| Verdicts | 845, 1,001, 876 | 302, 239, 493 | 500 |
+| Settling | 11,007, 9,658, 18,095 | 659, 497, 1,447 | 1,500 |
+| Nodes' µs a payment | 440, 439, 449 | 382, 374, 409 | 350, missed |
+| The load's µs a payment | 1,006, 1,012, 1,055 | 813, 819, 878 | |
+| Calls declined as overloaded | 153,062, 173,735, 193,295 | 15,227, 22,134, 34,507 | |
+| Stolen CPU, s | 4.4, 1.4, 64.9 | 1.6, 2.3, 7.9 | |
