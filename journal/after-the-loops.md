@@ -92,8 +92,7 @@ So the window is missed in the last six seconds, probably while the two that ret
 
 ## Not measured
 
-`wallets-two-lost` did not run, for lack of time. Its published figures are still [those of `cf122e5d`](after-the-cures.md), and whether its worst waits are the load's own collections is still open.
-These runs also do not give what visits add to a node, which needs the same workload on open connections.
+These runs do not give what visits add to a node, which needs the same workload on open connections.
 
 ## `wallets-two-lost`
 

@@ -170,7 +170,6 @@ func (h *house) open(least int, meter *meter.Meter) (loops loop.House, err error
 		loops = append(loops, m.loop)
 	}
 	loops.Join()
-	loops.LookOutForRecovery(h.Network, h.Log)
 	return loops, nil
 }
 
@@ -202,20 +201,9 @@ func (h *house) close() error {
 }
 
 // mend deals with the error that ended a start. It returns nil if the node can start again.
-func mend(ctx context.Context, cfg Config, err error) error {
-	if errors.Is(err, loop.ErrGivenUp) {
-		return cfg.setAsideGivenUp()
-	}
+func mend(ctx context.Context, whole disk.Config, err error) error {
 	if failure, ok := errors.AsType[loopFailure](err); ok {
 		return failure.folder.Recover(ctx, failure.error)
 	}
-	return cfg.forDisk(0).Recover(ctx, err)
-}
-
-// setAsideGivenUp takes every loop's store, since the others may have saved the mark that they lacked.
-func (cfg Config) setAsideGivenUp() (err error) {
-	for k := range cfg.forDisk(0).Loops() {
-		err = errors.Join(err, cfg.forDisk(k).SetAsideGivenUp())
-	}
-	return err
+	return whole.Recover(ctx, err)
 }

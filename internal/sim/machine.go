@@ -50,7 +50,7 @@ func (m *machine) AnyOverdrawn() bool {
 }
 
 // TookMail implements turn.Machine.
-func (m *machine) TookMail(_ wire.NodeID, e *wire.Envelope) {
+func (m *machine) TookMail(e *wire.Envelope) {
 	for i := range e.Messages {
 		m.spent += m.hardware.cost(e.Messages[i].Body)
 	}

@@ -1,5 +1,7 @@
 # A disk that a recovery gave up brings back payments, and never catches up
 
+**Still open. The rule below was taken back,** for [these reasons](#why-the-rule-was-taken-back). It is [a patch](given-up-disk.patch), which applies to 839c053e.
+
 **Fixed for the steps below,** with the gaps at the end. So the runbook still forbids the step that causes this.
 
 **Found by** a look into a node that stayed at "catching up" after it was given back a disk from before `node recover`.
@@ -50,3 +52,13 @@ It stops looking once a voter confirms the epoch of one of its current replicas,
 A whole fix belongs in the protocol: a replica would keep the mark at which it last voted, and be erased if it is superseded and that mark is behind.
 
 **Not tried.** Whether a close notices the money, and whether `node mark-recovery` and a second `reconcile` with the payee's rows take it back. No test covers the wait for three voters.
+
+## Why the rule was taken back
+
+A second person tried it on real processes. It ended the bug's steps, and waited rightly for a third voter. But it can do harm with no forbidden step:
+
+- **Seen once in 11 returns.** A healthy node was down for a mark, while a sibling took some of its shards. It came back as two operators froze, fell silent for 3 s, and set a current store aside. No note was lost.
+- **By reading, it can stop writes.** One outranked shard silences all, and the node then waits for three other voters where it could be the third.
+- **By reading, it could lose a write.** A silent node still counts as a voter for its peers, so three such nodes could each count the others.
+
+The next try should judge each shard by itself, save its suspicion, and be a rule of the protocol that runs in the simulator.

@@ -18,17 +18,8 @@ const damagedPrefix = "damaged-"
 
 // setAside keeps a damaged store, which may hold the only copy of something if more has failed than the promises cover.
 func (d Config) setAside(cause error) error {
-	aside := d.aside(damagedPrefix)
+	aside := filepath.Join(d.Data, fmt.Sprint(damagedPrefix, time.Now().UnixNano()))
 	d.Log.Error("the data is damaged; setting it aside until a fresh copy is complete", "folder", aside, "error", cause)
-	return d.moveStore(aside)
-}
-
-// aside names a new folder for a store that is taken out of use.
-func (d Config) aside(prefix string) string {
-	return filepath.Join(d.Data, fmt.Sprint(prefix, time.Now().UnixNano()))
-}
-
-func (d Config) moveStore(aside string) error {
 	if err := d.FS.Rename(filepath.Join(d.Data, storeFolder), aside); err != nil {
 		return err
 	}
