@@ -108,3 +108,14 @@ This ran later, at c6c7342c: whole, with the real load, `--server-cpus 0-9 --cli
 | The load's µs a payment | 1,006, 1,012, 1,055 | 813, 819, 878 | |
 | Calls declined as overloaded | 153,062, 173,735, 193,295 | 15,227, 22,134, 34,507 | |
 | Stolen CPU, s | 4.4, 1.4, 64.9 | 1.6, 2.3, 7.9 | |
+
+## Trades
+
+Two whole runs of each at 839c053e or its parent, with the same cores and 10,000 real takes a second. All 450,000 takes were filled in each, with no violation. There was no time for a third.
+
+| | `trades-two-lost` | `trades-hot-offer` |
+| --- | --- | --- |
+| `trade_ms`, p50 | 62, 63 | 57, 68 |
+| `trade_ms`, p99 | 127, 141 | 116, 169 |
+| Nodes' µs a take | 488, 475 | 452, 514 |
+| Stolen CPU, s | 5.4, 3.0 | 2.0, 49.8 |

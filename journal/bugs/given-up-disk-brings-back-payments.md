@@ -55,7 +55,7 @@ A whole fix belongs in the protocol: a replica would keep the mark at which it l
 
 ## Why the rule was taken back
 
-A second person tried it on real processes. It ended the bug's steps, and waited rightly for a third voter. But it can do harm with no forbidden step:
+An independent test ran it on real processes. It ended the bug's steps, and waited rightly for a third voter. But it can do harm with no forbidden step:
 
 - **Seen once in 11 returns.** A healthy node was down for a mark, while a sibling took some of its shards. It came back as two operators froze, fell silent for 3 s, and set a current store aside. No note was lost.
 - **By reading, it can stop writes.** One outranked shard silences all, and the node then waits for three other voters where it could be the third.
