@@ -51,6 +51,7 @@ linters:
             - "!$test"
           deny:
             - { pkg: "noterelay.example/noterelay/internal/cli/holder", desc: commands import this package }
+            - { pkg: "noterelay.example/noterelay/internal/cli/statement", desc: commands import this package }
             - { pkg: "noterelay.example/noterelay/internal/cli/account", desc: commands import this package }
             - { pkg: "noterelay.example/noterelay/internal/cli/auditor", desc: commands import this package }
             - { pkg: "noterelay.example/noterelay/internal/cli/operator", desc: commands import this package }
@@ -58,6 +59,7 @@ linters:
         users-commands:
           files:
             - "**/internal/cli/holder/**"
+            - "**/internal/cli/statement/**"
             - "**/internal/cli/account/**"
             - "**/internal/cli/auditor/**"
             - "!$test"
@@ -75,6 +77,7 @@ linters:
             - "!$test"
           deny:
             - { pkg: "noterelay.example/noterelay/internal/cli/holder", desc: share it through command or session }
+            - { pkg: "noterelay.example/noterelay/internal/cli/statement", desc: share it through command or session }
             - { pkg: "noterelay.example/noterelay/internal/cli/account", desc: share it through command or session }
             - { pkg: "noterelay.example/noterelay/internal/cli/auditor", desc: share it through command or session }
 formatters:

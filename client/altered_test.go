@@ -43,8 +43,9 @@ func (w *world) forge(key client.Key, outputs ...forgery) {
 // forgeSlips is forge for slips to one key.
 func (w *world) forgeSlips(key, to client.Key, slips ...slip.Slip) {
 	w.t.Helper()
+	now := time.Now() // which all the notes of a transition share
 	w.commitOutputs(key, len(slips), func(i int, stamp *client.Stamp) client.Note {
-		note := format.NewNote(to.Address(), time.Now(), stamp)
+		note := format.NewNote(to.Address(), now, stamp)
 		try.OK(w.t, seal.NewSealer(w.Network, key).Bundle([]seal.Unsealed{{Note: &note, Slip: slips[i]}}))
 		return note
 	})

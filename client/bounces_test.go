@@ -227,9 +227,58 @@ func TestABankThatHasReconciledKeepsNoPayoutThatItHadReturned(t *testing.T) {
 	a.closesWith(2*deposit-100, 0)
 }
 
-func TestAnHeirDropsTheRepeatOfAReturnThatItsLeaverTook(t *testing.T) {
-	a := newHalvedAudited(t, 2, spared, spared, spared)
-	leaver, heir, bank := a.desks[0], a.desks[1], a.keyOn(restored)
+func TestABankThatHasKeptAPayoutWhichItHadReturnedIsDebitedByLateRows(t *testing.T) {
+	for _, language := range []string{"Go", "TypeScript"} {
+		t.Run(language, func(t *testing.T) {
+			a := newHalvedAudited(t, 2, spared, spared, spared)
+			desk, bank := a.desks[0], a.keyOn(restored)
+			a.amend(func(r *client.Roster) { r.AddBank(bank.Address()) }, a.desks...)
+			a.pay(desk, usd(bank, 100))
+			a.receive(bank, 1)
+			a.pay(desk, usd(bank, 40))
+			a.awaitWaiting(bank, 1)
+			a.losingWithoutTellers(func() {
+				a.receiveWith(bank, turnDown, 1)
+				a.receive(desk, 1)
+			})
+			a.reconcileAll(desk)
+			if language == "Go" {
+				a.receive(bank, 1)
+			} else {
+				a.newDevice().call("collect", bank, "", client.Payment{})
+			}
+			a.reconcile(bank) // to which nothing shows the return
+			a.expectBalance(bank, 140)
+			for range 2 {
+				a.reconcile(bank, desk)
+				a.expectBalance(bank, 100)
+			}
+			a.expectBalance(desk, deposit-100)
+		})
+	}
+}
+
+func TestEqualPartsOfOneTransitionAreCreditedAfterARecovery(t *testing.T) {
+	tr := newTreasury(newWorld(t, withWeb), 2)
+	inGo, inTypeScript, bank := tr.funded(100), tr.funded(100), client.GenerateKey()
+	for _, payer := range []client.Key{inGo, inTypeScript} {
+		tr.pay(payer, from(client.OwnBalance, usd(bank, 100)))
+		back := slipBack(tr.receiveWith(bank, client.WriterOptions{Accept: client.AcceptAll}, 1)[0])
+		back.Amount = 50
+		tr.forgeSlips(bank, payer, back, back)
+		tr.awaitWaiting(payer, 2)
+	}
+	tr.markRecovery()
+	tr.receive(inGo, 2)
+	tr.newDevice().call("collect", inTypeScript, "", client.Payment{})
+	tr.expectBalance(inGo, 100)
+	tr.expectBalance(inTypeScript, 100)
+}
+
+// leaverWithALostReturn has a desk credit a bank's return of 40, and a recovery lose the bank's transition that sent it.
+func leaverWithALostReturn(t *testing.T) (a *audited, leaver, heir, bank client.Key) {
+	a = newHalvedAudited(t, 2, spared, spared, spared)
+	leaver, heir, bank = a.desks[0], a.desks[1], a.keyOn(restored)
 	a.amend(func(r *client.Roster) { r.AddBank(bank.Address()) }, a.desks...)
 	a.pay(leaver, usd(bank, 100)) // which would cover a second return
 	a.receive(bank, 1)
@@ -240,6 +289,22 @@ func TestAnHeirDropsTheRepeatOfAReturnThatItsLeaverTook(t *testing.T) {
 		a.receive(leaver, 1)
 	})
 	a.reconcileAll(leaver)
+	return a, leaver, heir, bank
+}
+
+func TestAnHeirWithNoHandOverDropsTheRepeatOfAReturn(t *testing.T) {
+	a, leaver, heir, bank := leaverWithALostReturn(t)
+	a.pay(leaver, usd(heir, deposit-100))
+	a.receive(heir, 1)
+	try.OK(t, a.leave(leaver, a.desks...))
+	a.receive(heir, 1) // the bequest
+	a.receiveWith(bank, turnDown, 1)
+	a.receive(heir, 1)
+	a.expectBalance(heir, 2*deposit-100)
+}
+
+func TestAnHeirDropsTheRepeatOfAReturnThatItsLeaverTook(t *testing.T) {
+	a, leaver, heir, bank := leaverWithALostReturn(t)
 	try.OK(t, a.handOver(leaver, heir))
 	a.receive(heir, 1)
 	try.OK(t, a.leave(leaver, a.desks...))

@@ -25,6 +25,14 @@ const (
 // extendAsEarlier adds a transition to a chain, and leaves that unconverted.
 func (w *world) extendAsEarlier(key client.Key, fill func(*format.Transition, *ledger.Change)) *format.Transition {
 	w.t.Helper()
+	x := w.signAsEarlier(key, fill)
+	try.OK(w.t, w.client.Submit(w.t.Context(), key, x))
+	return x
+}
+
+// signAsEarlier makes such a transition, and does not send it.
+func (w *world) signAsEarlier(key client.Key, fill func(*format.Transition, *ledger.Change)) *format.Transition {
+	w.t.Helper()
 	last, public, err := client.LastPublic(w.client, w.t.Context(), key)
 	try.OK(w.t, err)
 	public.Salt = format.Salt{1}
@@ -35,7 +43,6 @@ func (w *world) extendAsEarlier(key client.Key, fill func(*format.Transition, *l
 	fill(x, &change)
 	ledger.Record(w.Network, key, x, before, change, format.MaxChange)
 	x.Sign(w.Network, key)
-	try.OK(w.t, w.client.Submit(w.t.Context(), key, x))
 	return x
 }
 

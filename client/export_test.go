@@ -10,6 +10,7 @@ import (
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/history"
 	"noterelay.example/noterelay/client/internal/layout"
+	"noterelay.example/noterelay/client/internal/leaving"
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/client/internal/members"
 	"noterelay.example/noterelay/client/internal/partition"
@@ -201,12 +202,12 @@ func (w *Writer) SuccessorOf(desk Address) (*Address, error) {
 
 // StandStill is what Amend does for a desk after its first check.
 func StandStill(w *Writer, ctx context.Context, account *Account) error {
-	return w.writer.StandStill(ctx, account)
+	return leaving.StandStill(ctx, w.writer, account)
 }
 
 // takeLeave is all that Amend does for a desk before it submits the amendment.
 func takeLeave(ctx context.Context, c *remote.Conn, key Key, p *Proposal) (*format.Farewell, error) {
-	return partition.TakeLeave(ctx, c, key, p)
+	return leaving.TakeLeave(ctx, (&Client{c}).opener(), key, p)
 }
 
 // TakeLeave is all that Amend does for a desk before it submits the amendment.
@@ -238,7 +239,7 @@ func (c *Client) SubmitAmendment(ctx context.Context, key Key, p *Proposal, appr
 
 // CheckMayBegin is the check that a hand-over makes before it hands anything over.
 func CheckMayBegin(w *Writer, ctx context.Context, heir Address) error {
-	return w.writer.CheckMayBegin(ctx, heir)
+	return leaving.CheckMayBegin(ctx, w.writer, heir)
 }
 
 // LastPublic returns a chain's last header, and the public part of its change.

@@ -115,6 +115,7 @@ func (f *federation) shop(p *purse, to client.Key, amount uint64) {
 	f.ids++
 	if len(f.clogged) > 0 { // or its verdict might find no room
 		f.collect(p)
+		f.unclog(p) // what waited for room can fill the mailbox again
 	}
 	var theirs deviceAnswer
 	if inDevice {

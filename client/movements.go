@@ -27,4 +27,8 @@ const (
 	MovementReleased   = movement.Released
 	MovementGave       = movement.Gave
 	MovementGot        = movement.Got
+	MovementDeposited  = movement.Deposited
+	MovementDeclined   = movement.Declined
+	MovementSettled    = movement.Settled
+	MovementGaveBack   = movement.GaveBack
 )

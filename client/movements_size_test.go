@@ -7,8 +7,9 @@ import (
 
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/booking"
+	"noterelay.example/noterelay/client/internal/earlier"
 	"noterelay.example/noterelay/client/internal/folder"
-	"noterelay.example/noterelay/client/internal/partition"
+	"noterelay.example/noterelay/client/internal/signing"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
@@ -26,7 +27,7 @@ func TestTheFullestDraftFitsATransition(t *testing.T) {
 			facts.Policy.Senders = append(facts.Policy.Senders, stranger(-i-1))
 		}
 		facts.Policy = *api.SortedPolicy(&facts.Policy)
-		d := &booking.Draft{Terms: booking.Terms{Net: net, Key: key, Account: account}, Facts: facts, Event: new(Event)}
+		d := &booking.Draft{Terms: booking.Terms{Net: net, Key: key, Account: account, Earlier: earlier.Migrate(nil, WriterOptions{})}, Facts: facts, Event: new(Event)}
 		d.Draft = money.NewDraft(facts, booking.ReadFunc(func(string) ([]byte, error) { return nil, nil }), nil)
 		for i := range format.MaxConsumed {
 			opened := &money.Note{From: stranger(i), Plain: &seal.Content{Asset: asset(i), Amount: math.MaxUint64}}
@@ -49,7 +50,7 @@ func TestTheFullestDraftFitsATransition(t *testing.T) {
 			}
 		}
 		p := &folder.Pending{Event: d.Event, Signed: &format.Transition{Header: Header{Number: 1}}}
-		change := ledger.Change{Balances: d.Balances, Registered: true, Payouts: make([]ledger.Payout, len(d.Event.Paid)), Movements: partition.RecordMovements(p, net, account)}
+		change := ledger.Change{Balances: d.Balances, Registered: true, Payouts: make([]ledger.Payout, len(d.Event.Paid)), Movements: signing.RecordMovements(p, net, account)}
 		for key, value := range d.Edits {
 			change.Edits = append(change.Edits, ledger.Edit{Key: key, Value: value})
 		}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -24,6 +26,60 @@ func TestPurchasesStillPassOnceTheOperatorsHaveForgottenTheCursors(t *testing.T)
 			tr.AwaitVoting()
 		}
 	})
+}
+
+func TestAPurchaseDoesNotWaitWhileItsShopAsksAboutAnEarlierNote(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	phone, shop := tr.device(tr.paidWallet(900)), tr.desks[1]
+	asking, answer := make(chan struct{}), make(chan struct{})
+	ask, letAnswer := sync.OnceFunc(func() { close(asking) }), sync.OnceFunc(func() { close(answer) })
+	c := tr.connect(client.Options{})
+	c.WatchCalls(func(body codec.Value) {
+		if lookup, is := body.(*wire.Lookup); is && lookup.Note == wire.SignerInUse(client.Address{}) {
+			ask() // whether a message's sender has replaced its key
+			<-answer
+		}
+	})
+	memos := make(chan string, 8)
+	writer := tr.open(c, shop, client.WriterOptions{OnCommit: func(e *client.Event) {
+		for _, n := range e.Received {
+			memos <- string(n.Memo)
+		}
+	}})
+	ctx, stop := context.WithCancel(t.Context())
+	var following sync.WaitGroup
+	following.Go(func() { _ = writer.Follow(ctx) })
+	defer following.Wait()
+	defer stop()
+	defer letAnswer()
+	expectNext := func(want string) {
+		t.Helper()
+		tr.eventually(want, func() bool { return len(memos) > 0 })
+		if got := <-memos; got != want {
+			t.Fatalf("the shop has committed %q, want %q", got, want)
+		}
+	}
+
+	tr.send(withMemo(usd(shop, 0), "message"))
+	tr.eventually("a question about the message", func() bool {
+		select {
+		case <-asking:
+			return true
+		default:
+			return false
+		}
+	})
+	for _, memo := range []string{"lamp", "chair", "rug", "vase"} { // more pages than the writer holds in turn
+		p := withMemo(usd(shop, 1), memo)
+		expect(t, result(phone.Pay(t.Context(), phone.NewID(p), p)), client.Saved)
+		expectNext(memo)
+		if memo == "lamp" {
+			tr.pay(tr.desks[0], withMemo(usd(shop, 5), "desk"))
+		}
+	}
+	letAnswer()
+	expectNext("message")
+	expectNext("desk")
 }
 
 // passBacklog has a shop begin on a backlog, makes trouble, and then buys there.

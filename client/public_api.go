@@ -35,6 +35,12 @@ const (
 	Unknown  = api.Unknown // the operators do not have it, or whether it came back cannot be told from here
 	Waiting  = api.Waiting
 	Consumed = api.Consumed // taken by its recipient, which may still send it back
+	// Only Trace tells these, of an offer or a take. A desk's take that was refused is Returned.
+	FateTraded  = api.Filled  // both legs are paid
+	FateOffered = api.Made    // a teller has reserved it, and may since have sold some or all
+	FateSettled = api.Settled // a bank has paid the payout outside, and may yet return it
+	FateEnded   = api.Ended   // what was left of it has been released
+
 	// Client.Fate, which has no key, never tells these.
 	Arrived        = api.Arrived   // a teller has put it in its recipient's account or mailbox
 	Unclaimed      = api.Unclaimed // it is in the account of a key that was never used, so Writer.Recall can take it back in time
@@ -163,6 +169,11 @@ const (
 	KindOffers   = api.KindOffers   // the answer to a look or a cancel
 	KindFill     = api.KindFill     // what a desk gets by a trade. Its Ref is that of the desk's own offer or take, and its Payer the other party.
 	KindRelease  = api.KindRelease  // what was left of a desk's offer at one teller, and the Reason why that ended
+	KindReport   = api.KindReport   // the answer to a control with a staff key
+	KindMandate  = api.KindMandate  // a wallet's slip that names its recovery key
+
+	KindDeposit    = api.KindDeposit    // money that a bank brings in from its chain
+	KindSettlement = api.KindSettlement // a bank's word that it has paid a payout outside
 )
 
 // A Leg is one note of a payment, and where it is.

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"noterelay.example/noterelay/client/internal/members"
-	"noterelay.example/noterelay/client/internal/partition"
+	"noterelay.example/noterelay/client/internal/trading"
 )
 
 // NewRecoveryKey returns a random recovery key for a desk. Save it, and then have the chain name it with WriterOptions.Recovery.
@@ -40,7 +40,7 @@ func (c *Client) Recover(ctx context.Context, recovery RecoveryKey) (Key, error)
 	if err != nil {
 		return key, err
 	}
-	return key, partition.DisownOffers(ctx, c.conn, key)
+	return key, trading.DisownOffers(ctx, c.opener(), key)
 }
 
 // ErrStranded reports a desk whose leaving could lose money for good. Nothing has changed.

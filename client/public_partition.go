@@ -5,7 +5,14 @@ import (
 	"iter"
 	"time"
 
+	"noterelay.example/noterelay/client/internal/closing"
+	"noterelay.example/noterelay/client/internal/earlier"
+	"noterelay.example/noterelay/client/internal/leaving"
 	"noterelay.example/noterelay/client/internal/partition"
+	"noterelay.example/noterelay/client/internal/payouts"
+	"noterelay.example/noterelay/client/internal/recalling"
+	"noterelay.example/noterelay/client/internal/settling"
+	"noterelay.example/noterelay/client/internal/shop"
 )
 
 // A Settlement is what became of an idempotency key.
@@ -58,7 +65,7 @@ func (w *Writer) Claim(ctx context.Context) error {
 
 // AnswerCloses answers each auditor that is closing the books, and reports whether any had asked. Call it after Receive. Follow does it by itself.
 func (w *Writer) AnswerCloses(ctx context.Context) (answered bool, _ error) {
-	return w.writer.AnswerCloses(ctx)
+	return closing.AnswerCloses(ctx, w.writer)
 }
 
 // Owes reports whether a desk has debts of an earlier release that it has not swept,
@@ -138,12 +145,12 @@ func (w *Writer) Trimmed() uint64 {
 // The heir must consume what this sends before the desk can do so. After an error, call it again.
 // If Follow is running, that pauses meanwhile, and then consumes only those notes too.
 func (w *Writer) HandOver(ctx context.Context, heir Address) error {
-	return w.writer.HandOver(ctx, heir)
+	return leaving.HandOver(ctx, w.writer, heir)
 }
 
 // InheritedFrom returns the desks whose heir this one is. Their references are their own, so only their keys answer for their sales.
 func (w *Writer) InheritedFrom() (desks []Address, _ error) {
-	return w.writer.InheritedFrom()
+	return leaving.InheritedFrom(w.writer)
 }
 
 // ErrUsedAsWallet stops a writer whose key cannot join its account. It is also ErrInvalid.
@@ -162,7 +169,7 @@ func (w *Writer) Unhandled() Unhandled {
 
 // CheckWoundUp returns ErrStranded, with what to do, unless a desk can leave without loss. It fences nobody.
 func (c *Client) CheckWoundUp(ctx context.Context, key Key) error {
-	return partition.CheckWoundUp(ctx, c.conn, key)
+	return leaving.CheckWoundUp(ctx, c.opener(), key)
 }
 
 // SetLimits bounds what a desk pays from now on. The next transition records them, and Claim waits for that.
@@ -193,13 +200,13 @@ func (w *Writer) PayAsync(id string, p Payment, done func(Result)) {
 }
 
 // A Row is one payment of a payout.
-type Row = partition.Row
+type Row = payouts.Row
 
 // A Payout counts what became of some rows.
-type Payout = partition.Payout
+type Payout = payouts.Payout
 
 // A RefusedRow will never be paid under its id.
-type RefusedRow = partition.RefusedRow
+type RefusedRow = payouts.RefusedRow
 
 // PayRows has a desk pay each row as Pay does, so it is safe to repeat, with the rows in any order. It first checks them all,
 // and pays none if any is ErrInvalid or has an id that was used for another payment, or if those that are left come to an ErrOverdraft.
@@ -207,29 +214,29 @@ type RefusedRow = partition.RefusedRow
 // If begin is not nil, it is called after the checks, and its error stops the payout, with the counts so far.
 // Once ctx ends, only the rows that are signed already are still paid.
 func (w *Writer) PayRows(ctx context.Context, rows []Row, begin func() error, progress func(done, total uint64)) (Payout, error) {
-	return w.writer.PayRows(ctx, rows, begin, progress)
+	return payouts.PayRows(ctx, w.writer, rows, begin, progress)
 }
 
 // TryRunName is CheckRunName for a dry run, so it records nothing.
 func (w *Writer) TryRunName(ctx context.Context, name string, rows []Row) error {
-	return w.writer.TryRunName(ctx, name, rows)
+	return payouts.TryRunName(ctx, w.writer, name, rows)
 }
 
 // TryBindRun is BindRun for a dry run, so it records nothing.
 func (w *Writer) TryBindRun(ctx context.Context, name string, way bool) (bool, error) {
-	return w.writer.TryBindRun(ctx, name, way)
+	return payouts.TryBindRun(ctx, w.writer, name, way)
 }
 
 // BindRun records, for good and on every machine, which of two ways a payout of that name has of naming its rows. It reports whether that is this one.
 func (w *Writer) BindRun(ctx context.Context, name string, way bool) (bool, error) {
-	return w.writer.BindRun(ctx, name, way)
+	return payouts.BindRun(ctx, w.writer, name, way)
 }
 
 // CheckRunName is for PayRows' begin, where rows have ids of their own, after the run's name and a slash if it has one.
 // It returns ErrInvalid if a named run would pay again what one without a name has paid, or the other way round.
 // Two names are two runs.
 func (w *Writer) CheckRunName(ctx context.Context, name string, rows []Row) error {
-	return w.writer.CheckRunName(ctx, name, rows)
+	return payouts.CheckRunName(ctx, w.writer, name, rows)
 }
 
 // Last returns the number and the hash of the last transition that the writer knows to be committed, for Client.Lacks.
@@ -248,15 +255,15 @@ var ErrNoPolicy = partition.ErrNoPolicy
 
 // Why a recall is refused.
 var (
-	ErrClaimed = partition.ErrClaimed // the payee has used its key, or is a desk or a bank
-	ErrTooSoon = partition.ErrTooSoon
+	ErrClaimed = recalling.ErrClaimed // the payee has used its key, or is a desk or a bank
+	ErrTooSoon = recalling.ErrTooSoon
 )
 
 // Recall takes back what the key paid under id, if its payee has never used its key and the treasury's period for that has passed.
 // Saved means that the payee's teller has sent the money back, now or earlier. A desk has it once it has received that, and for one that has left, its heir.
 // Refused means that this call moved nothing, and closes no id. Of a batch it takes back what it can, and is Saved if that is anything.
 func (w *Writer) Recall(ctx context.Context, id string) (Result, error) {
-	return w.writer.Recall(ctx, id)
+	return recalling.Recall(ctx, w.writer, id)
 }
 
 // Receive consumes the notes that wait now, and returns once that is committed.
@@ -271,7 +278,7 @@ func (w *Writer) Receive(ctx context.Context) error {
 // Behind a backlog, a desk takes new purchases first.
 // A second Follow of one writer returns ErrInvalid at once.
 func (w *Writer) Follow(ctx context.Context) error {
-	return w.writer.Follow(ctx)
+	return w.writer.Follow(ctx, closing.KeepAnswering, closing.EndDays)
 }
 
 // LimitEvents deletes the oldest events whenever the stored ones pass maxBytes, until ctx ends or the writer
@@ -287,12 +294,12 @@ func (w *Writer) LimitEvents(ctx context.Context, maxBytes uint64) error {
 // After an error other than that, ErrInvalid or ErrSuperseded, call it again, with any key
 // that stays if the desk has left. A desk that has begun to apply its removal stands still until that or another change is in force.
 func (c *Client) Amend(ctx context.Context, key Key, p *Proposal, approvals []Approval) (*Account, error) {
-	return partition.Amend(ctx, c.conn, key, p, approvals)
+	return leaving.Amend(ctx, c.opener(), key, p, approvals)
 }
 
 // AmendAndAbandon is Amend that removes desks whatever they hold. Their balances are lost, and so is what they owe to wallets.
 func (c *Client) AmendAndAbandon(ctx context.Context, key Key, p *Proposal, approvals []Approval) (*Account, error) {
-	return partition.AmendAndAbandon(ctx, c.conn, key, p, approvals)
+	return leaving.AmendAndAbandon(ctx, c.opener(), key, p, approvals)
 }
 
 // NewID draws an idempotency key under which this key can pay p, and nothing else. A wallet's Pay then reads no chain, and writes none.
@@ -314,24 +321,24 @@ func RefOfID(id string) Ref {
 
 // Suspended returns what key's chain had in suspense after transition number. It does not disturb a running writer.
 func (c *Client) Suspended(ctx context.Context, key Key, number uint64) (Suspense, error) {
-	return partition.Suspended(ctx, c.conn, key, number)
+	return settling.Suspended(ctx, c.conn, key, number)
 }
 
 // Suspended returns what is in suspense, as far as the writer knows its chain.
 func (w *Writer) Suspended() (Suspense, error) {
-	return w.writer.Suspended()
+	return settling.InSuspense(w.writer)
 }
 
 // SuspenseEntries returns the suspense list. It is as new as the last Claim or Prepare.
 func (w *Writer) SuspenseEntries() (entries []SuspenseEntry, _ error) {
-	return w.writer.SuspenseEntries()
+	return settling.SuspenseEntries(w.writer)
 }
 
 // Settle takes the entry with an id off the suspense list, and returns the settlement with all its fields.
 // A wallet gets the money in its account. A repeat changes nothing, from any state folder,
 // and one with another settlement is ErrSettled. After an error that is not ErrInvalid, call it again.
 func (w *Writer) Settle(ctx context.Context, id string, s Decision) (Decision, error) {
-	return w.writer.Settle(ctx, id, s)
+	return settling.Settle(ctx, w.writer, id, s)
 }
 
 // Prepare reads the idempotency keys and the records that other writers have put in the chain, and
@@ -347,60 +354,60 @@ func (w *Writer) ReadPolicy(ctx context.Context) (*Policy, error) {
 
 var (
 	// ErrNotPaid says that the desk has credited no payment of a reference. One may still wait in its mailbox.
-	ErrNotPaid = partition.ErrNotPaid
+	ErrNotPaid = shop.ErrNotPaid
 	// ErrOverRefund refuses a refund that would take a sale's refunds past what was paid.
-	ErrOverRefund = partition.ErrOverRefund
+	ErrOverRefund = shop.ErrOverRefund
 )
 
 // NewRequest signs a desk's request, which lasts for life. It writes nothing. A reference that is paid already is ErrInvalid.
 func (w *Writer) NewRequest(ctx context.Context, terms RequestTerms, life time.Duration) (*Request, error) {
-	return w.writer.NewRequest(ctx, terms, life)
+	return shop.NewRequest(ctx, w.writer, terms, life)
 }
 
 // ParseRequest reads a request's link, and checks that its shop has signed it.
 func ParseRequest(net *Network, link string) (*Request, error) {
-	return partition.ParseRequest(net, link)
+	return shop.ParseRequest(net, link)
 }
 
 // PayRequest pays a request from the wallet's account, and returns the id that it used. However many devices
 // repeat it, it pays once. After a refusal, as for a low balance, a repeat is a new try.
 // Saved does not say that this wallet was first: the shop sends any later payment back.
 func (w *Writer) PayRequest(ctx context.Context, r *Request) (id string, result Result, err error) {
-	return w.writer.PayRequest(ctx, r)
+	return shop.PayRequest(ctx, w.writer, r)
 }
 
 // Sale returns the payment of a reference with its refunds, or ErrNotPaid. It needs only the key, and fences nobody.
 func (w *Writer) Sale(ctx context.Context, reference string) (Sale, error) {
-	return w.writer.Sale(ctx, reference)
+	return shop.Sale(ctx, w.writer, reference)
 }
 
 // RefundID returns the idempotency key of the payment that Refund makes under an id.
 func RefundID(id string) string {
-	return partition.RefundID(id)
+	return shop.RefundID(id)
 }
 
 // Refund pays a part of a sale back to its payer, or with an amount of 0 the whole price. It is Pay under RefundID(id).
 // After ErrNotPaid nothing was tried, and the id is still free.
 func (w *Writer) Refund(ctx context.Context, id, reference string, amount uint64) (Result, error) {
-	return w.writer.Refund(ctx, id, reference, amount)
+	return shop.Refund(ctx, w.writer, id, reference, amount)
 }
 
 // PublishRefusals puts the refusals that only this state folder knows into the chain, so that no other folder pays those ids.
 // After an error, call it again. Once it is done it costs nothing.
 func (w *Writer) PublishRefusals(ctx context.Context) error {
-	return w.writer.PublishRefusals(ctx)
+	return earlier.PublishRefusals(ctx, w.writer)
 }
 
 // CarryOver sweeps to a wallet's home an amount which the desk paid it under the first release, and tells the wallet.
 // It debits nothing, so a wrong amount makes money: get it from Unspent. It takes effect once for a wallet and an asset,
 // and a repeat with another amount is ErrKeyReused. It calls done as PayAsync does.
 func (w *Writer) CarryOver(debt Debt, done func(Result)) {
-	w.writer.CarryOver(debt, done)
+	earlier.CarryOver(w.writer, debt, done)
 }
 
 // CarryOverFor is CarryOver for a debt from Uncarried. It takes effect once for each desk, beside the heir's own.
 func (w *Writer) CarryOverFor(desk Address, debt Debt, done func(Result)) {
-	w.writer.CarryOverFor(desk, debt, done)
+	earlier.CarryOverFor(w.writer, desk, debt, done)
 }
 
 // WriterOptions adjust a Writer. Callbacks must not wait for the Writer's methods.
@@ -424,7 +431,7 @@ func writerOf(writer *partition.Writer, err error) (*Writer, error) {
 // do so with their first transition, which saves a write. While another process has
 // the state open, it waits up to the timeout, and then returns ErrLocked.
 func (c *Client) OpenWriter(ctx context.Context, key Key, options WriterOptions) (*Writer, error) {
-	return writerOf(partition.OpenWriter(ctx, c.conn, key, options))
+	return writerOf(partition.OpenWriter(ctx, c.opener(), key, options))
 }
 
 // Done is closed when the writer has stopped.

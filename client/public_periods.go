@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"noterelay.example/noterelay/client/internal/closing"
 	"noterelay.example/noterelay/client/internal/history"
 	"noterelay.example/noterelay/client/internal/wallets"
 )
@@ -22,5 +23,5 @@ func (c *Client) TellersPassed(ctx context.Context, key Key, t time.Time) map[Ha
 // EndPeriod makes the statements up to a past time final. If the chain has begun and has no later transition, it writes an empty one.
 // Follow does so for a member after each midnight in UTC.
 func (w *Writer) EndPeriod(ctx context.Context, end time.Time) error {
-	return w.writer.EndPeriod(ctx, end)
+	return closing.EndPeriod(ctx, w.writer, end)
 }

@@ -6,6 +6,7 @@ import (
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/folder"
 	"noterelay.example/noterelay/client/internal/partition"
+	"noterelay.example/noterelay/client/internal/reconciling"
 	"noterelay.example/noterelay/client/internal/tracing"
 )
 
@@ -14,7 +15,7 @@ var (
 	// A member's Writer stops at its claim, and a lone key's when it is to pay from its own balance.
 	ErrUnreconciled = api.ErrUnreconciled
 	// ErrUnheard ends a Reconcile that has written nothing, since Reconciled.Unheard have not listed what they hold.
-	ErrUnheard = partition.ErrUnheard
+	ErrUnheard = reconciling.ErrUnheard
 )
 
 // A Survivor is a payment's note, a return, a sweep or an estate, as its recipient has it.
@@ -27,19 +28,19 @@ type Listing = api.Listing
 type Holder = partition.Holder
 
 // ReconcileOptions give Reconcile its evidence.
-type ReconcileOptions = partition.ReconcileOptions
+type ReconcileOptions = reconciling.ReconcileOptions
 
 // Reconciled is what Reconcile found and did.
-type Reconciled = partition.Reconciled
+type Reconciled = reconciling.Reconciled
 
 // A Reconciliation is how a chain stands with the network's last recovery.
-type Reconciliation = partition.Reconciliation
+type Reconciliation = reconciling.Reconciliation
 
 // Reconcile lets key pay again after a recovery from too many old disks. It debits the payments whose notes have outlasted
 // their transitions, records their ids, and makes no new note for them. If nothing shows a loss, it needs no options.
 // It is safe to repeat, also with listings that come late.
 func (c *Client) Reconcile(ctx context.Context, key Key, options ReconcileOptions) (Reconciled, error) {
-	return partition.Reconcile(ctx, c.conn, key, options)
+	return reconciling.Reconcile(ctx, c.opener(), key, options)
 }
 
 // ListSurvivors lists the money that key has from a payer's transitions after a number, for that payer's Reconcile.
@@ -50,12 +51,12 @@ func (c *Client) ListSurvivors(ctx context.Context, key Key, payer Address, afte
 
 // Reconciliation says whether key must be reconciled before it pays. It fences no writer.
 func (c *Client) Reconciliation(ctx context.Context, key Key) (Reconciliation, error) {
-	return partition.ReadReconciliation(ctx, c.conn, key)
+	return reconciling.ReadReconciliation(ctx, c.opener(), key)
 }
 
 // AwaitReconciled returns once key can pay again, with a new Writer. It outwaits outages, and fences no writer.
 func (c *Client) AwaitReconciled(ctx context.Context, key Key) error {
-	return partition.AwaitReconciled(ctx, c.conn, key)
+	return reconciling.AwaitReconciled(ctx, c.opener(), key)
 }
 
 // SetAsideIfAstray is SetStateAside for a folder that has a lost transition. For any other, or one that is in use, it returns "".

@@ -5,6 +5,8 @@ import (
 	"iter"
 	"time"
 
+	"noterelay.example/noterelay/client/internal/earlier"
+	"noterelay.example/noterelay/client/internal/partition"
 	"noterelay.example/noterelay/client/internal/remote"
 )
 
@@ -13,6 +15,11 @@ type Options = remote.Options
 
 // A Client is one user's connection to the network. It is safe for concurrent use.
 type Client struct{ conn *remote.Conn }
+
+// opener returns the connection, with the migrations that each of its writers gets.
+func (c *Client) opener() partition.Opener {
+	return partition.Opener{Conn: c.conn, Migrate: earlier.Migrate}
+}
 
 func clientOf(conn *remote.Conn, err error) (*Client, error) {
 	if err != nil {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"noterelay.example/noterelay/client/internal/earlier"
 	"noterelay.example/noterelay/client/internal/sending"
 )
 
@@ -37,7 +38,7 @@ func outboxOf(outbox *sending.Outbox, err error) (*Outbox, error) {
 // and writers may share. With "" it is in memory. While another process has
 // it open, OpenOutbox waits up to the timeout, and then returns ErrLocked.
 func (c *Client) OpenOutbox(ctx context.Context, key Key, state string) (*Outbox, error) {
-	return outboxOf(sending.OpenOutbox(ctx, c.conn, key, state))
+	return outboxOf(sending.OpenOutbox(ctx, c.opener(), key, state))
 }
 
 // Send sends a direct note. The same id, the idempotency key, means the same note in any state folder.
@@ -88,5 +89,5 @@ func (r *Records) Find(ctx context.Context, outbox *Outbox, id string) (Sent, er
 // since an earlier release used them: those of this outbox, and of a lone chain's payments.
 // After that they outlive the folder. It goes on where it was stopped, and once done costs nothing.
 func (o *Outbox) RecordEarlierIDs(ctx context.Context) error {
-	return o.outbox.RecordEarlierIDs(ctx)
+	return earlier.RecordIDs(ctx, o.outbox)
 }

@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"noterelay.example/noterelay/client/internal/partition"
+	"noterelay.example/noterelay/client/internal/reconciling"
 	"noterelay.example/noterelay/client/internal/tracing"
 )
 
@@ -24,7 +24,7 @@ func (c *Client) Fate(ctx context.Context, sent Sent) (Fate, error) {
 // So is an unknown id, with ErrUnreconciled, while the key has yet to answer for a recovery.
 func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
 	sent, err := tracing.Find(ctx, c.conn, key, id)
-	return partition.UnlessUnreconciled(ctx, c.conn, key, id, sent, err)
+	return reconciling.UnlessUnreconciled(ctx, c.opener(), key, id, sent, err)
 }
 
 // Trace is Client.Trace for all of the chain's returns.

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"noterelay.example/noterelay/client/internal/api"
-	"noterelay.example/noterelay/client/internal/partition"
+	"noterelay.example/noterelay/client/internal/trading"
 	"noterelay.example/noterelay/internal/format/offerlink"
 	"noterelay.example/noterelay/internal/format/slip"
 )
@@ -23,11 +23,11 @@ type (
 	// A Trade is the other party's side of a fill. Unless something was traded, it has no Asset and no Amount.
 	Trade = slip.Trade
 	// Offered is what became of an offer's making.
-	Offered = partition.Offered
+	Offered = trading.Offered
 	// Traded is what became of a take. Saved means that both legs are paid, and Refused that neither is.
-	Traded = partition.Traded
+	Traded = trading.Traded
 	// Cancelled is what has come back of an offer.
-	Cancelled = partition.Cancelled
+	Cancelled = trading.Cancelled
 )
 
 // Limits of trades.
@@ -64,39 +64,39 @@ func ParseOfferLink(text string) (*OfferLink, error) {
 // A wallet's offer lies at its home, and only desks can take it. A desk's is split evenly over the tellers, unless it names its taker.
 // Each fill of a desk's offer comes as a note of KindFill, and its rest as one of KindRelease from each teller. A wallet gets advices.
 func (w *Writer) Offer(ctx context.Context, id string, o Offer) (Offered, error) {
-	return w.writer.Offer(ctx, id, o)
+	return trading.Offer(ctx, w.writer, id, o)
 }
 
 // Take buys from an offer. Both legs are paid, or neither. The id trades once, and a refused take needs a new one. If it is in doubt, repeat it.
 // A desk waits for its teller's note, so unless Follow is running, Take receives.
 func (w *Writer) Take(ctx context.Context, id string, t Take) (Traded, error) {
-	return w.writer.Take(ctx, id, t)
+	return trading.Take(ctx, w.writer, id, t)
 }
 
 // Reprice changes some of a desk's offers in one transition, and returns once that is committed. Each teller has the new prices when it reads its list.
 // It passes over the offers that have ended, and returns their names. If that is all of them, it is ErrRefused and ErrNoOffer. A repeat does no harm.
 func (w *Writer) Reprice(ctx context.Context, quotes ...Quote) (ended []string, _ error) {
-	return w.writer.Reprice(ctx, quotes...)
+	return trading.Reprice(ctx, w.writer, quotes...)
 }
 
 // Cancel ends one of this key's offers, which it names by its id or its link. Saved means that nothing more of it can be taken. A repeat does no harm.
 // A wallet learns what this call has released, and its offer is never made if that was still in doubt.
 // A desk waits until every teller has accounted for its share, and learns all that was released. Unless Follow is running, it receives meanwhile.
 func (w *Writer) Cancel(ctx context.Context, offer string) (Cancelled, error) {
-	return w.writer.Cancel(ctx, offer)
+	return trading.Cancel(ctx, w.writer, offer)
 }
 
 // Offers asks a teller for those of a maker's offers which this key may take. Each Amount is the most that one take can get. A zero treasury is the default.
 // For the key's own address it returns those that it has open. A desk reads them from its chain, and each Amount is then what it has not seen sold.
 func (w *Writer) Offers(ctx context.Context, treasury Hash, maker Address) ([]*OfferLink, error) {
-	return w.writer.Offers(ctx, treasury, maker)
+	return trading.Offers(ctx, w.writer, treasury, maker)
 }
 
 // NewOfferID draws an idempotency key under which this key can make o, and nothing else. As with NewID, that saves a wallet a write.
-func (w *Writer) NewOfferID(o Offer) string { return w.writer.NewOfferID(o) }
+func (w *Writer) NewOfferID(o Offer) string { return trading.NewOfferID(w.writer, o) }
 
 // NewTakeID is the same for a take.
-func (w *Writer) NewTakeID(t Take) string { return w.writer.NewTakeID(t) }
+func (w *Writer) NewTakeID(t Take) string { return trading.NewTakeID(w.writer, t) }
 
 // LegsOf returns a note's Movement as the chain records it. The verdict on a take that was filled has a second, for what the wallet got.
 func LegsOf(m Movement) []Movement { return api.AppendLegs(nil, m) }

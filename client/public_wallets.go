@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"noterelay.example/noterelay/client/internal/earlier"
 	"noterelay.example/noterelay/client/internal/wallets"
 )
 
@@ -51,5 +52,5 @@ func (c *Client) SetLimits(ctx context.Context, teller Key, wallet Address, cont
 // LastWithDues returns, for each asset, the last transition after which a wallet's own balance still counted its Dues, as releases without tellers had it.
 // The next one takes them out, which shows in its Posting as Adjusted.
 func (c *Client) LastWithDues(ctx context.Context, key Key) (map[string]uint64, error) {
-	return wallets.LastWithDues(ctx, c.conn, key)
+	return earlier.LastWithDues(ctx, c.conn, key)
 }

@@ -46,6 +46,21 @@ func TestAPaymentFromBeforeARecoveryIsRecalledAsAnyOther(t *testing.T) {
 	tr.awaitUSD(wallet, 95)
 }
 
+func TestAnEarlierKeysRecallSaysThatItWasReplacedInBothClients(t *testing.T) {
+	tr := foundHasty(newWorld(t, withWeb), client.GenerateKey(), client.GenerateKey(), client.GenerateKey())
+	wallet, words := tr.paidWallet(100), client.NewWords()
+	try.Value(tr.client.Protect(t.Context(), wallet, words))
+	for _, id := range []string{"by Go", "by TypeScript"} {
+		expect(t, result(tr.device(wallet).Pay(t.Context(), id, usd(client.GenerateKey(), 5))), client.Saved)
+		tr.awaitFate(wallet, id, client.Unclaimed)
+	}
+	try.Value(tr.client.RecoverWallet(t.Context(), words))
+	expect(t, tr.recallOnceDue(wallet, "by Go"), client.InDoubt, client.ErrKeyReplaced)
+	if got := tr.newDevice().ask("recall", wallet, "by TypeScript", client.Payment{}); got.Obstacle != "replaced_key" {
+		t.Errorf("TypeScript's recall comes to %+v", got)
+	}
+}
+
 // The wallet's disks are spared, so it still has the advice of a return that its teller has lost.
 func TestARecallThatARecoveryLostIsMadeAgain(t *testing.T) {
 	w := newHalvedWorld(t)

@@ -236,3 +236,50 @@ func TestALoneKeysLastMessageIsNoSignOfALoss(t *testing.T) {
 	}
 	expect(t, w.payOnce(payer, "again", message), client.Saved)
 }
+
+func TestALoneKeysLastReturnIsNoSignOfALoss(t *testing.T) {
+	for _, language := range []string{"Go", "TypeScript"} {
+		t.Run(language, func(t *testing.T) {
+			w := newTreasury(newWorld(t, withWeb), 2)
+			key, other := w.funded(100), w.funded(100)
+			w.pay(key, from(client.OwnBalance, usd(other, 7)))
+			w.pay(other, from(client.OwnBalance, usd(key, 5)))
+			w.awaitWaiting(key, 1)
+			if language == "Go" {
+				w.receiveWith(key, turnDown, 1)
+			} else { // which credits no stranger
+				w.newDevice().call("collect", key, "", client.Payment{})
+			}
+			w.awaitWaiting(other, 2)
+			w.markRecovery()
+			w.reconcile(key)
+			if done := w.reconcile(key, other); len(done.Rebooked)+len(done.Awaited) > 0 {
+				t.Errorf("with the rows it comes to %+v", done)
+			}
+		})
+	}
+}
+
+func TestAReturnThatTakesALostPaymentsNumberHidesNothing(t *testing.T) {
+	w := newHalvedWorld(t)
+	key, other := w.keyOn(restored), w.keyOn(spared)
+	anyone := client.WriterOptions{Accept: client.AcceptAll}
+	for _, each := range []client.Key{key, other} {
+		w.send(usd(each, 100))
+		w.receiveWith(each, anyone, 1)
+	}
+	w.pay(key, usd(other, 1))
+	w.pay(other, usd(key, 5))
+	w.awaitWaiting(key, 1)
+	w.losing(func() {
+		expect(t, w.payOnce(key, "tea", usd(other, 7)), client.Saved)
+		w.awaitWaiting(other, 2)
+	})
+	w.receiveWith(key, turnDown, 1)
+	w.awaitWaiting(other, 3)
+	if done, err := w.client.Reconcile(t.Context(), key, client.ReconcileOptions{}); !errors.Is(err, client.ErrUnheard) {
+		t.Errorf("it comes to %+v, %v", done, err)
+	}
+	w.reconcile(key, other)
+	w.expectBalance(key, 92)
+}

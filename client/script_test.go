@@ -49,7 +49,7 @@ func newStageOn(t *testing.T, listen func() net.Listener) *stage {
 		seed := s.keys[i].Seed()
 		serving.Go(func() {
 			_ = transport.NodeEntrance().Serve(t.Context(), l, ed25519.NewKeyFromSeed(seed[:]), transport.Room{Clients: 100, Handshakes: 4096}, func(c *transport.Conn) {
-				if c.Seat() {
+				if c.Seat(false) {
 					s.serve(i, c)
 				}
 			})

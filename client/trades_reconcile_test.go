@@ -1,10 +1,14 @@
 package client_test
 
 import (
+	"context"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/teller"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -109,9 +113,40 @@ func TestATellerThatHasLostASaleOfAWalletsOfferBooksIt(t *testing.T) {
 	a.eventually("the teller's books", func() bool { return holdings(a.tellerWriters[0].State().Balances) == "20 EUR, 75 USD" })
 }
 
-func TestATellerThatLacksADesksRowsWarnsOfItsTrades(t *testing.T) {
-	a, ctx := newHalvedAudited(t, 2, spared, spared, restored), t.Context()
-	desk, home, wallet := a.desks[0], a.tellers[0], a.keyOn(spared)
+// giveUpOn reconciles all members, the teller with no rows of one desk.
+func (a *audited) giveUpOn(absent, teller client.Key, heard ...client.Key) {
+	a.t.Helper()
+	options := client.ReconcileOptions{GiveUp: true}
+	for _, desk := range heard {
+		listing := try.Value(a.client.ListSurvivors(a.t.Context(), desk, teller.Address(), 0))
+		options.Listings = append(options.Listings, *listing)
+	}
+	unasked := client.ReconcileOptions{Listings: options.Listings}
+	if done, _ := a.client.Reconcile(a.t.Context(), teller, unasked); !done.HoldsOffers {
+		a.t.Fatalf("before it gives up, it comes to %+v", done)
+	}
+	done := try.Value(a.client.Reconcile(a.t.Context(), teller, options))
+	if !done.HoldsOffers || done.Unheard[0].Address != absent.Address() {
+		a.t.Fatalf("it comes to %+v", done)
+	}
+	a.reconcileAll(teller)
+}
+
+// giveLateRows stops the tellers meanwhile, since the test has no hosts that would start them again.
+func (a *audited) giveLateRows(teller, desk client.Key) {
+	a.t.Helper()
+	for _, writer := range a.tellerWriters {
+		try.OK(a.t, writer.Close())
+	}
+	if done := a.reconcile(teller, desk); done.HoldsOffers {
+		a.t.Errorf("with the rows it comes to %+v", done)
+	}
+	a.reconcileAll(teller)
+}
+
+// loseTake has a wallet take from a desk's offer under the id t1, and a recovery lose that at its home, which gives up on the desk's rows.
+func (a *audited) loseTake(desk, home, wallet client.Key) client.Take {
+	ctx := a.t.Context()
 	a.pay(desk, usd(wallet, 300))
 	a.awaitUSD(wallet, 300)
 	maker, phone := a.dealer(desk), a.device(wallet)
@@ -122,12 +157,142 @@ func TestATellerThatLacksADesksRowsWarnsOfItsTrades(t *testing.T) {
 		try.Value(phone.Take(ctx, "t1", take))
 		a.awaitHoldings(desk, maker, 200, 700+100)
 	})
-	for _, options := range []client.ReconcileOptions{{}, {GiveUp: true, DryRun: true}} {
-		if done, _ := a.client.Reconcile(ctx, home, options); !done.RisksTrades {
-			t.Errorf("with %+v it comes to %+v", options, done)
+	a.giveUpOn(desk, home)
+	return take
+}
+
+func TestAMakersLateRowsGiveALostTradeItsOtherLeg(t *testing.T) {
+	for name, recoveries := range map[string]int{"after one recovery": 0, "after three": 2} {
+		t.Run(name, func(t *testing.T) {
+			a, ctx := newHalvedAudited(t, 2, spared, spared, restored), t.Context()
+			desk, home, wallet := a.desks[0], a.tellers[0], a.keyOn(spared)
+			take := a.loseTake(desk, home, wallet)
+			impatient := a.open(a.connect(hasty), wallet, client.WriterOptions{})
+			expect(t, taken(impatient.Take(ctx, "t1", take)), client.InDoubt)
+			expect(t, a.payOnce(wallet, "tea", usd(a.desks[1], 1)), client.Saved) // all else goes on
+			for range recoveries {
+				for _, writer := range a.tellerWriters {
+					try.OK(t, writer.Close())
+				}
+				a.markRecovery()
+				a.reconcileAll(home)
+			}
+
+			a.giveLateRows(home, desk)
+			if traded := try.Value(a.device(wallet).Take(ctx, "t1", take)); traded.Got != 80 {
+				t.Errorf("a repeat comes to %+v", traded)
+			}
+			a.awaitHoldings(wallet, nil, 80, 199)
+			a.awaitHoldings(desk, a.device(desk), 1000-80, 700+100)
+		})
+	}
+}
+
+func TestATakersLateRowsGiveALostTradeItsOtherLeg(t *testing.T) {
+	a, ctx := newHalvedAudited(t, 2, restored, spared, restored), t.Context()
+	maker, taker, home := a.desks[0], a.desks[1], a.tellers[0]
+	a.dealer(taker)
+	try.Value(a.dealer(maker).Offer(ctx, "q1", euros))
+	take := client.Take{Offer: a.quoted(a.device(taker), maker, 1000), Amount: 100}
+	try.OK(t, a.tellerWriters[0].Close()) // so that the take outlasts the recovery, and comes again
+	expect(t, taken(a.open(a.connect(hasty), taker, client.WriterOptions{}).Take(ctx, "t1", take)), client.InDoubt)
+	a.losingWithoutTellers(func() {
+		a.startTellers()
+		a.awaitWaiting(taker, 1)
+	})
+	a.giveUpOn(taker, home, maker)
+	wallet := a.keyOn(spared)
+	a.pay(maker, usd(wallet, 1))
+	a.awaitUSD(wallet, 1) // so the teller has passed the take, and has tidied
+
+	a.giveLateRows(home, taker)
+	a.awaitHoldings(taker, a.device(taker), 1000+80, deposit-100)
+	a.awaitHoldings(maker, a.device(maker), 1000-80, deposit-1+100)
+}
+
+func TestAnIdleTellerReleasesItsOffersAfterLateRows(t *testing.T) {
+	a, ctx := newHalvedAudited(t, 2, spared, spared, restored), t.Context()
+	maker, absent, home, wallet := a.desks[0], a.desks[1], a.tellers[0], a.keyOn(spared)
+	a.pay(maker, usd(wallet, 10))
+	a.awaitUSD(wallet, 10)
+	try.Value(a.dealer(maker).Offer(ctx, "q1", euros))
+	a.quoted(a.device(wallet), maker, 1000)
+	a.losingWithoutTellers(func() {
+		a.startTellers()
+		expect(t, a.payOnce(wallet, "tea", usd(absent, 1)), client.Saved)
+		a.awaitWaiting(absent, 1)
+	})
+	a.giveUpOn(absent, home)
+	try.OK(t, a.tellerWriters[0].Close())
+	host := &teller.Host{Client: a.connect(patient), Key: home}
+	running, stop := context.WithCancel(ctx)
+	var hosting sync.WaitGroup
+	hosting.Go(func() { _ = host.Run(running) }) // if it ends early, nothing is released
+	defer func() { stop(); hosting.Wait() }()
+	expect(t, a.payOnce(wallet, "cake", usd(absent, 1)), client.Saved) // so the host is active
+	a.eventually("an idle teller", func() bool { return !try.Value(a.client.HasReadyMail(ctx, home)) })
+
+	a.reconcile(home, absent)
+	a.awaitHoldings(maker, a.device(maker), 1000, deposit-10)
+}
+
+func TestATellerReleasesItsOffersOnceTheUnheardDeskHasLeft(t *testing.T) {
+	a, ctx := newHalvedAudited(t, 3, spared, spared, spared, restored), t.Context()
+	maker, absent, home, wallet := a.desks[0], a.desks[1], a.tellers[0], a.keyOn(spared)
+	a.pay(maker, usd(wallet, 10))
+	a.awaitUSD(wallet, 10)
+	try.Value(a.dealer(maker).Offer(ctx, "q1", euros))
+	a.quoted(a.device(wallet), maker, 1000)
+	a.losingWithoutTellers(func() {
+		a.startTellers()
+		expect(t, a.payOnce(wallet, "tea", usd(absent, 1)), client.Saved)
+		a.awaitWaiting(absent, 1)
+	})
+	a.giveUpOn(absent, home)
+	a.abandon(absent)
+	a.awaitHoldings(maker, a.device(maker), 1000, deposit-10)
+}
+
+// closeWaitsFor goes on with a close until only one member is waited for, and with these words.
+func (a *audited) closeWaitsFor(member client.Key, words string) {
+	a.t.Helper()
+	a.eventually(words, func() bool {
+		v, report, err := a.client.CloseBooks(a.t.Context(), a.auditor, a.account, client.CloseOptions{})
+		try.OK(a.t, err)
+		if report != nil || len(v.Faults) > 0 {
+			a.t.Fatalf("the close comes to %q", a.describe(v))
 		}
-	}
-	if done := a.reconcile(home, desk); done.RisksTrades {
-		t.Errorf("with the rows it comes to %+v", done)
-	}
+		a.answer(a.desks...)
+		return len(v.Waits) == 1 && v.Waits[0].Member == member.Address() && strings.Contains(v.Waits[0].Why, words)
+	})
+}
+
+func TestACloseAccusesNobodyWhileATellerWaitsForRows(t *testing.T) {
+	a := newHalvedAudited(t, 2, spared, spared, restored)
+	desk, home, wallet := a.desks[0], a.tellers[0], a.keyOn(spared)
+	a.loseTake(desk, home, wallet)
+	a.closeWaitsFor(home, "rows of a colleague")
+
+	a.giveLateRows(home, desk)
+	a.closeWaitsFor(home, "start again")
+	a.awaitHoldings(desk, a.device(desk), 1000-80, 700+100)
+	a.try(client.CloseOptions{NewRoot: true})
+	a.closesWith(2*deposit-200, 200)
+}
+
+func TestACloseAccusesNobodyWhileADeskWaitsForRows(t *testing.T) {
+	a := newHalvedAudited(t, 2, restored, spared, spared)
+	payer, payee := a.desks[0], a.desks[1]
+	a.losingWithoutTellers(func() {
+		a.pay(payer, usd(payee, 40))
+		a.receive(payee, 1)
+	})
+	try.Value(a.client.Reconcile(t.Context(), payer, client.ReconcileOptions{GiveUp: true}))
+	a.reconcileAll(payer)
+	a.closeWaitsFor(payer, "rows of a colleague")
+
+	a.reconcile(payer, payee)
+	a.closeWaitsFor(payer, "start again")
+	a.try(client.CloseOptions{NewRoot: true})
+	a.closesWith(2*deposit, 0)
 }

@@ -103,7 +103,7 @@ func TestAWalletBuysFromADeskThatIsOffline(t *testing.T) {
 	expect(t, taken(phone.Take(ctx, "t1", take)), client.Refused, client.ErrKeyReused)
 	expect(t, result(phone.Pay(ctx, "t1", usd(desk, 101))), client.Refused, client.ErrKeyReused)
 	expect(t, result(phone.Recall(ctx, "t1")), client.Refused, client.ErrInvalid)
-	a.awaitFate(wallet, "t1", client.Consumed)
+	a.awaitFate(wallet, "t1", client.FateTraded)
 	a.awaitHoldings(wallet, phone, 160, 98)
 
 	maker = a.device(desk)

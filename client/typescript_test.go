@@ -66,7 +66,8 @@ func (w *world) newDevice() *device {
 	network.Trusted, network.Tellers = w.Network.Trusted, w.Network.Tellers
 	site := httptest.NewServer(web.Handler(network, http.NotFoundHandler()))
 	w.t.Cleanup(site.Close)
-	cmd := exec.Command(program, "--no-warnings", "--experimental-websocket", "testdata/device.mjs", site.URL+"/network.json", string(try.Value(w.Token.MarshalText())))
+	token := string(try.Value(w.Token.MarshalText()))
+	cmd := exec.Command(program, "--no-warnings", "testdata/device.mjs", site.URL+"/network.json", token)
 	in, out := try.Value(cmd.StdinPipe()), try.Value(cmd.StdoutPipe())
 	cmd.Stderr = os.Stderr
 	try.OK(w.t, cmd.Start())

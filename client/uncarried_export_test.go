@@ -16,11 +16,16 @@ import (
 // showFirstRelease has this folder show a transition's payment, in an event of the first release's format.
 func showFirstRelease(w *partition.Writer, number uint64, paid Outgoing) error {
 	e := &Event{Header: Header{Partition: w.Key.Address(), Number: number}, Paid: []Outgoing{paid}}
+	return w.Book.Write(putAsFirstRelease(e))
+}
+
+// putAsFirstRelease stores an event in that release's format.
+func putAsFirstRelease(e *Event) statestore.Edit {
 	value := layout.Put("", func(c *codec.Coder) { api.CodeEvent(e, c) }).Value
 	for old := new(Event); layout.Decode(value, func(c *codec.Coder) { api.CodeEvent(old, c) }) != nil || !api.ExtrasOf(old).FirstRelease; old = new(Event) {
 		value = value[:len(value)-1]
 	}
-	return w.Book.Write(statestore.Edit{Key: layout.Numbered(layout.EventPrefix, number), Value: value})
+	return statestore.Edit{Key: layout.Numbered(layout.EventPrefix, e.Number), Value: value}
 }
 
 // ShowFirstRelease has this folder show a transition's payment, in an event of the first release's format.
@@ -42,9 +47,9 @@ func (w *Writer) ShowOutputs(h Header, outputs ...Outgoing) error {
 // showDropped has this folder show a transition that consumed returns, and credited none for want of a tag or of a debt.
 func showDropped(w *partition.Writer, h Header, tagged bool, notes ...Incoming) error {
 	for i := range notes {
-		notes[i].Stamp, notes[i].Discarded = &Stamp{Partition: notes[i].From, Number: 1}, partition.ReasonNeverPaid
+		notes[i].Stamp, notes[i].Discarded = &Stamp{Partition: notes[i].From, Number: 1}, earlier.ReasonNeverPaid
 		if tagged {
-			notes[i].Discarded = partition.ReasonAlreadySpent
+			notes[i].Discarded = earlier.ReasonAlreadySpent
 		}
 	}
 	e := &Event{Header: h, Hash: h.Hash(w.Client.Net), Received: notes}

@@ -9,6 +9,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/money/suspense"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -120,15 +121,15 @@ func TestAnHeirIsNotAskedAgainWhatItAnsweredAfterAnEarlierReview(t *testing.T) {
 	l.setReviewed(l.payer, bothReviews)
 	l.list(l.payer)
 	l.succeed(l.payer, l.late)
-	asked := upgrade.Entry{Cause: upgrade.NoDebt, Party: l.late.Address(), Count: 1, Desk: l.payer.Address()}
+	asked := suspense.Entry{Cause: suspense.NoDebt, Party: l.late.Address(), Count: 1, Desk: l.payer.Address()}
 	l.setReviewed(l.late, nil)
 	l.extendAsEarlier(l.late, func(_ *format.Transition, change *ledger.Change) {
-		change.Edits = []ledger.Edit{{Key: upgrade.SuspensePrefix + "asked", Value: codec.Encode(&asked)}, {Key: upgrade.ReviewedKey, Value: ownReview}}
+		change.Edits = []ledger.Edit{{Key: suspense.Prefix + "asked", Value: codec.Encode(&asked)}, {Key: upgrade.ReviewedKey, Value: ownReview}}
 	})
-	id := try.Value(upgrade.ReadEntry(codec.Encode(&asked))).ID
+	id := try.Value(suspense.ReadEntry(codec.Encode(&asked))).ID
 	l.extendAsEarlier(l.late, func(_ *format.Transition, change *ledger.Change) {
 		answer := client.Decision{To: client.Dismissed}
-		change.Edits = []ledger.Edit{{Key: upgrade.SuspensePrefix + "asked"}, {Key: upgrade.SettledKey(id), Value: codec.Encode(&answer)}}
+		change.Edits = []ledger.Edit{{Key: suspense.Prefix + "asked"}, {Key: suspense.SettledKey(id), Value: codec.Encode(&answer)}}
 	})
 	l.convert(l.late, t.TempDir())
 	l.convert(l.late, t.TempDir())

@@ -50,6 +50,13 @@ groups:
         labels: {severity: page}
         annotations: {summary: "A commit has waited {{ $value | humanizeDuration }} for a root."}
 
+      - alert: NoterelayOrdersWait
+        # A node that lags still holds orders that are done.
+        expr: noterelay_oldest_order_seconds > 10 and on (job, namespace, instance) noterelay_lag_entries < 1000
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "An order has waited {{ $value | humanizeDuration }} for the teller {{ $labels.teller }}."}
+
       - alert: NoterelayDisksMayBeOld
         expr: time() - noterelay_unproven_resume_timestamp_seconds < 3600
         labels: {severity: ticket}

@@ -390,3 +390,17 @@ tests:
           - {labels: '{alertname="NoterelayTellerUnhealthy", tellers="one"}', value: 1}
           - {labels: '{alertname="NoterelayTellerHostsTakeTurns", tellers="two"}', value: 1}
           - {labels: '{alertname="NoterelayTellerTokenExpiring", tellers="two"}', value: 1}
+
+  - name: orders that wait for a teller
+    interval: 1m
+    input_series:
+      - {series: 'noterelay_oldest_order_seconds{instance="level", teller="stopped"}', values: 0+60x5}
+      - {series: 'noterelay_oldest_order_seconds{instance="level", teller="running"}', values: 0.1x5}
+      - {series: 'noterelay_oldest_order_seconds{instance="lagging", teller="running"}', values: 0+60x5}
+      - {series: 'noterelay_lag_entries{instance="level"}', values: 3x5}
+      - {series: 'noterelay_lag_entries{instance="lagging"}', values: 50000x5}
+    promql_expr_test:
+      - expr: count by (teller) (ALERTS{alertname="NoterelayOrdersWait", alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{teller="stopped"}', value: 1}

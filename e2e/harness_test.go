@@ -44,6 +44,7 @@ type user struct {
 	*testing.T
 	home    string
 	env     []string
+	stdin   string // of the processes that it starts next
 	program string // which an earlier release may stand in for
 
 	compiling time.Duration // that a guide may take besides, to build the program
@@ -65,6 +66,7 @@ func newQuickUser(t *testing.T) *user {
 type process struct {
 	t      *testing.T
 	cmd    *exec.Cmd
+	kill   func()
 	stdout *bufio.Reader
 	stderr bytes.Buffer
 }
@@ -84,10 +86,13 @@ func (u *user) start(args ...string) *process {
 
 func (u *user) startProgram(name string, args ...string) *process {
 	u.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), 2*patience)
+	ctx, cancel := context.WithCancel(context.Background())
 	u.Cleanup(cancel)
-	p := &process{t: u.T, cmd: exec.CommandContext(ctx, name, args...)}
+	p := &process{t: u.T, cmd: exec.CommandContext(ctx, name, args...), kill: cancel}
 	p.cmd.Dir, p.cmd.Env, p.cmd.Stderr = u.home, u.env, &p.stderr
+	if u.stdin != "" {
+		p.cmd.Stdin = strings.NewReader(u.stdin)
+	}
 	p.cmd.WaitDelay = patience // a child of its own may hold the pipe
 	stdout, err := p.cmd.StdoutPipe()
 	try.OK(u.T, err)
@@ -100,9 +105,13 @@ func (u *user) startProgram(name string, args ...string) *process {
 	return p
 }
 
+// watchdog kills a process that keeps the test waiting. A server that nobody waits for runs as long as its test.
+func (p *process) watchdog() *time.Timer { return time.AfterFunc(2*patience, p.kill) }
+
 // line waits for the process's next line of output.
 func (p *process) line() string {
 	p.t.Helper()
+	defer p.watchdog().Stop()
 	line, err := p.stdout.ReadString('\n')
 	if err != nil {
 		p.t.Fatalf("wanted another line from %v", p.wait())
@@ -112,6 +121,7 @@ func (p *process) line() string {
 
 // wait returns once the process has ended, with the output that line did not take.
 func (p *process) wait() result {
+	defer p.watchdog().Stop()
 	rest, _ := io.ReadAll(p.stdout)
 	_ = p.cmd.Wait() // the status says it all
 	return result{p.t, strings.Join(p.cmd.Args[1:], " "), p.cmd.ProcessState.ExitCode(), string(rest), p.stderr.String()}

@@ -173,16 +173,19 @@ func awaitListener(t *testing.T, address string) {
 // awaitVoters waits until status shows just these operators as voting.
 func (n *network) awaitVoters(want ...int) {
 	n.Helper()
-	eventually(n.T, fmt.Sprint("the voters are ", want), func() bool {
-		got := object[status](n.client("status", "--timeout", "2s"))
-		var voters []int
-		for _, operator := range got.Operators {
-			if operator.Voting {
-				voters = append(voters, operator.Operator)
-			}
+	eventually(n.T, fmt.Sprint("the voters are ", want), func() bool { return n.hasVoters(want...) })
+}
+
+func (n *network) hasVoters(want ...int) bool {
+	n.Helper()
+	got := object[status](n.client("status", "--timeout", "2s"))
+	var voters []int
+	for _, operator := range got.Operators {
+		if operator.Voting {
+			voters = append(voters, operator.Operator)
 		}
-		return slices.Equal(voters, want) && got.Majority == (len(want) >= 3)
-	})
+	}
+	return slices.Equal(voters, want) && got.Majority == (len(want) >= 3)
 }
 
 // startClient starts a client command with --json, and a timeout that a slow machine will not reach.

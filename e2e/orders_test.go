@@ -95,3 +95,13 @@ func TestRecallSaysWhyNothingMoves(t *testing.T) {
 	n.awaitFate(desk, "trade", "waiting")
 	recall(desk, "trade").exits(3, "is final: its payee is a desk")
 }
+
+func TestReceiveDoesNotTellOfARepeatAsASecondPayment(t *testing.T) {
+	n := newNetwork(t)
+	n.payWallet(0, 100)
+	for _, state := range []string{"phone", "laptop"} {
+		n.transfer("pay", n.wallet, n.desk(1), 7, "--id", "lamp", "--state", state)
+	}
+	told := "\n" + n.client("receive", "--key", n.wallet).exits(0, "A repeat changed nothing").stderr
+	equal(t, "payments told of", strings.Count(told, "\nPaid 7 USD"), 1)
+}

@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -72,12 +73,11 @@ func TestWritesResumeAfterCleanReboots(t *testing.T) {
 		stops [][]int // in this order; those in one list at once
 		back  []int
 	}{
-		"one down and two at once":                 {[]int{4}, [][]int{{0, 1}}, []int{0, 1}},
-		"two down and one":                         {[]int{3, 4}, [][]int{{0}}, []int{0}},
-		"one down and the rest at once":            {[]int{4}, [][]int{{0, 1, 2, 3}}, []int{0, 1, 2, 3}},
-		"two down and the rest in turn":            {[]int{3, 4}, [][]int{{0}, {1}, {2}}, []int{0, 1, 2}},
-		"all at once":                              {nil, [][]int{{0, 1, 2, 3, 4}}, []int{0, 1, 2, 3, 4}},
-		"one and then all, and another stays down": {nil, [][]int{{4}, {0, 1, 2, 3}}, []int{1, 2, 3, 4}},
+		"one down and two at once":      {[]int{4}, [][]int{{0, 1}}, []int{0, 1}},
+		"two down and one":              {[]int{3, 4}, [][]int{{0}}, []int{0}},
+		"one down and the rest at once": {[]int{4}, [][]int{{0, 1, 2, 3}}, []int{0, 1, 2, 3}},
+		"two down and the rest in turn": {[]int{3, 4}, [][]int{{0}, {1}, {2}}, []int{0, 1, 2}},
+		"all at once":                   {nil, [][]int{{0, 1, 2, 3, 4}}, []int{0, 1, 2, 3, 4}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMachines(t)
@@ -95,13 +95,48 @@ func TestWritesResumeAfterCleanReboots(t *testing.T) {
 	}
 }
 
+// resumeAfter runs a scene in which operators stop together and all but some start again, and waits until those vote.
+// Together means within 0.3 s. If a busy machine has held one up for longer, which a node's wait tells, it repeats the scene.
+func (m machines) resumeAfter(scene func(), down []int, signOfALateStop string) {
+	m.Helper()
+	all := []int{0, 1, 2, 3, 4}
+	back := slices.DeleteFunc(slices.Clone(all), func(operator int) bool { return slices.Contains(down, operator) })
+	tells := func(operator int) bool { return strings.Contains(m.ask(operator, "status").stdout, signOfALateStop) }
+	eventually(m.T, "the operators stop together", func() (resumed bool) {
+		scene()
+		eventually(m.T, fmt.Sprint("the voters are ", back), func() bool {
+			resumed = m.hasVoters(back...)
+			return resumed || slices.ContainsFunc(back, tells)
+		})
+		if !resumed {
+			m.Log("one stopped late")
+			m.restart(down...)
+			m.awaitVoters(all...)
+		}
+		return resumed
+	})
+}
+
+func TestAnyFourRebootAfterOneAndThenTheRestStop(t *testing.T) {
+	m := newMachines(t)
+	before := m.pay()
+	m.resumeAfter(func() {
+		m.stop(4)
+		m.stop(0, 1, 2, 3)
+		m.boot(1, 2, 3, 4)
+	}, []int{0}, "It stopped cleanly, and 2 of")
+	m.receive(m.desk(0), before, m.pay())
+}
+
 func TestAnyThreeRestartAfterAllStopAndTheirImagesVouchForNothing(t *testing.T) {
 	m := newMachines(t)
 	before := m.pay()
-	m.stop(0, 1, 2, 3, 4)
-	images := map[int]string{0: m.image(0), 2: m.image(2)}
-	m.restart(0, 2, 4)
-	m.awaitVoters(0, 2, 4)
+	var images map[int]string
+	m.resumeAfter(func() {
+		m.stop(0, 1, 2, 3, 4)
+		images = map[int]string{0: m.image(0), 2: m.image(2)}
+		m.restart(0, 2, 4)
+	}, []int{1, 3}, "It stopped cleanly")
 	after := m.pay()
 
 	m.kill(0, 2, 4) // all that have the second note

@@ -56,6 +56,15 @@ func TestAnOldPaymentsFateIsUnknownOnceTheDeskThatPassedItOnHasLeft(t *testing.T
 	equal(t, "the fates", fates(), "unknown unknown")
 }
 
+// Bob has not collected his wages, unless only the silent operator knows that he has.
+func TestATallyOfUncollectedPaymentsNamesAnOperatorThatDoesNotVote(t *testing.T) {
+	c := unpack(t, releases[0])
+	c.up("--tellers", "2")
+	c.tally()
+	c.kill(4)
+	c.as(payroll, "desk tally", "--out", "again.tally").exits(0, "does not vote", "Tally again")
+}
+
 // Bob collects his wages only after the upgrade, so they were never in his own balance.
 func TestACarryOverLeavesAWalletsOwnMoneyAlone(t *testing.T) {
 	c := unpack(t, releases[0])

@@ -107,7 +107,12 @@ func TestANodeThatRetiredUnderAnEarlierReleaseDoesNotStart(t *testing.T) {
 	try.OK(t, os.Remove(file(0, "retired")))
 	for operator := range 2 {
 		n.run("dev", "start", "--dir", n.dir, "--operator", strconv.Itoa(operator), "--node", "1").exits(0)
-		n.run("node", "retire", "--config", n.nodeConfig(operator, 1)).exits(0)
+		var retired result
+		eventually(t, "the node has opened its disk", func() bool {
+			retired = n.run("node", "retire", "--config", n.nodeConfig(operator, 1))
+			return !strings.Contains(retired.stderr, "opening its disk")
+		})
+		retired.exits(0)
 	}
 }
 

@@ -34,6 +34,7 @@ func (n *network) atTill(command, reference string, flags ...string) result {
 func (n *network) request(reference, amount string, flags ...string) string {
 	n.Helper()
 	picture := filepath.Join(n.TempDir(), "request.png")
+	flags = append(flags, "--page", n.walletURL(0)) // on a slow machine the link could pass that page over
 	asked := object[struct{ Link string }](n.atTill("request", reference, append(flags, "--amount", amount, "--asset", "USD", "--qr", picture)...).exits(0))
 	equal(n.T, "the QR code", scan(n.T, try.Value(os.ReadFile(picture))), asked.Link)
 	return asked.Link

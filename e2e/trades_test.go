@@ -108,22 +108,30 @@ func TestTradesByTheCommands(t *testing.T) {
 			n.quoted(desk, maker, "1600")
 			n.quoted(maker, maker, "1600")
 
-			var ids []string
+			var ids, takes []string
 			for _, taker := range []string{n.wallet, desk} {
 				n.client("take", made.Offer.Link, "--key", taker, "--pay", "100", "--id", "stale").exits(3, "new --id")
 				first := object[dealt](n.client("take", link, "--key", taker, "--pay", "100").exits(0))
 				equal(t, "got", first.Got, "50")
 				equal(t, "a repeat", object[dealt](n.client("take", link, "--key", taker, "--pay", "100", "--id", first.ID).exits(0)), first)
 				n.client("take", link, "--key", taker, "--pay", "102", "--id", first.ID).exits(2, "--id")
-				n.awaitFate(taker, first.ID, "consumed")
-				ids = append(ids, first.TradeID)
+				n.awaitFate(taker, first.ID, "traded")
+				ids, takes = append(ids, first.TradeID), append(takes, first.ID)
 			}
-			n.client("receive", "--key", n.wallet).exits(0, "paid 100 USD, got 50 EUR", "Did not trade 100 USD with")
+			n.client("take", link, "--key", n.wallet, "--pay", "700").exits(3, "balance")
+			n.client("receive", "--key", n.wallet).exits(0, "paid 100 USD, got 50 EUR", "Did not trade 100 USD with",
+				"Did not trade 700 USD with")
+			for _, at := range []*network{n, n.elsewhere("empty")} {
+				at.client("fate", "--key", desk, "--id", "stale").prints(`"fate":"returned"`, `"outcome":"refused"`)
+				at.awaitFate(desk, takes[1], "traded")
+				at.awaitFate(maker, "q1", "offered")
+			}
 			for _, name := range [][]string{{"--id", "q1"}, {link}} {
 				equal(t, "released", object[dealt](n.client("cancel", append(name, "--key", maker)...).exits(0)).Released, "700")
 			}
 			n.client("receive", "--key", maker, "--json=false").prints("100 USD  traded with "+n.address(n.wallet)+" for 50 EUR", "released from offer")
 			n.client("take", link, "--key", n.wallet, "--pay", "100").exits(3)
+			n.awaitFate(maker, "q1", "ended")
 			n.client("reprice", "--key", maker, "--id", "q1", "--for", "5").exits(3)
 			n.client("cancel", "--key", maker, "--id", "q2").exits(3)
 			n.awaitHoldings(maker, 900, 200)
@@ -156,8 +164,10 @@ func TestADeskTakesAWalletsOffer(t *testing.T) {
 	traded := object[dealt](n.client("take", link, "--key", desk, "--pay", "20").exits(0))
 	n.client("reprice", "--key", n.wallet, "--id", "o1", "--for", "90").exits(2, "only a desk")
 	n.client("cancel", link, "--key", desk).exits(2, "only its maker")
+	n.awaitFate(n.wallet, "o1", "offered")
 	equal(t, "released", object[dealt](n.client("cancel", "--key", n.wallet, "--id", "o1").exits(0)).Released, "75")
 	n.client("cancel", link, "--key", n.wallet, "--json=false").prints("nothing was left")
+	n.awaitFate(n.wallet, "o1", "ended")
 	n.client("receive", "--key", n.wallet, "--json=false").prints("20 EUR  traded with "+n.address(desk)+" for 25 USD", "75 USD  released from offer")
 	n.awaitHoldings(n.wallet, 20, 475)
 	n.awaitHoldings(desk, 980, 25)

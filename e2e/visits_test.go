@@ -202,15 +202,20 @@ func (e *eavesdropper) copyVisits(restart func()) {
 	pay("pay").exits(0)
 
 	arrived := map[string]int{}
-	eventually(e.T, "the last payment arrives", func() bool {
+	eventually(e.T, "each saved payment arrives, in whatever order", func() bool {
 		clear(arrived)
 		for _, got := range e.inbox(shop) {
 			arrived[got.Amount]++
 		}
-		return arrived[fmt.Sprint(len(statuses))] > 0
+		for amount, status := range statuses {
+			if status == 0 && arrived[amount] == 0 {
+				return false
+			}
+		}
+		return true
 	})
 	for amount, status := range statuses {
-		if count := arrived[amount]; count > 1 || status == 0 && count == 0 || status == 3 && count > 0 {
+		if count := arrived[amount]; count > 1 || status == 3 && count > 0 {
 			e.Errorf("the payment of %s exited with %d, and arrived %d times", amount, status, count)
 		}
 	}

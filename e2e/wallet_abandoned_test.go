@@ -16,10 +16,29 @@ const threeDays = 72 * time.Hour
 // passes moves the tab's clock on, also for the pages that it opens later.
 func (b *browser) passes(d time.Duration) {
 	b.Helper()
-	later := fmt.Sprintf(`{ const now = Date.now; Date.now = () => now() + %d }`, d.Milliseconds())
-	_, err := chromedp.Call(b.ctx, cdppage.AddScriptToEvaluateOnNewDocument, cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: later})
+	b.patch(fmt.Sprintf(`{ const now = Date.now; Date.now = () => now() + %d }`, d.Milliseconds()))
+}
+
+// goesOnWaiting keeps the payment that was just confirmed from growing older than 30 s.
+// The page withdraws one after a minute, which a slow machine can take for a test's steps.
+func (b *browser) goesOnWaiting() {
+	b.Helper()
+	b.patch(fmt.Sprintf(`{
+		const { getItem } = Storage.prototype;
+		Storage.prototype.getItem = function (name) {
+			const stored = getItem.call(this, name);
+			return name === "clock-lead" ? String(Number(stored) + Math.max(Date.now() - %d, 0)) : stored;
+		};
+	}`, time.Now().Add(30*time.Second).UnixMilli()))
+}
+
+// patch runs a script in the page, and in each that the tab loads later.
+func (b *browser) patch(script string) {
+	b.Helper()
+	source := cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: script}
+	_, err := chromedp.Call(b.ctx, cdppage.AddScriptToEvaluateOnNewDocument, source)
 	try.OK(b.T, err)
-	eval[chromedp.Void](b, later+"; void 0")
+	eval[chromedp.Void](b, script+"; void 0")
 }
 
 // reopensDaysLater closes the page, and unlocks it again three days later.
@@ -59,13 +78,12 @@ func TestAnAbandonedPaymentIsPaidOnlyOnAFreshYes(t *testing.T) {
 
 func TestAPhoneThatSleepsInTheMiddleOfAPaymentAsksWhenItWakes(t *testing.T) {
 	n, b := fundedPage(t)
-	eval[chromedp.Void](b, `void (window.realSend = WebSocket.prototype.send)`)
 	b.losesWrites()
 	b.enters("#pay", n.address(n.desk(0)), "40", "Order 19")
 	b.click("#confirm")
 	b.awaitLoss()
 	b.passes(threeDays)
-	eval[chromedp.Void](b, `void (WebSocket.prototype.send = realSend)`)
+	b.taps("undefined")
 	b.shows("#question", "40.00 USD")
 	b.click("#question-no")
 	b.pays("#pay", n.address(n.desk(0)), "1", "", "Saved")
@@ -74,13 +92,7 @@ func TestAPhoneThatSleepsInTheMiddleOfAPaymentAsksWhenItWakes(t *testing.T) {
 
 func TestAnAbandonedPaymentThatGotThroughNeedsNoAnswer(t *testing.T) {
 	n, b := fundedPage(t)
-	eval[chromedp.Void](b, `{
-		const send = WebSocket.prototype.send;
-		WebSocket.prototype.send = function (frame) {
-			if (`+isWrite+`) this.onmessage = null;
-			send.call(this, frame);
-		};
-	}`)
+	b.taps(`(frame, { send, lost }) => tap.isWrite(frame) ? send().then(lost) : send()`)
 	b.enters("#pay", n.address(n.desk(0)), "40", "Order 19")
 	b.click("#confirm")
 	eventually(t, "it is paid", func() bool { return len(n.inbox(n.desk(0))) == 1 })

@@ -39,13 +39,7 @@ func TestTheWalletPageNeverShowsADeclinedNoteAsArrived(t *testing.T) {
 
 func TestTheWalletPageFindsThatANoteWhichItLeftWasTaken(t *testing.T) {
 	n, b := fundedPage(t)
-	eval[chromedp.Void](b, `{
-		const send = WebSocket.prototype.send;
-		WebSocket.prototype.send = function (frame) {
-			if (frame.length >= 500) this.onmessage = null;
-			send.call(this, frame);
-		};
-	}`)
+	b.taps(`(frame, { send, lost }) => frame.length >= 500 ? send().then(lost) : send()`)
 	b.enters("#send", n.address(n.desk(1)), "40", strings.Repeat(".", 500))
 	b.click("#confirm")
 	eventually(t, "the note is saved", func() bool { return len(n.inbox(n.desk(1))) == 1 })

@@ -191,16 +191,15 @@ func TestTheWalletPageSettlesItsOwnDoubts(t *testing.T) {
 
 	// The order is held back until three operators are frozen. Its operator may admit it or decline it,
 	// and that answer is lost.
-	eval[chromedp.Void](b, `{
-		const send = WebSocket.prototype.send;
-		WebSocket.prototype.send = function (frame) {
-			if (!`+isWrite+`) return send.call(this, frame);
-			window.release ??= () => { WebSocket.prototype.send = send; this.onmessage = null; this.send(frame) };
-		};
+	b.taps(`(frame, { send, lost }) => {
+		if (!tap.isWrite(frame)) return send();
+		window.release ??= () => { tap.visit = undefined; send().catch(() => {}) };
+		return lost();
 	}`)
 	b.enters("#pay", desk, "40", "Order 19")
 	b.click("#confirm")
-	eventually(t, "the order is on its way", func() bool { return eval[bool](b, `"release" in window`) })
+	eventually(t, "the order is on its way", func() bool { return eval[bool](b, `"release" in window && `+mayHaveLeft) })
+	b.goesOnWaiting()
 	n.signal(syscall.SIGSTOP, 2, 3, 4)
 	eval[chromedp.Void](b, "release()")
 	b.shows("#payment .notice", "Do not pay it again")
@@ -223,17 +222,15 @@ func TestTheWalletPageSettlesItsOwnDoubts(t *testing.T) {
 
 func TestTheWalletPageDoesNotTakeBusyForAnOutage(t *testing.T) {
 	n, b := fundedPage(t)
-	// Every frame is answered by a Problem of reason 4, which asks for a wait of 100 ms.
-	eval[chromedp.Void](b, `{
-		window.realSend = WebSocket.prototype.send;
-		WebSocket.prototype.send = function () { this.onmessage({ data: Uint8Array.of(1, 0, 2, 4, 0, 0, 0, 0, 100).buffer }) };
-	}`)
+	// Every hello is answered by a Problem of reason 4, which asks for a wait of 100 ms.
+	b.taps("undefined")
+	eval[chromedp.Void](b, "void (tap.replies = [1, 0, 2, 4, 0, 0, 0, 0, 100])")
 	b.shows("#majority", "5 of 5 operators, busy")
 	b.shows("#balance-age", "The network is busy")
 	b.shows("#balances", "100.00 USD")
 	b.pays("#pay", n.address(n.desk(0)), "1", "", "Nothing was paid. The network is busy")
 	b.screenshot("busy")
-	eval[chromedp.Void](b, "void (WebSocket.prototype.send = realSend)")
+	eval[chromedp.Void](b, "void (tap.replies = undefined)")
 	b.hides("#balance-age")
 	b.pays("#pay", n.address(n.desk(0)), "1", "", "Saved")
 	n.holds(n.wallet, 9900)

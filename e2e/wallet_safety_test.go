@@ -38,7 +38,6 @@ func TestTheWalletPageReadsAnAmountAsItWasMeant(t *testing.T) {
 func TestNoTabSendsANoteThatItsUserHasLeft(t *testing.T) {
 	n, b := fundedPage(t)
 	desk := n.address(n.desk(1))
-	eval[chromedp.Void](b, `void (window.realSend = WebSocket.prototype.send)`)
 	b.losesWrites()
 	b.enters("#send", desk, "40", strings.Repeat(".", 500))
 	b.click("#confirm")
@@ -51,7 +50,7 @@ func TestNoTabSendsANoteThatItsUserHasLeft(t *testing.T) {
 	eventually(t, "the answer has reached the first tab", func() bool {
 		return eval[bool](b, `Object.values(localStorage).includes("no")`)
 	})
-	eval[chromedp.Void](b, `void (WebSocket.prototype.send = realSend)`)
+	b.taps("undefined")
 	b.shows("#activity", "In doubt")
 	b.hides("#doubts")
 	b.pays("#send", desk, "41", "In its place", "Saved")

@@ -32,6 +32,22 @@ func TestAPaymentOutlivesTheBrowsersDatabase(t *testing.T) {
 	n.holds(n.wallet, 8000)
 }
 
+func TestTheBrowsersStoreEndsEveryCallWhileItIsCleared(t *testing.T) {
+	_, b := fundedPage(t)
+	eval[chromedp.Void](b, `window.rounds = 0;
+	import("/wallet/noterelay.js").then(async (relay) => {
+		const store = await relay.browserStore("busy");
+		const rest = () => new Promise((resume) => setTimeout(resume));
+		for (;;) await store.put("a", 1).then(() => store.list("")).then(() => rounds++, rest);
+	}); void 0`)
+	database := storage.ClearDataForOriginParams{Origin: eval[string](b, "location.origin"), StorageTypes: "indexeddb"}
+	for range 10 {
+		before := eval[int](b, "rounds")
+		b.until("the store works", func() bool { return eval[int](b, "rounds") > before+1 })
+		cdpDo(b, storage.ClearDataForOrigin, database)
+	}
+}
+
 func TestAnErrorAfterAnOrderHasLeftIsNotShownAsARefusal(t *testing.T) {
 	n, b := fundedPage(t)
 	eval[chromedp.Void](b, `{

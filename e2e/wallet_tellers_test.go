@@ -85,7 +85,9 @@ func TestTheBrowserClientClearsItsAdvicesAndHidesNoCredit(t *testing.T) {
 
 	message := n.transfer("send", n.newWallet("friend.key"), n.wallet, 0, "--memo", "hello")
 	_, before := n.balance(n.wallet)
-	script[any](n, b, "payAndClose", n.wallet, n.desk(1), make([]string, 64))
+	for range 8 { // since one script of 64 payments can outlast the patience
+		script[any](n, b, "payAndClose", n.wallet, n.desk(1), make([]string, 8))
+	}
 	_, after := n.balance(n.wallet)
 	equal(t, "wallets that close at once have cleared", before < after && after <= before+4, true)
 	sameNotes(t, n.inbox(n.wallet), message)
@@ -212,7 +214,7 @@ func TestTheWalletPageShowsMoneyOnItsWayUntilItsDeskHasSwept(t *testing.T) {
 	b.phone()
 	b.unlocks()
 	b.shows("#on-its-way", "7.00 USD more is on its way")
-	b.reads("#balances", "0.00 USD")
+	b.reads(".purse:not(.old) #balances", "0.00 USD") // until its teller has confirmed that, the page refuses nothing
 	b.enters("#pay", c.address(shop), "3", "")
 	b.shows("#payment .notice", "cannot be spent yet")
 	b.screenshot("on-its-way")

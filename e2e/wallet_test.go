@@ -94,7 +94,7 @@ func script[T any](n *network, b *browser, function, key, payee string, args ...
 	login["from"] = n.sourceOf(key)
 	list, err := json.Marshal(append([]any{login}, args...))
 	try.OK(n.T, err)
-	eval[chromedp.Void](b, readText(n.T, "testdata/wallet.js"))
+	eval[chromedp.Void](b, readText(n.T, "testdata/tap.js")+readText(n.T, "testdata/wallet.js"))
 	return eval[T](b, fmt.Sprintf("scripts.%s(...%s)", function, list))
 }
 

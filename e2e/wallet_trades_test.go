@@ -89,6 +89,9 @@ func TestTheWalletPageBuysAtADesksPrice(t *testing.T) {
 	equal(t, "the history's sum", sum, 9000+800)
 	equal(t, "the desk's statement has the id", strings.Contains(n.client("statement", "--key", n.desk(0)).exits(0).stdout, ids[0]), true)
 	n.holds(n.wallet, 9000)
+
+	n.client("take", link.String(), "--key", n.wallet, "--pay", "9001").exits(3, "balance")
+	n.restoredAt(0, n.wallet).shows("#activity .party", "Trade with ")
 }
 
 func TestTheWalletPageOpensAnOffersLink(t *testing.T) {

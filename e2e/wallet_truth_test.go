@@ -52,29 +52,26 @@ func (b *browser) toFront() {
 	cdpDo(b, cdppage.BringToFront, cdp.Empty{})
 }
 
-// isWrite tells from a frame of the page whether it holds a note or a transition: a request with no key and tag 2, or a key and tag 5.
-// A write may follow a poll in one frame, so it looks for each request by its id, which is one more than the last.
-const isWrite = `((frame) => {
-	const writes = (key) => (frame[key] === 0 && frame[key + 1] === 2) || (frame[key] === 1 && frame[key + 97] === 5);
-	const first = frame.findIndex((byte, i) => i > 0 && byte < 128) + 1;
-	const id = frame.subarray(1, first).reduceRight((sum, byte) => sum * 128 + (byte % 128), 0);
-	const bytesOf = (n) => (n < 128 ? [n] : [128 + (n % 128), ...bytesOf(Math.floor(n / 128))]);
-	const later = Array.from({ length: frame[0] - 1 }, (_, i) => bytesOf(id + i + 1));
-	return writes(first) || later.some((id) => frame.some((_, at) => id.every((byte, i) => frame[at + i] === byte) && writes(at + id.length)));
-})(frame)`
+// taps has a function carry the page's visits, as testdata/tap.js describes, until the page is reloaded.
+func (b *browser) taps(carrier string) {
+	b.Helper()
+	eval[chromedp.Void](b, readText(b.T, "testdata/tap.js")+"\nvoid (tap.visit = "+carrier+")")
+}
 
 // losesWrites drops the page's writes, until it is reloaded.
 func (b *browser) losesWrites() {
 	b.Helper()
-	eval[chromedp.Void](b, `{
-		const send = WebSocket.prototype.send;
-		WebSocket.prototype.send = function (frame) { `+isWrite+` ? (window.lost = true) : send.call(this, frame) };
-	}`)
+	b.taps(`(frame, { send, lost }) => tap.isWrite(frame) ? (window.lost = true, lost()) : send()`)
 }
 
+// mayHaveLeft tells whether the page has stored a new payment as one that may have left.
+const mayHaveLeft = `import("/wallet/noterelay.js").then(async (relay) => (await (await relay.browserStore()).list("")).some((letter) =>
+	letter?.sent?.outcome === "in_doubt" && !letter.concealed && !localStorage.getItem("answer/" + letter.sent.id)))`
+
+// awaitLoss waits until a payment is lost. The first write that is lost may be another, such as an inquiry.
 func (b *browser) awaitLoss() {
 	b.Helper()
-	eventually(b.T, "a write is lost", func() bool { return eval[bool](b, `"lost" in window`) })
+	eventually(b.T, "a payment is lost", func() bool { return eval[bool](b, `"lost" in window && `+mayHaveLeft) })
 }
 
 func TestTwoTabsDoNotPayOneInvoiceTwiceUnasked(t *testing.T) {
@@ -249,7 +246,7 @@ func TestAPaymentThatAReloadInterruptsIsListedAsNotPaid(t *testing.T) {
 	n, b := fundedPage(t)
 	n.signal(syscall.SIGSTOP, 2, 3, 4)
 	// One operator's answer lets the page send its order, and the payment is then rightly in doubt. The reload undoes this.
-	eval[chromedp.Void](b, "void (WebSocket.prototype.send = () => {})")
+	b.taps("(_, { lost }) => lost()")
 	b.enters("#pay", n.address(n.desk(0)), "40", "")
 	b.click("#confirm")
 	eventually(t, "it is stored", func() bool { return strings.Contains(eval[string](b, storedText), "nrpay2.") })
@@ -286,7 +283,7 @@ func TestTheWalletPagesErrorsGiveTheNextStep(t *testing.T) {
 
 	eval[chromedp.Void](b, `{
 		Object.defineProperty(navigator, "onLine", { value: false });
-		WebSocket.prototype.send = function () { this.close() };
+		window.fetch = () => Promise.reject(new TypeError("Failed to fetch"));
 	}`)
 	b.shows("#majority", "This device is offline")
 	b.shows("#balance-age", "Check its connection")

@@ -3,6 +3,21 @@
 Each entry records one design decision: the problem, the options that were tried, what failed, and why one was chosen. An entry
 describes the code of its time. [The manual](../README.md#the-manual) describes today's.
 
+## Read these first
+
+1. [lanes-and-terms](lanes-and-terms.md): why there is no leader
+2. [catch-up](catch-up.md): how a node that has lost its disk may vote again
+3. [simulator](simulator.md): how the protocol is tested, and what that found
+4. [tellers](tellers.md): why wallets' money moved from the desks to tellers
+5. [one-id-one-note](one-id-one-note.md): why a repeat never pays twice
+6. [trades](trades.md): how both legs are paid while the maker is offline
+7. [overload](overload.md): how the network collapsed, and what stopped that
+8. [many-loops](many-loops.md): how one node came to use many cores
+9. [where-the-time-goes-3](where-the-time-goes-3.md): what binds at 40,000 payments a second
+10. [independent-check](independent-check.md): how the promises are checked from outside
+
+The rest are for looking up, by subject.
+
 ## The design
 
 - [prior-work](prior-work.md): What earlier systems got right, and what they warn of
@@ -19,11 +34,13 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [lost-operators](lost-operators.md): Operators that are far apart, are lost, and return
 - [seats](seats.md): Replacing an operator or its key
 - [one-version](one-version.md): One version at a time, the order of an upgrade, and a retired node's index
+- [upgrade-by-three](upgrade-by-three.md): Why the old nodes are killed
 - [control-writes](control-writes.md): Room for control writes on low disks
 - [slow-machines](slow-machines.md): Faults that showed only on a slow machine
 - [reconciling](reconciling.md): A recovery stops each payer once
 - [misleading-answers](misleading-answers.md): Seven answers put right, and two that resist
 - [recovery-mark](recovery-mark.md): The mark of a recovery
+- [given-up-copies](given-up-copies.md): How a replica finds that a recovery gave its copy up
 
 ## Money, desks and wallets
 
@@ -44,6 +61,8 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [closing-the-books](closing-the-books.md): Why a close that passes is true, with the range proof's argument
 - [till](till.md): Requests, refunds, payout files and controls
 - [trades](trades.md): Trades at tellers, and what changed from their design
+- [recovery-words](recovery-words.md): How a wallet changes its key and keeps its address
+- [bank-service](bank-service.md): A bank is a service
 - [trades-in-use](trades-in-use.md): The commands, the API and the benchmark of trades
 - [trades-browser](trades-browser.md): How a deal survives a reload, and why the page never shows a link's price
 - [folders](folders.md): Small folders for desks, and questions that do not read the whole chain
@@ -72,6 +91,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [directory](directory.md): Who signs the desks' names
 - [wallet-writes](wallet-writes.md): Fewer round trips for a wallet's write
 - [browser-client](browser-client.md): The TypeScript client
+- [phones](phones.md): The TypeScript client pays by POST
 - [pages](pages.md): The wallet page and the live page
 - [commands-say-what-they-do](commands-say-what-they-do.md): Commands that did less, or more, than they were asked
 - [every-change-is-advised](every-change-is-advised.md): No account changes without its advice
@@ -121,6 +141,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [transport](transport.md): WebSocket frames over TLS
 - [visits](visits.md): The roofline of a visit, and a cheaper opening
 - [surge](surge.md): Why a surge of ten seconds lasted a minute
+- [storm](storm.md): Why a full link stayed full
 - [storage](storage.md): A log in front of Pebble
 - [segments](segments.md): The files in which notes wait
 - [gateways](gateways.md): A gateway against the same cores, and the roofline of a connection
@@ -146,9 +167,18 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [many-loops](many-loops.md): Many loops in one node
 - [full-loops](full-loops.md): What binds a node with many loops
 - [sealed-visits](sealed-visits.md): HPKE to a key in memory, against a pass inside TLS
+- [datagram-visits](datagram-visits.md): Six packets a purchase, and why the order is not in the first
+- [fewer-bytes](fewer-bytes.md): Where a payment's bytes go, and links that recall outputs
 - [seen-advices](seen-advices.md): A fetch that skips what its wallet has seen
 - [push](push.md): Telling readers, in place of asking
 - [returns](returns.md): What operators that return cost the others
+- [staying-apart](staying-apart.md): Why a return cost more than the loss, and when shards may move
+- [busiest-shop](busiest-shop.md): Why the busiest shop was the tail
+- [slow-tellers](slow-tellers.md): Why one slow teller made the tail
+- [spread-pass](spread-pass.md): Spreading the archive's pass
+- [stale-queues](stale-queues.md): Why writes stop when the majority comes to need a slow operator
+- [pay-run](pay-run.md): Why a payday collapses on a full machine
+- [crowded-run](crowded-run.md): Stray losses that were taken for a crowd, and Chrome's unanswered transactions
 - [hops](hops.md): Where a root's and a write's time goes between far operators
 - [cheap-clients](cheap-clients.md): What a wallet's run costs its own machine
 - [purchases-first](purchases-first.md): New purchases pass old mail
@@ -171,6 +201,14 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [after-the-loops](after-the-loops.md): Whole workloads after the loops, in turn with the last release
 - [where-the-time-goes](where-the-time-goes.md): The main job on 26 machines, beside its limits
 - [where-the-time-goes-2](where-the-time-goes-2.md): The same after sealed visits and paced orders, and the overload that still lasts
+- [where-the-time-goes-3](where-the-time-goes-3.md): The same with datagrams, at 40,000 payments a second
+- [after-datagrams](after-datagrams.md): `wallets-two-lost`, in turn with the sixth release
+- [churn-at-size](churn-at-size.md): A thousand nodes at the peak
+- [real-day-whole](real-day-whole.md): The whole day, an overload, power cuts and churn on separate machines
+- [final-figures](final-figures.md): The last runs on one machine, in turn with the sixth release
+- [promises-checked](promises-checked.md): The promises, checked with trades, recovered wallets and sealed visits
+- [scripts-rerun](scripts-rerun.md): The testers' 293 scripts after many loops, sealed visits and trades
+- [chance-failures](chance-failures.md): Finding the tests that fail by chance
 
 ## Bugs
 
@@ -295,6 +333,8 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [first-process-crashes-with-status-2](bugs/first-process-crashes-with-status-2.md): A crash as a container's first process looked like a bad setting
 - [first-receive-waits-on-low-disks](bugs/first-receive-waits-on-low-disks.md): A key's first `receive` waited 5 s on low disks
 - [first-release-returns](bugs/first-release-returns.md): The return of a payment of the first release was lost
+- [an-open-collection-counted-twice](bugs/an-open-collection-counted-twice.md): A collection that the first release left open counted twice
+- [some-shards-stay-silent-after-a-clean-reboot](bugs/some-shards-stay-silent-after-a-clean-reboot.md): Some shards stayed silent after a clean reboot with two operators down
 - [flaky-heap-test](bugs/flaky-heap-test.md): The heap outgrew its size, and its test failed now and then
 - [flipped-bit-in-the-format](bugs/flipped-bit-in-the-format.md): A flipped bit passed for a later format
 - [foreign-desks-old-debt-stays-in-the-total](bugs/foreign-desks-old-debt-stays-in-the-total.md): An old debt to another treasury's desk stayed in the total, out of everyone's reach
@@ -511,6 +551,9 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [second-treasury-moves-a-sweep](bugs/second-treasury-moves-a-sweep.md): A swept wallet's past statement closed too low once a second treasury paid it
 - [seed-5280-recovers-slowly](bugs/seed-5280-recovers-slowly.md): A seed recovers slowly from an overload (open)
 - [given-up-disk-brings-back-payments](bugs/given-up-disk-brings-back-payments.md): A disk that a recovery gave up brings back payments
+- [six-misleading-answers](bugs/six-misleading-answers.md): Six answers that misled
+- [bank-forgets-a-return](bugs/bank-forgets-a-return.md): A bank was told that it had nothing to reconcile, and had forgotten a return
+- [an-outage-closed-a-banks-return](bugs/an-outage-closed-a-banks-return.md): An outage closed a bank's return for good, and a mistaken try hid a recovered wallet's payment
 - [a-long-chain-holds-up-mending](bugs/a-long-chain-holds-up-mending.md): A long chain held up the mending of an archive
 - [seeds-that-the-simulator-misjudged](bugs/seeds-that-the-simulator-misjudged.md): Four seeds that failed through no fault of the nodes
 - [senders-shard-stops-a-recipient](bugs/senders-shard-stops-a-recipient.md): One deposit stops a desk's mailbox while its sender's shard is down

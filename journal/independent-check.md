@@ -393,7 +393,7 @@ That run had eight desks, and 21 of today's 29 checks.
 | verdict | Every check passes but one: **twins' refusals are final** is broken 97 times |
 
 At that commit, a twin that had no majority, or had been fenced, reported a repeated payment as refused although the earlier writer
-had paid it. Such a writer now [answers in doubt](../docs/wallets.md#the-go-client). The runs on one machine pass that check.
+had paid it. Such a writer now [answers in doubt](../docs/apps.md#the-go-client). The runs on one machine pass that check.
 
 ## On two cores
 

@@ -108,7 +108,7 @@ A review found that neither client can return a payout in parts. Each copies the
 | Gap | Rule |
 | --- | --- |
 | A lone payer was credited twice. | It keeps the same record, in Go and in TypeScript. It consumes before it reconciles, so the rule reads the network's mark as well as the chain's. |
-| An heir took what its leaver had taken. | A hand-over moves the records with the sums. A desk that leaves with no hand-over does not. The client adds that table, since one more note would change the simulator's random draws. So the simulator does not run this. |
+| An heir took what its leaver had taken. | A hand-over moves the records with the sums. So does the bequest of a desk that leaves with none. The client adds that table, since one more note would change the simulator's random draws. So the simulator does not run this. |
 | A payee kept a payment whose return it had rebooked. | The open survivor now decides the transfer. Before, it only dropped a second return, so an application that changed its mind doubled the money. That held for desks too. |
 | A desk's listing lacked a bank's return that it had consumed. | Its movement keeps that stamp's place. A listing leaves out a dropped repeat, which it would have called a payment. |
 
@@ -122,16 +122,50 @@ Two ways to save the later of two equal parts were worked through, and not built
 | Only the bank's `reconcile` guards, from the payers' rows | Nothing stops a bank from consuming first, and nothing tells it whose rows it needs. |
 
 A dropped part takes nothing from the sum, so the bank can still return it in other amounts. An exact rule needs each payout's amount at its payer, which is a live record for every payout and not only for those that come back.
-A bank that consumes before it has reconciled with its payers' rows can still keep a payout that it had returned. `--expect` shows that.
+
+**Parts of one transition are now told from a repeat.** Their notes have the same time, and a repeat is made after the loss. So software that splits a return in one go loses nothing.
+Parts of different transitions resist. Comparing the stamps' numbers was worked through, and fails on these two histories:
+
+| | The bank's transition 5 | Then | Its transition 6 |
+| --- | --- | --- | --- |
+| Two parts | returns half | A recovery loses nothing of the bank's. | returns the other half |
+| A repeat | returns half | A recovery loses 5, and the bank writes another 5. | returns that half again |
+
+The payer gets the same two notes in both, and may not read the bank's chain. The payout's amount covers both too. So the second is not credited, as before, but its reason no longer says that it was never paid.
+It says that it may be a repeat, and that a further part needs another amount.
+
+**A bank that has kept what it had returned is debited by late rows.** Nothing can stop it first: a return that a desk has consumed shows only in that desk's chain, which no outsider may read.
+To hold back every earlier payout until all its payers have listed would stop each bank in each recovery, for a loss that needs a lost folder and a change of mind. So `reconcile` looks for each listed return in the lone key's own chain.
+If that has credited the payment, it is debited, whenever the rows come. TypeScript now records a payment's `Ref` for this. Payouts that it collected before lack one, and are not found.
 
 ## A lone key's last message
 
 A waiting message has a stamp too, and `reconcile` compared that with the last payment of an amount. Counting messages alone would have been unsafe: one sent after the recovery takes a lost payment's number, and hides it.
 Counting only those dated before the mark fails when a second `node recover` raises the mark. So a stopped key sends no message either, and three tests of the amount went.
 
-A key whose last output is a return to an earlier payee still gets that warning. The payee's rows end it, and the balances stay right, though the return is then called `awaited`.
+A key whose last output was a return to an earlier payee still got that warning.
 Counting returns would hide a loss: a key that runs while old disks resume, before anyone marks the recovery, can give a return a lost payment's number.
-So can any key after the mark, since it still consumes. Operators give only the highest stamp that waits, so that return would hide the lost payment beside it. Ending the warning needs them to give every stamp.
+So can any key after the mark, since it still consumes. Operators gave only the highest stamp that waits, so that return would have hidden the lost payment beside it.
+They now give each stamp's number with its note's time, and a transition's returns bear the time of its record. So the key passes over exactly its own.
+A return that an earlier release made can be a millisecond off, and then still warns.
+
+## A teller that gives up on a desk
+
+The unheard desk may have the only leg that is left of a fill. Its late rows were always rebooked, since its numbers were skipped. The harm came before them:
+the teller released the whole offer, sent the desk's take back, and refused the wallet's repeat. It then paid the other leg out of nothing.
+
+| Option | Verdict |
+| --- | --- |
+| No `--give-up` for a teller | One silent desk would stop an eighth of the wallets. |
+| The teller tells a desk to pay back | A new note by which a teller debits desks, which a teller's thief could use. The wallet's refusal would stay false. |
+| The desk undoes its own leg | It cannot tell the fills that the other leg has had rebooked. |
+| **The teller does nothing that it cannot undo** | Chosen. It keeps the desks' earlier offers, lets that desk's takes wait in its mailbox, and gives a wallet's take of its earlier offers no verdict. |
+
+The cost is that all desks' earlier open offers at that teller stay reserved until the rows come, or the desk has left. They also count towards each desk's 64 there. New offers, and all payments, go on.
+A desk that is abandoned takes its legs with it, which a close should show.
+
+On separate processes a wallet's repeat stayed in doubt after `--give-up`, and was `saved` with both legs after the late rows. The first try hung: an idle teller learns that `reconcile` has fenced it only with its next note,
+so the offers came back only then. `reconcile` now [leaves it one](bugs/six-misleading-answers.md).
 
 ## Guards
 

@@ -34,7 +34,9 @@ The workload was cut to 15 s, with its data in memory, on 2 cores a node of a sh
 So signs are 13% of the nodes' work there, or about 100 µs at each. Counters gave 2 KB of log, 1.5 KB sent and up to 18 KB of garbage at each node.
 **That they raised the window is not shown.** Both runs had a p99 over 120 ms in their first second, before any fault, so the machine hid it.
 
-The cost is that of any first transition: four signatures checked, a term opened, and a certificate of about 1 KB stored. None of these was built:
+A Go wallet's sign is now [empty](pay-run.md#what-was-tried), which spares the wallet one key exchange.
+
+The nodes' cost is that of any first transition: four signatures checked, a term opened, and a certificate of about 1 KB stored. None of these was built:
 
 | option | saving, by estimate | what stands in the way |
 | --- | --- | --- |

@@ -123,7 +123,7 @@ These limits remain.
 - If every archive has lost the same history, reads of it wait for good. There is no command that gives it up.
 - A liar that owns a term can now have a pruned note consumed twice, since voters take its word. The writer need not cheat: it remembers no old ids, and so credits the note again if the liar serves it.
   That is from reading `chain/check.go` and `client/intake.go`. No test has a lying operator.
-- A pass reads and deletes on the loop, as background work. An hour of the peak may take minutes of rounds, and its cost to the p99 is not measured.
+- A pass reads and deletes on the loop, as background work. An hour of the peak may take minutes of rounds, and [it is now spread over its window](spread-pass.md).
 - A start still reads every lane's record, and lists the dead ones once to each peer.
 - `statement`, `fate`, `disclose` and `audit` in the clients are unchanged, and so are desks' folders.
 

@@ -36,7 +36,7 @@ I first meant to book each leg by itself, and to pay the missing ones at the end
 The rule that won uses what was there. One leg makes the whole fill again, and holds both desks' legs. The old rule then drops a return that has survived, when it is next sent. The other leaves.
 It also covers a leg that was held before the lost transitions, since that has the same key.
 
-What stays open: if a teller gives up on a desk's listing and that comes only after new transitions have taken the numbers, its returns are not rebooked. That is so for all returns.
+A teller that gives up on a desk's listing [keeps what that desk's trades may need](reconciling.md#a-teller-that-gives-up-on-a-desk).
 An offer or a take whose note the operators have lost is lost as a payment's note is.
 
 ## Options for the teller's records
@@ -98,5 +98,5 @@ A maker with a full mailbox sells 256 times more, since operators keep that many
 **Two wrong guesses.** I had the commands reserve a desk's trade id against `send`, as `pay` does. That record has other terms than the writer's, so a desk that had ever sent a message under an id could have made no trade.
 And it was not needed: the chain already refuses the message, which a test now shows. Then the digest's fix passed three times by luck. The search for a lost note still used the repeat's teller, and one of its two guesses is right half the time.
 
-Left as it is: a repeat of `offer` says "offered" after the offer has ended, as the first outcome. A wallet's `cancel` of a drawn id that made no offer is saved, since it closes that id. `fate` calls a trade `consumed`.
+Left as it is: a repeat of `offer` says "offered" after the offer has ended, as the first outcome. A wallet's `cancel` of a drawn id that made no offer is saved, since it closes that id.
 An extension that a teller reads after the old expiry is too late, and the desk learns that only from the release.

@@ -60,10 +60,14 @@ func checkLocally(t *testing.T, o localOptions) {
 	}
 	o.noterelay, o.rate, o.rounds, o.seed, o.hold, o.outage = program, 200, 1, 1, 500*time.Millisecond, 9*time.Second
 	o.untimed = !*timed
+	defer func() {
+		if t.Failed() {
+			logWarnings(t, dir)
+		}
+	}()
 	r, err := local(t.Context(), dir, o)
 	if err != nil {
 		t.Error(err)
-		logWarnings(t, dir)
 	}
 	if r == nil {
 		return

@@ -15,6 +15,8 @@ import (
 const (
 	regulars  = 3
 	knockByte = 0xf1 // begins a first packet that has a wallet's requests
+	// openingByte begins a datagram that may have them.
+	openingByte = 0xc1
 	// latestCopy is a little longer than a node takes a first packet for.
 	latestCopy = 12 * time.Second
 )
@@ -29,7 +31,11 @@ type phone struct {
 }
 
 func (p *phone) visit(errand func(*client.Client)) {
-	c := must(client.New(p.network, p.token, client.Options{Holder: &p.key, Memory: &p.memory, Dial: p.dialTapped, ReconcileAlone: true}))
+	options := client.Options{Holder: &p.key, Memory: &p.memory, Dial: p.dialTapped, ReconcileAlone: true}
+	if rand.IntN(2) == 0 {
+		options.DialUDP = p.dialTappedUDP
+	}
+	c := must(client.New(p.network, p.token, options))
 	defer c.Close()
 	errand(c)
 }
@@ -91,4 +97,56 @@ func (p *phone) sendLater(address string, packet []byte, lost bool) {
 	}
 	_ = raw.SetReadDeadline(time.Now().Add(time.Second)) // a node may drop the visit of a dialer that has gone
 	_, _ = io.Copy(io.Discard, raw)
+}
+
+func (p *phone) dialTappedUDP(ctx context.Context, _ int, address string) (net.Conn, error) {
+	raw, err := new(net.Dialer).DialContext(ctx, "udp", address)
+	if err != nil {
+		return nil, err
+	}
+	return &tappedUDP{UDPConn: raw.(*net.UDPConn), phone: p}, nil
+}
+
+// A tappedUDP socket is as a tapped connection. It stays open for its copy, which must come from the same address.
+type tappedUDP struct {
+	*net.UDPConn
+	phone  *phone
+	first  sync.Once
+	lost   bool
+	copies sync.WaitGroup
+}
+
+func (t *tappedUDP) Write(packet []byte) (int, error) {
+	if packet[0] == openingByte {
+		t.first.Do(func() {
+			if draw, kept := rand.IntN(20), slices.Clone(packet); draw < 7 {
+				t.lost = draw < 2
+				t.copies.Go(func() { t.sendLater(kept) })
+			}
+		})
+	}
+	if t.lost {
+		return len(packet), nil
+	}
+	return t.UDPConn.Write(packet)
+}
+
+func (t *tappedUDP) sendLater(packet []byte) {
+	p := t.phone
+	rest(p.load, rand.N(latestCopy))
+	if p.load.Err() != nil {
+		return
+	}
+	if _, err := t.UDPConn.Write(packet); err == nil {
+		add(p.record, &p.Copies, t.lost)
+	}
+}
+
+func (t *tappedUDP) Close() error {
+	err := t.SetReadDeadline(time.Now())
+	go func() {
+		t.copies.Wait()
+		_ = t.UDPConn.Close()
+	}()
+	return err
 }

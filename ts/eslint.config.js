@@ -2,7 +2,7 @@ import js from "@eslint/js";
 import { defineConfig } from "eslint/config";
 import ts from "typescript-eslint";
 
-export default defineConfig({ ignores: ["wallet"] }, js.configs.recommended, {
+export default defineConfig({ ignores: ["dist", "wallet"] }, js.configs.recommended, {
   files: ["**/*.ts"],
   extends: [ts.configs.recommendedTypeChecked],
   languageOptions: { parserOptions: { projectService: true } },

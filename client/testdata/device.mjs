@@ -17,10 +17,8 @@ const calls = {
   legs: async (wallet) => ({ entries: (await wallet.statement()).entries.map(({ kind, amount, asset, tradeID = "" }) => `${kind} ${amount} ${asset} ${tradeID}`.trim()) }),
   // Leaves deals in doubt in the store, as a wallet does that can reach nobody.
   async offline(_, { seed, steps }) {
-    const dial = () => {
-      throw new Error("offline");
-    };
-    const wallet = new Wallet({ network, token, key: new Key(Buffer.from(seed, "hex")), store, timeoutMs: 100, dial });
+    const fetch = () => Promise.reject(new Error("offline"));
+    const wallet = new Wallet({ network, token, key: new Key(Buffer.from(seed, "hex")), store, timeoutMs: 100, fetch });
     const entries = [];
     for (const step of steps) entries.push((await calls[step.call](wallet, step)).outcome);
     wallet.close();

@@ -67,8 +67,8 @@ func (in *intake) committed(t *format.Transition) {
 	}
 }
 
-// take queues a page's new notes, and reports whether it had any.
-func (in *intake) take(page *wire.Page) bool {
+// take queues a page's new notes, and counts them.
+func (in *intake) take(page *wire.Page) int {
 	for ; len(in.spent) > 0 && in.spent[0].number <= page.Number; in.spent = slices.Delete(in.spent, 0, 1) {
 		in.floor = max(in.floor, in.spent[0].number)
 		for _, id := range in.spent[0].ids {
@@ -79,7 +79,7 @@ func (in *intake) take(page *wire.Page) bool {
 	mailbox.Unseen(page, in.seen, func(run int, n *format.Note) {
 		in.queue, in.weight = append(in.queue, arrival{page.Runs[run].Position, n}), in.weight+n.Size()
 	})
-	return len(in.queue) > before
+	return len(in.queue) - before
 }
 
 // held counts the notes that were fetched, and are not committed.
@@ -150,9 +150,12 @@ func (w *Writer) readPass(ctx, pass context.Context, box *mailbox.Reader, follow
 			return err
 		}
 		more = page.More || follow
-		var held int
+		var found, held int
 		w.turn(func() {
-			if pass.Err() == nil && in.take(page) {
+			if pass.Err() == nil {
+				found = in.take(page)
+			}
+			if found > 0 {
 				box.Found()
 			}
 			if !more {
@@ -161,7 +164,7 @@ func (w *Writer) readPass(ctx, pass context.Context, box *mailbox.Reader, follow
 			held = in.held()
 		})
 		if follow && !box.Behind && box.Whole {
-			pause.For(ctx, partition.PollEvery(w.chain.teller, held, box.Gather())-time.Since(began))
+			pause.For(ctx, partition.PollEvery(w.chain.teller, found, held, box.Gather())-time.Since(began))
 		}
 	}
 	return w.await(ctx, func() bool { return len(in.queue)+len(w.core.Pipeline()) == 0 })

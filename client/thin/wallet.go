@@ -154,10 +154,10 @@ func isAdvice(n *format.Note) bool {
 func (w *Wallet) awaitVerdict(
 	ctx context.Context, conn *remote.Conn, ref client.Ref, sent *format.Note, hopeless func() bool,
 ) error {
-	ticket := ticketOf(ref)
-	call := link.Call{Body: &wire.Await{Mailbox: w.chain.key.Address(), Ticket: ticket}}
+	began, ticket := time.Now(), ticketOf(ref)
 	for {
-		page, _, err := link.Do[*wire.Page](ctx, conn.Pool, call, nil)
+		call := &wire.Await{Mailbox: w.chain.key.Address(), Ticket: ticket, Waited: wire.ToMillis(time.Since(began))}
+		page, _, err := link.Do[*wire.Page](ctx, conn.Pool, link.Call{Body: call}, nil)
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,8 @@
     return Object.assign(wallet, { pay: (id, payment, seen) => pay(id, { ...payment, ...(from && { from }) }, seen) });
   }
 
+  const isLarge = ({ body }) => tap.frameOf(body)?.length >= 280;
+
   // Opens a wallet whose connections all end as it sends a transition or an order, which first gets through or not.
   async function cutOff(login, delivered) {
     const store = await relay.browserStore();
@@ -16,18 +18,13 @@
       await store.put(name, value);
       stored ||= Boolean(value.sent?.parts ?? value.header); // that is in the next large frame
     };
-    const dial = (url) => {
-      const socket = new WebSocket(url);
-      const send = socket.send.bind(socket);
-      socket.send = (frame) => {
-        if (!stored || frame.length < 280) return send(frame);
-        if (!delivered) return wallet.close();
-        send(frame);
-        socket.onmessage = () => wallet.close();
-      };
-      return socket;
+    const fetch = async (url, init) => {
+      if (!stored || !isLarge(init)) return globalThis.fetch(url, init);
+      if (delivered) await (await globalThis.fetch(url, init)).arrayBuffer();
+      wallet.close();
+      throw new TypeError("cut off");
     };
-    const wallet = await open(login, { store: { ...store, put }, dial });
+    const wallet = await open(login, { store: { ...store, put }, fetch });
     return wallet;
   }
 
@@ -36,13 +33,12 @@
     const store = await relay.browserStore();
     let [stored, dropped] = [false, false];
     const put = (name, value) => ((stored ||= Boolean(value.sent?.parts)), store.put(name, value));
-    const dial = (url) => {
-      const socket = new WebSocket(url);
-      const send = socket.send.bind(socket);
-      socket.send = (frame) => (dropped || !stored || frame.length < 280 ? send(frame) : (dropped = true));
-      return socket;
+    const fetch = (url, init) => {
+      if (dropped || !stored || !isLarge(init)) return globalThis.fetch(url, init);
+      dropped = true;
+      return new Promise((_, reject) => init.signal.addEventListener("abort", () => reject(init.signal.reason)));
     };
-    return open(login, { store: { ...store, put }, dial });
+    return open(login, { store: { ...store, put }, fetch });
   }
 
   const summary = ({ outcome, notes }) => `${outcome} ${notes.map((note) => note.amount)}`.trim();
@@ -205,12 +201,9 @@
   // Pays 1 as the page does, and returns the balance, and how many bytes all that has fetched.
   async function payAndCount(login) {
     let Bytes = 0;
-    const dial = (url) => {
-      const socket = new WebSocket(url);
-      socket.addEventListener("message", ({ data }) => (Bytes += data.byteLength));
-      return socket;
-    };
-    const wallet = await open(login, { dial });
+    const count = (piece, out) => ((Bytes += piece.length), out.enqueue(piece));
+    const fetch = async (url, init) => new Response((await globalThis.fetch(url, init)).body.pipeThrough(new TransformStream({ transform: count })));
+    const wallet = await open(login, { fetch });
     const payment = { to: login.to, asset: "USD", amount: 1n };
     const { number } = await wallet.balance();
     await wallet.pay(undefined, payment);
@@ -248,5 +241,32 @@
     return { Took: took, Latencies: latencies };
   }
 
-  window.scripts = { doubts, sendUnmarked, writeByDefault, collectAndPay, fresh, race, resume, fate, fateOfStored, payEach, fateElsewhere, leaveInDoubt, settle, crowdReturns, statement, payAndClose, collectAfterClearing, payAndCount, recall, measure };
+  // Adds each payment's amount to `told`, until `stopWatching` is called.
+  async function watch(login) {
+    const fetch = (url, init) => ((window.lastVisited = url), globalThis.fetch(url, init));
+    const [wallet, stop] = [await open(login, { fetch }), new AbortController()];
+    window.told = [];
+    const watching = (async () => {
+      for await (const { amount } of wallet.watch(stop.signal)) told.push(amount);
+      return "ended";
+    })();
+    window.stopWatching = () => (stop.abort(), watching);
+    return "";
+  }
+
+  // Reads the balance as a wallet that has just started, and returns the size of the largest answer too.
+  async function look(login) {
+    let Largest = 0;
+    const fetch = async (url, init) => {
+      const answer = await (await globalThis.fetch(url, init)).arrayBuffer();
+      Largest = Math.max(Largest, answer.byteLength);
+      return new Response(answer);
+    };
+    const wallet = await open(login, { fetch });
+    const { balances } = await wallet.balance();
+    wallet.close();
+    return { Balance: Number(balances.get("USD")), Largest };
+  }
+
+  window.scripts = { watch, look, doubts, sendUnmarked, writeByDefault, collectAndPay, fresh, race, resume, fate, fateOfStored, payEach, fateElsewhere, leaveInDoubt, settle, crowdReturns, statement, payAndClose, collectAfterClearing, payAndCount, recall, measure };
 })();

@@ -97,7 +97,7 @@ func requests() []vector {
 		&wire.Claim{Claim: claim}, &wire.Submit{Claim: claim, Transition: transition(), Heeds: true, Recovered: 300},
 		&wire.ReadChain{Partition: alice.Address(), From: 128, Changes: true}, &wire.ReadRoot{Account: treasury},
 		&wire.Lookup{Mailbox: bob.Address(), Note: format.NoteID{1}}, &wire.Status{}, &wire.Follow{Redirects: true},
-		&wire.Await{Mailbox: bob.Address(), Ticket: format.Ticket{1, 2, 3, 4}},
+		&wire.Await{Mailbox: bob.Address(), Ticket: format.Ticket{1, 2, 3, 4}, Waited: 1500},
 		&wire.AskStamp{Mailbox: bob.Address(), Cursor: wire.Cursor{Session: 1, Next: 2, End: 3}},
 	} {
 		vectors = append(vectors, good(nameOf(body), encode(&wire.Requests{{ID: 300, Key: key, Body: body}}), nil))
@@ -129,10 +129,11 @@ func replies() []vector {
 		&wire.Claimed{Head: *chain, Account: &treasury, Recovered: 1_700_000_000_000}, chain, &wire.History{Stretch: *chain, Changes: [][]byte{{1}, {2, 3}}, Head: 2},
 		&format.Root{Account: treasury.ID(home), Leaves: []format.Leaf{chain.Headers[1].Leaf(home)}, Proof: chain.Certificate.Proof},
 		&wire.Fate{Consumed: true}, &wire.Health{Nodes: 1, Shards: 1024, Lag: 2, Deepest: 3, RootAge: 400, DiskFull: true},
-		&format.Challenge{Operator: 200, Nonce: format.Hash{1}},
 		&wire.Standing{Account: treasury.ID(home), Teller: true, Begun: true, Fences: true, Recovered: 1_700_000_000_000},
 		&wire.Clock{Time: 1_800_000_000_000},
-		&wire.Stamped{Number: 300, Cursor: wire.Cursor{Session: 1, Next: 2, End: 3}, More: true},
+		&wire.Stamped{
+			Paid: []wire.PaidBy{{Number: 300, Time: 400}}, Cursor: wire.Cursor{Session: 1, Next: 2, End: 3}, More: true,
+		},
 	} {
 		vectors = append(vectors, good(nameOf(body), encode(&wire.Replies{{ID: 1, Body: body}}), nil))
 	}

@@ -74,7 +74,7 @@ func slips() (vectors []vector) {
 		bad("an order for an unusable key", says(true, &slip.Order{Asset: "USD", Amount: 1}), "bad_content"),
 		bad("a memo beside an enclosure", says(false, &slip.Transfer{Payment: purchase, Memo: []byte{1}, Enclosure: []byte{1}}), "bad_content"),
 		bad("a return with no reason", says(false, &slip.Return{Payment: purchase}), "bad_content"),
-		bad("an advice of an unknown event", says(false, &slip.Advice{Event: 12}), "bad_content"),
+		bad("an advice of an unknown event", says(false, &slip.Advice{Event: slip.Settled + 1}), "bad_content"),
 		bad("an advice that tells of a later one", says(false, &slip.Advice{Entry: 1}), "bad_content"),
 		bad("an advice with a balance of 0", says(false, &slip.Advice{Balances: ledger.Balances{{Asset: "USD"}}}), "bad_content"),
 		bad("an offer with no price", says(true, &slip.Offer{Asset: "EUR", Amount: 1, For: "USD", Price: slip.Price{Give: 1}}), "bad_content"),

@@ -46,6 +46,7 @@ type kind struct {
 var kinds = map[string]kind{
 	"address":    {addresses, readAddress},
 	"key":        {keys, readKey},
+	"words":      {typedWords, readWords},
 	"token":      {tokens, readToken},
 	"directory":  {directories, readDirectory},
 	"signature":  {signatures, readSignature},
@@ -74,8 +75,9 @@ var kinds = map[string]kind{
 
 // classes tells the Go errors apart by their words.
 var classes = map[string][]string{
-	"malformed":        {"cannot decode", "not an address", "not a secret key", "not an access token", "not a directory", "names no source", "not a payment request", "not the link of an offer"},
-	"checksum":         {"checksum"},
+	"malformed": {"recovery words", "cannot decode", "not an address", "not a secret key", "not an access token",
+		"not a directory", "names no source", "not a payment request", "not the link of an offer"},
+	"checksum":         {"checksum", "do not belong together"},
 	"unusable_address": {"not a usable public key"},
 	"wrong_network":    {"trusted_accounts", "was not issued"},
 	"wrong_id":         {"id does not match"},

@@ -43,12 +43,11 @@ func (r *run) sendWalletBacklog(ctx context.Context) error {
 	if r.WalletBacklog == nil {
 		return nil
 	}
-	ownBelow := func(n int) int { return (n + r.Parts - 1 - r.Part) / r.Parts }
-	wallets := ownBelow(r.Wallets)
-	total := r.WalletBacklog.Notes/r.Wallets*wallets + ownBelow(r.WalletBacklog.Notes%r.Wallets)
+	wallets := r.ownBelow(r.Wallets)
+	total := r.WalletBacklog.Notes/r.Wallets*wallets + r.ownBelow(r.WalletBacklog.Notes%r.Wallets)
 	r.options.Log("Sending a backlog of %d notes to %d wallets", total, wallets)
 	return r.sendBacklog(ctx, total, func(m maker, i, bytes int) client.Payment {
-		p := m.payment(workload.DeskToWallet, workload.Note{To: i%wallets*r.Parts + r.Part, Bytes: bytes})
+		p := m.payment(workload.DeskToWallet, workload.Note{To: r.own(i % wallets), Bytes: bytes})
 		p.Asset, p.Amount = "", 0
 		return p
 	})

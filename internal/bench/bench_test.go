@@ -102,7 +102,7 @@ func TestTwoLoadProcessesDriveARunningNetwork(t *testing.T) {
 	net := running(t)
 	w := small(t, `"duration_s": 2, "operators": 3, "events": [{"do": "kill", "operator": 0}]`)
 	for _, name := range []string{"first", "second, on what the first left"} {
-		results, report := runInTwoParts(t, net, w, name)
+		results, report := runInParts(t, net, w, name, 0)
 		for part, result := range results {
 			if !slices.Equal(result.Unsupported, []string{"events.do=kill"}) {
 				t.Errorf("part %d: %+v", part, result)
@@ -120,10 +120,19 @@ func TestTwoLoadProcessesShareTheShoppersAndCollectEveryPayment(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	results, report := runInTwoParts(t, running(t), w, "retail")
-	// Every payment is consumed, and so are the tellers' transfers and advices.
-	if acked := results[0].Acked + results[1].Acked; report.Violations != 0 || acked != 200 || report.Checked.Drained < 220 || report.Checked.Undecided != 0 {
-		t.Errorf("%d acked, %+v", acked, report)
+	net := running(t)
+	for _, tellerParts := range []int{0, 2} {
+		results, report := runInParts(t, net, w, fmt.Sprint("retail ", tellerParts), tellerParts)
+		// Every payment is consumed, and so are the tellers' transfers and advices.
+		acked := results[0].Acked + results[1].Acked
+		if report.Violations != 0 || acked != 200 || report.Checked.Drained < 220 || report.Checked.Undecided != 0 {
+			t.Errorf("with %d parts for tellers: %d acked, %+v", tellerParts, acked, report)
+		}
+		for _, result := range results[2:] {
+			if result.Offered > 0 {
+				t.Errorf("a part for tellers offered %d payments", result.Offered)
+			}
+		}
 	}
 }
 
@@ -141,13 +150,17 @@ func running(t *testing.T) *devnet.Net {
 	return net
 }
 
-// runInTwoParts returns each part's results, and the verdict on both records together.
-func runInTwoParts(t *testing.T, net *devnet.Net, w *workload.Workload, name string) (results [2]*Result, _ check.Report) {
+// runInParts has two parts offer the load. It returns each part's results, and the verdict on all records together.
+func runInParts(
+	t *testing.T, net *devnet.Net, w *workload.Workload, name string, tellerParts int,
+) ([]*Result, check.Report) {
+	results := make([]*Result, 2+tellerParts)
 	whole := history.New(3)
 	var parts sync.WaitGroup
 	var mu sync.Mutex
 	for part := range results {
 		target := targetOf(t, net, name, part)
+		target.TellerParts = tellerParts
 		parts.Go(func() {
 			result, record, err := Run(t.Context(), w, Options{Target: target, Log: t.Logf})
 			if err != nil || len(result.Failures) > 0 {

@@ -107,6 +107,9 @@ func (r *run) openLoop(ctx context.Context) {
 
 // batches yields this process's share of the plan.
 func (r *run) batches(yield func(*batch) bool) {
+	if !r.offersLoad() {
+		return
+	}
 	b, direct := &batch{requests: make(chan []*request, 1)}, 0
 	for q := range r.Source(openLoopStream).OpenLoop() {
 		owner := q.From

@@ -23,7 +23,7 @@ const failedStage = "failed"
 // meet hands a value to the run's other load processes, through a mailbox on the
 // network itself. It returns all their values, once each has come to this stage.
 func meet[T any](ctx context.Context, r *run, stage string, mine T) ([]T, error) {
-	if r.Parts == 1 {
+	if r.processes() == 1 {
 		return []T{mine}, nil
 	}
 	r.options.Log("Waiting for the other load processes to be %s", stage)
@@ -39,7 +39,7 @@ func meet[T any](ctx context.Context, r *run, stage string, mine T) ([]T, error)
 		return nil, fmt.Errorf("tell the other load processes: %w", err)
 	}
 	for look := 1; pause.For(ctx, 50*time.Millisecond); look++ {
-		if all, err := attendance[T](ctx, c, place); err != nil || len(all) == r.Parts {
+		if all, err := attendance[T](ctx, c, place); err != nil || len(all) == r.processes() {
 			return all, err
 		}
 		if look%20 != 0 {
@@ -54,7 +54,7 @@ func meet[T any](ctx context.Context, r *run, stage string, mine T) ([]T, error)
 
 // giveUp tells the other load processes why this one will come to no further meeting.
 func (r *run) giveUp(ctx context.Context, why error) {
-	if r.Parts == 1 {
+	if r.processes() == 1 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)

@@ -143,7 +143,7 @@ func TestAHistoryIsRepeatedAYearLater(t *testing.T) {
 
 func TestAPurchaseEndsAtItsShopInAnotherLoadProcess(t *testing.T) {
 	w := shopping(t, `"visits": {"key_only_share": 0.3, "drop_share": 0.2}, "history": {"payments": 41, "age_s": 60, "repeat_share": 1}`)
-	results, report := runInTwoParts(t, running(t), w, "shopping")
+	results, report := runInParts(t, running(t), w, "shopping", 0)
 	backed, _, twice := planned(w)
 	if acked := results[0].Acked + results[1].Acked; report.Violations != 0 || acked != 120-int(twice) || report.Checked.Credits <= backed || report.Checked.Undecided != 0 {
 		t.Errorf("%d acked, %+v", acked, report)

@@ -23,6 +23,9 @@ import (
 // pastPerCore is how many payments of a history each of the load's cores keeps open.
 const pastPerCore = 256
 
+// askAgainAfter spaces the repeats of a payer that is away.
+const askAgainAfter = 100 * time.Millisecond
+
 // A repeat pays one of the history's payments again, under its id.
 type repeat func(context.Context) client.Result
 
@@ -34,7 +37,7 @@ func (r *run) livePast(ctx context.Context) error {
 	if _, err := meet(ctx, r, "ready for the history", true); err != nil {
 		return err
 	}
-	count := (r.History.Payments + r.Parts - 1 - r.Part) / r.Parts
+	count := r.ownBelow(r.History.Payments)
 	r.options.Log("Making a history of %d payments", count)
 	r.watch = figures.NewWatch(history.Span{From: history.Now(), To: history.Now().Add(time.Second)}, 0)
 	defer func() {
@@ -148,7 +151,7 @@ func (r *run) repeatPast(ctx context.Context) {
 		repeating.Go(func() {
 			// A payer may be away, or the network without a majority, until the clock stops.
 			result := (*again)(ctx)
-			for result.Outcome == client.InDoubt && time.Since(r.end()) < patience && pause.For(ctx, repeatAfterDoubt) {
+			for result.Outcome == client.InDoubt && time.Since(r.end()) < patience && pause.For(ctx, askAgainAfter) {
 				result = (*again)(ctx)
 			}
 			if result.Outcome == client.InDoubt && ctx.Err() == nil {

@@ -59,12 +59,12 @@ func (r *run) meetPayees(ctx context.Context) error {
 	mine := door{Part: r.Part, Address: listener.Addr().String()}
 	_, _ = rand.Read(mine.Secret[:]) // never fails
 	doors, err := meet(ctx, r, "listening", mine)
-	if err != nil {
+	if err != nil || !r.offersLoad() {
 		return err
 	}
 	p, open := &payees{news: make([]chan paidWallet, r.Parts)}, r.connections.open
 	for _, theirs := range doors {
-		if theirs.Part == r.Part {
+		if theirs.Part == r.Part || theirs.Part >= r.Parts {
 			continue
 		}
 		conn, err := net.DialTimeout("tcp", theirs.Address, patience)

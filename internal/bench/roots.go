@@ -34,9 +34,17 @@ func (r *run) crossCheckRoots(ctx context.Context) {
 	}
 }
 
+// memberKey is one that may read the account's roots.
+func (r *run) memberKey() client.Key {
+	if r.offersLoad() {
+		return r.keys[r.Part]
+	}
+	return r.tellers[0].key.Key
+}
+
 func (r *run) readRoot(ctx context.Context, c *client.Client, reader uint64) (*client.Root, error) {
 	began := history.Now()
-	root, err := c.Root(ctx, r.keys[r.Part], r.Account)
+	root, err := c.Root(ctx, r.memberKey(), r.Account)
 	if err == nil {
 		read := history.RootReadOf(reader, began, history.Now(), root)
 		r.record.Roots.Add(read)
@@ -71,7 +79,7 @@ func (r *run) audit(ctx context.Context) error {
 	}
 	c := r.newClient()
 	defer c.Close()
-	if _, err := c.Audit(ctx, r.keys[r.Part], r.Account, nil, nil); err != nil {
+	if _, err := c.Audit(ctx, r.memberKey(), r.Account, nil, nil); err != nil {
 		return fmt.Errorf("audit the treasury: %w", err)
 	}
 	return nil

@@ -51,13 +51,13 @@ func (r *run) openShoppers(ctx context.Context) error {
 		return nil
 	}
 	s, stays := &r.shoppers, r.Visits == nil && r.Mix.Spending() > 0
-	for i := r.Part; i < r.Unbacked(); i += r.Parts {
-		s.unbacked = append(s.unbacked, &wallet{run: r, key: r.key("shopper", i), line: i / r.Parts, stays: stays, forged: true})
+	for i := range r.ownBelow(r.Unbacked()) {
+		s.unbacked = append(s.unbacked, &wallet{run: r, key: r.key("shopper", r.own(i)), line: i, stays: stays, forged: true})
 	}
-	for i := r.Part; i < r.Shoppers-r.Unbacked(); i += r.Parts {
-		s.backed = append(s.backed, &wallet{run: r, key: r.backedKey(i), line: i / r.Parts, stays: stays})
+	for i := range r.ownBelow(r.Shoppers - r.Unbacked()) {
+		s.backed = append(s.backed, &wallet{run: r, key: r.backedKey(r.own(i)), line: i, stays: stays})
 		if r.Money != nil {
-			r.wallets.Store(i, s.backed[i/r.Parts])
+			r.wallets.Store(r.own(i), s.backed[i])
 		}
 	}
 	desks, amount := r.wages()
@@ -73,7 +73,7 @@ func (r *run) openShoppers(ctx context.Context) error {
 		return err
 	}
 	if err := r.eachWallet(ctx, "shoppers have their wages", len(s.backed), func(ctx context.Context, i int) error {
-		return s.backed[i].collectUpTo(ctx, total-r.change(i*r.Parts+r.Part), true)
+		return s.backed[i].collectUpTo(ctx, total-r.change(r.own(i)), true)
 	}); err != nil {
 		return err
 	}

@@ -45,11 +45,14 @@ func (r *run) openTellers(ctx context.Context) error {
 	}
 	for i, address := range r.Account.Tellers.Addresses {
 		r.isTeller[address] = true
-		if key, found := r.tellerKeys[address]; r.owns(i) && found {
-			r.tellers = append(r.tellers, &tellerPair{run: r, number: i, key: key})
-		} else if r.owns(i) {
+		if r.partOfTeller(i) != r.Part {
+			continue
+		}
+		key, found := r.tellerKeys[address]
+		if !found {
 			return fmt.Errorf("the key of teller %d is not in the folder %q, beside that of the desks' keys", i, tellersFolder)
 		}
+		r.tellers = append(r.tellers, &tellerPair{run: r, number: i, key: key})
 	}
 	if err := r.eachTeller(ctx, func(ctx context.Context, t *tellerPair) (err error) {
 		t.places, err = r.programs.enrol(ctx, t)

@@ -47,8 +47,8 @@ func (r *run) issueTokens(ctx context.Context) error {
 		return nil
 	}
 	var holders []client.Address
-	for i := r.Part; i < len(r.walletKeys); i += r.Parts {
-		holders = append(holders, r.walletKeys[i].Address())
+	for i := range r.ownBelow(len(r.walletKeys)) {
+		holders = append(holders, r.walletKeys[r.own(i)].Address())
 	}
 	signatures := make([]format.Signature, len(holders))
 	err := each(ctx, (len(holders)+keysPerJob-1)/keysPerJob, func(_ context.Context, job int) error {

@@ -1,5 +1,5 @@
 // Package cli is the noterelay command line. newRoot lists the commands, which live in a package
-// for each kind of user: holder, account, auditor, operator and dev.
+// for each kind of user: holder, account, auditor, watch, operator and dev.
 // All of them build on package command, and those that call the network on package session.
 package cli
 
@@ -14,9 +14,9 @@ import (
 	"noterelay.example/noterelay/internal/cli/account"
 	"noterelay.example/noterelay/internal/cli/auditor"
 	"noterelay.example/noterelay/internal/cli/command"
-	"noterelay.example/noterelay/internal/cli/dev"
 	"noterelay.example/noterelay/internal/cli/holder"
-	"noterelay.example/noterelay/internal/cli/operator"
+	"noterelay.example/noterelay/internal/cli/statement"
+	"noterelay.example/noterelay/internal/cli/watch"
 )
 
 // Main runs the command that args name, until it ends or ctx does, and returns the exit status.
@@ -60,7 +60,7 @@ func newRoot(stdout, stderr io.Writer) *cobra.Command {
 Exit status: 0 done or saved, 1 failed, 2 bad usage or input,
 3 refused (it will never take effect), 4 in doubt (repeat it with the same --id).`,
 		Example:       "  noterelay demo",
-		Version:       command.BuildVersion().Version,
+		Version:       command.Version,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -68,16 +68,17 @@ Exit status: 0 done or saved, 1 failed, 2 bad usage or input,
 	root.SetErr(stderr)
 	root.PersistentFlags().Bool("json", false, "print JSON, one object a line")
 	command.MarkSettings(root.PersistentFlags(), "json")
-	addGroup(root, "Try it on this machine:", dev.DemoCommand(), dev.Command())
+	addTrialCommands(root)
 	addGroup(root, "Send and receive:", holder.KeygenCommand(), holder.AddressCommand(),
+		holder.LockCommand(), holder.UnlockCommand(), holder.WalletCommand(),
 		holder.SendCommand(), holder.PayCommand(), holder.InboxCommand(), holder.ReceiveCommand(), holder.BalanceCommand(),
-		holder.StatementCommand(), holder.FateCommand(), holder.RecallCommand(), holder.ReconcileCommand(), holder.OutboxCommand())
+		statement.Command(), holder.FateCommand(), holder.RecallCommand(), holder.ReconcileCommand(), holder.OutboxCommand())
 	addGroup(root, "Trade:", holder.OfferCommand(), holder.RepriceCommand(), holder.OffersCommand(), holder.TakeCommand(), holder.CancelCommand())
 	addGroup(root, "Run a till:", holder.RequestCommand(), holder.SaleCommand(), holder.RefundCommand())
 	addGroup(root, "Run a treasury:", account.Command(), account.DeskCommand(), account.TellerCommand(), account.DirectoryCommand(), auditor.ProveCommand(), auditor.DiscloseCommand())
-	addGroup(root, "Watch and verify:", operator.StatusCommand(), account.CheckupCommand(), operator.LiveCommand(), auditor.RootCommand(), auditor.AuditCommand(), auditor.CloseCommand(), auditor.SaveCommand(), auditor.VerifyCommand())
-	addGroup(root, "Operate:", operator.Command(), operator.NetworkCommand(), operator.SeatCommand(), operator.NodeCommand(), operator.GatewayCommand(), operator.TokenCommand())
-	addGroup(root, "Measure:", dev.BenchCommands()...)
+	addGroup(root, "Run a bank:", account.BankCommand())
+	addGroup(root, "Watch and verify:", watch.StatusCommand(), account.CheckupCommand(), watch.LiveCommand(), auditor.RootCommand(), auditor.AuditCommand(), auditor.CloseCommand(), auditor.SaveCommand(), auditor.VerifyCommand())
+	addNodeCommands(root)
 	root.AddCommand(versionCommand())
 	setUpHelp(root)
 	markFailures(root)

@@ -62,17 +62,17 @@ func Replace(path string, data []byte, mode fs.FileMode) error {
 			return err
 		}
 	}
-	return publish(path, data, mode, os.Rename, (*os.File).Sync)
+	return publish(path, data, mode, os.Rename, true)
 }
 
 // ReplaceUnsynced is Replace for a mere hint. It never waits for a sync, so a power cut may leave the file old or damaged.
 func ReplaceUnsynced(path string, data []byte, mode fs.FileMode) error {
-	return publish(path, data, mode, os.Rename, func(*os.File) error { return nil })
+	return publish(path, data, mode, os.Rename, false)
 }
 
 // Create is Replace for a file that must not exist yet. If it does, the error is fs.ErrExist.
 func Create(path string, data []byte, mode fs.FileMode) error {
-	return publish(path, data, mode, renameToNew, (*os.File).Sync)
+	return publish(path, data, mode, renameToNew, true)
 }
 
 // renameToNew takes the name with an empty file, and then replaces that. A hard link would do
@@ -106,10 +106,10 @@ func MakeFolder(dir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Sync(), f.Close())
+	return errors.Join(syncFolder(f), f.Close())
 }
 
-func publish(path string, data []byte, mode fs.FileMode, place func(from, to string) error, sync func(*os.File) error) error {
+func publish(path string, data []byte, mode fs.FileMode, place func(from, to string) error, durable bool) error {
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err
@@ -121,11 +121,18 @@ func publish(path string, data []byte, mode fs.FileMode, place func(from, to str
 	}
 	defer func() { _ = os.Remove(draft.Name()) }()
 	_, err = draft.Write(data)
-	if err := errors.Join(err, draft.Chmod(mode), sync(draft), draft.Close()); err != nil {
+	err = errors.Join(err, draft.Chmod(mode))
+	if durable {
+		err = errors.Join(err, draft.Sync())
+	}
+	if err := errors.Join(err, draft.Close()); err != nil {
 		return err
 	}
 	if err := place(draft.Name(), path); err != nil {
 		return &fs.PathError{Op: "write", Path: path, Err: errors.Unwrap(err)}
 	}
-	return sync(dir)
+	if !durable {
+		return nil
+	}
+	return syncFolder(dir)
 }

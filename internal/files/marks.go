@@ -20,7 +20,7 @@ func MarkDeskKey(path string) error {
 }
 
 var (
-	secretLine = regexp.MustCompile(`(?m)^[\s\p{Zs}]*` + regexp.QuoteMeta(keyPrefix) + `\w+`)
+	secretLine = regexp.MustCompile(`(?m)^[\s\p{Zs}]*nr(?:secret[123]|locked1)\.\w+`)
 	deskLine   = regexp.MustCompile(secretLine.String() + regexp.QuoteMeta(deskSuffix))
 )
 

@@ -47,23 +47,39 @@ func parseLine(path string, text []byte, what string, parse func(line string) er
 
 // keyLine ends in the start of the key's address, so that a damaged file is not taken for another key.
 func keyLine(key format.Key) string {
-	if key.Custody().Generation > 0 {
+	if key.IsRecoveredWallet() {
+		return recoveredLine(key)
+	} else if key.Custody().Generation > 0 {
 		return replacementLine(key)
 	}
 	seed, address := key.Seed(), key.Address()
 	return keyPrefix + hex.EncodeToString(append(seed[:], address[:4]...))
 }
 
+// ReadKey reads a key file that has no passphrase.
+func ReadKey(path string) (format.Key, error) { return new(Keyring).ReadKey(path) }
+
 // ReadKey reads a key file. Its errors never quote the file.
-func ReadKey(path string) (key format.Key, err error) {
+func (k *Keyring) ReadKey(path string) (format.Key, error) {
 	text, err := ReadText(path)
 	if err != nil {
-		return key, err
+		return format.Key{}, err
 	}
+	return k.parseKey(path, text)
+}
+
+func (k *Keyring) parseKey(path string, text []byte) (key format.Key, err error) {
 	err = parseLine(path, text, "key", func(line string) (err error) {
-		line = strings.TrimSuffix(line, deskSuffix)
+		line, err = k.unlock(path, strings.TrimSuffix(line, deskSuffix))
+		if err != nil {
+			return err
+		}
 		if digits, found := strings.CutPrefix(line, replacementPrefix); found {
 			key, err = parseReplacement(digits)
+			return err
+		}
+		if digits, found := strings.CutPrefix(line, recoveredPrefix); found {
+			key, err = parseRecovered(digits)
 			return err
 		}
 		digits, found := strings.CutPrefix(line, keyPrefix)
@@ -80,13 +96,18 @@ func ReadKey(path string) (key format.Key, err error) {
 	if hasDeskMark(text) {
 		key = key.MarkedForDesk()
 	}
-	return key, err
+	return withProtection(key, text), err
 }
 
 // WriteKey creates a key file that only its owner can read. It never
 // overwrites: the error is then fs.ErrExist.
-func WriteKey(path string, key format.Key) error {
-	text := fmt.Sprintf("# A noterelay secret key. Do not share it.\n# address: %s\n%s\n", key.Address(), keyLine(key))
+func WriteKey(path string, key format.Key) error { return createKeyFile(path, key, keyLine(key)) }
+
+func createKeyFile(path string, key format.Key, line string) error {
+	text := fmt.Sprintf("# A noterelay secret key. Do not share it.\n# address: %s\n%s\n", key.Wallet(), line)
+	if custody := key.WalletCustody(); custody != (format.Custody{}) && custody.Generation == 0 {
+		text = protectedMark + protectedValue(custody.Recovery) + "\n" + text
+	}
 	err := Create(path, []byte(text), 0o600)
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%w, and a key is never overwritten: choose another name", err)

@@ -36,22 +36,25 @@ func NamedRecovery(path string) (recovery format.Address, err error) {
 	return recovery, err
 }
 
+// ReadTellerKeys reads tellers' keys that have no passphrase.
+func ReadTellerKeys(path string) ([]TellerKey, error) { return new(Keyring).ReadTellerKeys(path) }
+
 // ReadTellerKeys reads one key file, or each *.key in a folder. Of two keys of one teller, it returns the later.
-func ReadTellerKeys(path string) (keys []TellerKey, err error) {
+func (k *Keyring) ReadTellerKeys(path string) (keys []TellerKey, err error) {
 	paths, err := keyFiles(path)
 	if err != nil {
 		return nil, err
 	}
 	for _, path := range paths {
 		key := TellerKey{Path: path}
-		key.Key, err = ReadKey(path)
+		key.Key, err = k.ReadKey(path)
 		if err == nil {
 			key.Recovery, err = NamedRecovery(path)
 		}
 		if err != nil {
 			return nil, err
 		}
-		if i := slices.IndexFunc(keys, func(k TellerKey) bool { return k.Address() == key.Address() }); i < 0 {
+		if i := slices.IndexFunc(keys, func(t TellerKey) bool { return t.Address() == key.Address() }); i < 0 {
 			keys = append(keys, key)
 		} else if key.Custody().Generation > keys[i].Custody().Generation {
 			keys[i] = key

@@ -41,7 +41,8 @@ func (k *Custody) Code(c *codec.Coder) {
 	}
 }
 
-func (k *Custody) digest(net *Network, desk Address) Hash {
+// Digest is what the recovery key and the address's own key sign.
+func (k *Custody) Digest(net *Network, desk Address) Hash {
 	return net.Digest("custody", func(c *codec.Coder) {
 		desk.Code(c)
 		k.Recovery.Code(c)
@@ -56,11 +57,18 @@ func (k *Custody) Signed(net *Network, desk Address, digest Hash, signature Sign
 	if k.Generation == 0 {
 		return net.Verify(desk, digest, signature)
 	}
-	grant := k.digest(net, desk)
+	return net.Verify(k.Signer, digest, signature) && k.Grants(net, desk)
+}
+
+// Grants reports whether k's own signatures hold for an address. Generation 0 needs none.
+func (k *Custody) Grants(net *Network, owner Address) bool {
+	if k.Generation == 0 {
+		return true
+	}
+	grant := k.Digest(net, owner)
 	return k.Generation <= MaxGeneration &&
-		net.Verify(k.Signer, digest, signature) &&
 		net.Verify(k.Recovery, grant, k.ByRecovery) &&
-		net.Verify(desk, grant, k.ByAddress)
+		net.Verify(owner, grant, k.ByAddress)
 }
 
 // Follows reports whether a transition with k may come after one with the previous custody.
@@ -91,11 +99,15 @@ func (r RecoveryKey) Replacement(net *Network, generation uint16) Key {
 		c.Fixed(seed[:])
 		codec.Uint(c, &generation)
 	}))
-	custody := Custody{Recovery: r.Secret.Address(), Generation: generation, Signer: signer.Address()}
-	grant := custody.digest(net, r.Desk.Address())
+	return r.Desk.WithSigner(signer, r.grant(net, generation, signer.Address()))
+}
+
+func (r RecoveryKey) grant(net *Network, generation uint16, signer Address) Custody {
+	custody := Custody{Recovery: r.Secret.Address(), Generation: generation, Signer: signer}
+	grant := custody.Digest(net, r.Desk.Address())
 	custody.ByRecovery = net.Sign(r.Secret, grant)
 	custody.ByAddress = net.Sign(r.Desk, grant)
-	return r.Desk.WithSigner(signer, custody)
+	return custody
 }
 
 type replacement struct {

@@ -34,7 +34,7 @@ const (
 type Hash [32]byte
 
 // Code implements codec.Value.
-func (h *Hash) Code(c *codec.Coder) { c.Fixed(h[:]) }
+func (h *Hash) Code(c *codec.Coder) { codeWord(c, (*[32]byte)(h)) }
 
 func (h Hash) String() string { return hex.EncodeToString(h[:]) }
 

@@ -18,7 +18,7 @@ import (
 type Address [32]byte
 
 // Code implements codec.Value.
-func (a *Address) Code(c *codec.Coder) { c.Fixed(a[:]) }
+func (a *Address) Code(c *codec.Coder) { codeWord(c, (*[32]byte)(a)) }
 
 const addressPrefix = "nr"
 
@@ -63,10 +63,11 @@ func (n *Network) ShardOf(name [32]byte) Shard {
 	return Shard(binary.LittleEndian.Uint32(name[:]) % uint32(n.Shards))
 }
 
-// A Key is the secret behind an Address.
+// A Key is the secret behind an Address. To be paid, give out its Wallet.
 type Key struct {
 	private  ed25519.PrivateKey
 	replaced *replacement // nil unless it came from a recovery
+	tie      *walletTie   // nil unless it is a wallet's, and knows of recovery words
 	forDesk  bool
 }
 
@@ -102,7 +103,10 @@ func (k Key) String() string { return "key of " + k.Address().String() }
 type Signature [64]byte
 
 // Code implements codec.Value.
-func (s *Signature) Code(c *codec.Coder) { c.Fixed(s[:]) }
+func (s *Signature) Code(c *codec.Coder) {
+	codeWord(c, (*[32]byte)(s[:32]))
+	codeWord(c, (*[32]byte)(s[32:]))
+}
 
 // A Scheme signs digests. Only a simulation replaces the default, for speed.
 type Scheme interface {

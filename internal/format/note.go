@@ -82,6 +82,14 @@ type Note struct {
 
 // Code implements codec.Value.
 func (n *Note) Code(c *codec.Coder) {
+	if m := memoryOf(c); m != nil {
+		m.codeNote(c, n)
+	} else {
+		n.codeWhole(c)
+	}
+}
+
+func (n *Note) codeWhole(c *codec.Coder) {
 	n.ID.Code(c)
 	n.To.Code(c)
 	codec.SlabOption(c, &n.Stamp)

@@ -22,7 +22,13 @@ const FirstEpoch Epoch = 1
 type Epochs []Epoch
 
 // Code implements codec.Value.
-func (e *Epochs) Code(c *codec.Coder) { codec.SharedUints(c, (*[]Epoch)(e), MaxOperators) }
+func (e *Epochs) Code(c *codec.Coder) {
+	if m := memoryOf(c); m != nil {
+		m.codeEpochs(c, e)
+	} else {
+		codec.SharedUints(c, (*[]Epoch)(e), MaxOperators)
+	}
+}
 
 // An Attestation is one operator's word for a statement, given after fsync. A
 // node signs once for each disk round: the root of a Tree of that round's statements.

@@ -86,7 +86,7 @@ func (t *Transition) Code(c *codec.Coder) {
 	codec.Option(c, &t.Binding)
 	codec.List(c, &t.Consumed, MaxConsumed)
 	codec.List(c, &t.Sources, MaxConsumed)
-	codec.List(c, &t.Outputs, MaxOutputs)
+	codec.Each(c, &t.Outputs, MaxOutputs, codeOutput)
 }
 
 // Hash is the header's hash, remembered. Sign and the checks compute it, after

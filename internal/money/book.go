@@ -31,6 +31,8 @@ type Note struct {
 	// The caller refuses a direct note of a desk's key that was replaced.
 	Accepted bool
 	Refusal  slip.Why
+
+	mandate *slip.Mandate // that the Slip came in. From is then its wallet.
 }
 
 // A Bounce is an output that the operators have sent back.
@@ -64,6 +66,9 @@ func (d *Draft) Book(note *Note) Verdict {
 func clip[T string | []byte](text T) T { return codec.Clip(text, ledger.MaxReason) }
 
 func (d *Draft) book(note *Note) Verdict {
+	if m, is := note.Slip.(*slip.Mandate); is {
+		return d.mandated(note, m)
+	}
 	if q, asks := note.Slip.(*slip.Question); asks { // which moves nothing, so a desk signs it with its first key
 		return d.question(note, q)
 	}
@@ -85,19 +90,29 @@ func (d *Draft) book(note *Note) Verdict {
 	}
 	switch s := note.Slip.(type) {
 	case *slip.Order:
-		return d.order(note.From, s)
+		return d.order(note, s)
 	case *slip.Inquiry:
-		return d.inquiry(note.From, s)
+		return d.inquiry(note, s)
+	case *slip.Check:
+		return d.check(note, s)
 	case slip.Deal:
 		return d.dealt(note, s)
 	case *slip.List:
 		return d.listed(note, s)
 	case *slip.Cancel:
-		return d.cancel(note.From, s)
-	case *slip.Offers:
+		return d.cancel(note, s)
+	case *slip.Offers, *slip.Report:
 		return Verdict{}
 	case *slip.Control:
 		return d.control(note.From, s)
+	case *slip.StaffControl:
+		return d.staffControl(note.From, s)
+	case *slip.Allowance:
+		return d.allowance(note.From, s)
+	case *slip.Deposit:
+		return d.deposited(note, s)
+	case *slip.Settlement:
+		return d.settlement(note, s)
 	case *slip.Transfer:
 		return d.transfer(note, s)
 	case *slip.Return:
@@ -105,6 +120,9 @@ func (d *Draft) book(note *Note) Verdict {
 	case *slip.Advice:
 		return d.advised(note, s)
 	case *slip.Recall:
+		if s.Payee == note.From && d.isShutOut(note) {
+			return because(Read, slip.ReplacedKey)
+		}
 		if s.Payee == note.From && d.evadesControls(note) {
 			return because(Read, slip.Frozen)
 		}
@@ -118,7 +136,7 @@ func (d *Draft) book(note *Note) Verdict {
 	case *slip.Denial:
 		return d.denied(note, s)
 	case *slip.Declined:
-		return Verdict{Why: s.Why}
+		return d.declined(note, s)
 	case *slip.Sweep:
 		return d.swept(note, s)
 	case *slip.Estate:
@@ -161,6 +179,9 @@ func (d *Draft) transfer(note *Note, t *slip.Transfer) Verdict {
 		why.Reason = slip.TurnedDown
 	case t.Payee == d.facts.Self:
 		why = d.acceptTransfer(note, t)
+		if why.Reason == slip.None {
+			d.recordPayout(note, t)
+		}
 	case d.facts.Account.EverBank(t.Payee):
 		why.Words = "the address has become a bank's, and was paid as a wallet: pay it again"
 	case d.facts.isColleague(note.Stamp) && d.facts.keeps(slip.WalletOf(t.Payee)):
@@ -199,5 +220,8 @@ func (d *Draft) believes(note *Note) bool {
 	}
 	// A bank's own balance is what was paid out to it, so a payment from that is no deposit.
 	deposits := note.Stamp == nil || note.Stamp.Account != format.Hash{}
+	if _, is := note.Slip.(*slip.Deposit); is {
+		return f.Account.IsBank(note.From)
+	}
 	return trusted || f.isColleague(note.Stamp) || deposits && f.Account.IsBank(note.From) || f.lists(note.From)
 }

@@ -15,6 +15,9 @@ import (
 // The first release recorded no debts. A desk carries such a balance over with a message to the wallet. That has no share
 // for the money, so only the message takes it out of its own balance: once, and only what was ever credited there.
 
+// CarryIDPrefix begins the idempotency key of such a message, which makes it happen once.
+const CarryIDPrefix = "nrcarry1."
+
 // Carried is what such a message says.
 type Carried struct {
 	Amount      uint64

@@ -94,13 +94,31 @@ func ControlTag(key [32]byte, from format.Address, c slip.Control) format.Hash {
 	return format.Hash(mac.Sum(nil))
 }
 
-// control sets a wallet's controls. Notes come in any order, so each names the version that it makes: a late thaw cannot undo a freeze.
+// isTagged reports a control of one of this teller's wallets, whose sender has a key.
+func (d *Draft) isTagged(key [32]byte, from format.Address, c *slip.Control) bool {
+	tag := ControlTag(key, from, *c)
+	return d.facts.keeps(slip.WalletOf(c.Wallet)) && hmac.Equal(c.Tag[:], tag[:])
+}
+
+// control books a Control from whoever has the teller's own key.
 func (d *Draft) control(from format.Address, c *slip.Control) Verdict {
-	tag := ControlTag(d.facts.SignerKey, from, *c)
-	if !d.facts.keeps(slip.WalletOf(c.Wallet)) || !hmac.Equal(c.Tag[:], tag[:]) {
+	if !d.isTagged(d.facts.SignerKey, from, c) {
 		return because(Read, slip.Misrouted)
 	}
-	a, answer := d.account(slip.WalletOf(c.Wallet)), slip.ControlsSet
+	return d.answerControl(from, c, d.setControls(c))
+}
+
+func (d *Draft) answerControl(from format.Address, c *slip.Control, answer slip.Reason) Verdict {
+	if !d.facts.Full(from) {
+		d.send(from, &slip.Denial{Recall: slip.Recall{Payer: from, Payee: c.Wallet, Ref: c.Ref}, Reason: answer})
+	}
+	return because(Read, answer)
+}
+
+// setControls sets a wallet's controls. Notes come in any order, so each names the version that it makes: a late thaw
+// cannot undo a freeze.
+func (d *Draft) setControls(c *slip.Control) slip.Reason {
+	a := d.account(slip.WalletOf(c.Wallet))
 	switch now := a.Controls; {
 	case c.Version == now.Version+1:
 		a.Controls = c.Controls
@@ -114,10 +132,7 @@ func (d *Draft) control(from format.Address, c *slip.Control) Verdict {
 		d.releaseEnded(c.Wallet, slip.Frozen)
 	}
 	if now := a.Controls; c.Version != now.Version || c.Frozen != now.Frozen || !slices.Equal(c.Limits, now.Limits) {
-		answer = slip.ControlsChanged
+		return slip.ControlsChanged
 	}
-	if !d.facts.Full(from) {
-		d.send(from, &slip.Denial{Recall: slip.Recall{Payer: from, Payee: c.Wallet, Ref: c.Ref}, Reason: answer})
-	}
-	return because(Read, answer)
+	return slip.ControlsSet
 }

@@ -216,6 +216,8 @@ func (d *Draft) output(to format.Address, s slip.Slip) {
 	switch s := s.(type) {
 	case *slip.Transfer:
 		d.Sealed += len(s.Memo) + len(s.Enclosure)
+	case *slip.Deposit:
+		d.Sealed += len(s.Memo)
 	case *slip.Advice:
 		d.Sealed += len(s.Enclosure) + recordBytes*(len(s.Balances)+len(s.Desks))
 	case *slip.List:

@@ -16,7 +16,9 @@ type Register interface {
 
 // Facts is all that the rules know of a writer and its world.
 type Facts struct {
+	Net       *format.Network // for a teller, which checks custodies
 	Self      format.Address
+	Wallet    format.Address // that Self acts for, which is another only if that was recovered
 	OutputKey seal.OutputKey
 	Account   *format.Account // with the amendments that the writer knows; nil for a lone key
 	Treasury  format.Hash     // its id
@@ -25,6 +27,8 @@ type Facts struct {
 	Trusted map[format.Hash][]format.Address
 	// SignerKey is the output key of the chain's present signer. A key that was replaced lacks it, so it can make no request and set no controls.
 	SignerKey seal.OutputKey
+	// Bank has a lone key record the payouts that it credits, so that it can settle or return them.
+	Bank bool
 	// Limits bound what this writer pays.
 	Limits []slip.Limit
 
@@ -84,6 +88,8 @@ const (
 	IsTeller
 	// IsBank asks whether Desk is a bank of a treasury whose tellers are known. It holds for the payments that wait.
 	IsBank
+	// RowsIn has no content. Give it once no colleague is Unheard.
+	RowsIn
 )
 
 // An Answer is what the operators said to a Need.

@@ -10,7 +10,8 @@ import (
 )
 
 // An offer is money that a teller keeps for a maker, outside any account and inside its own balances.
-// Whatever ends an offer returns the rest in the same step. So an offer that has a record is open, unless its time is up.
+// Whatever ends an offer returns the rest in the same step. So an offer that has a record is open, unless its time is up,
+// or a recovery has ended it.
 
 // whyEnded gives an offer its present price, and returns why it can be taken no more.
 func (d *Draft) whyEnded(o *Standing, list *stampedList) slip.Reason {
@@ -35,7 +36,7 @@ func (d *Draft) open(o *Standing, most int) slip.Reason {
 	o.At, o.Until = min(d.noteTime, d.facts.Now), min(o.Until, d.facts.Now+slip.MaxOfferLife)
 	quoted := *o
 	switch ended := d.whyEnded(&quoted, d.listOf(o.Maker)); {
-	case ended != slip.None:
+	case ended != slip.None && !d.mayHaveSold(o):
 		return ended
 	case !d.credit(o.Asset, amount{Lo: o.Amount}, ledger.MaxAssets):
 		return slip.ManyAssets
@@ -90,10 +91,10 @@ func (d *Draft) listed(note *Note, list *slip.List) Verdict {
 func (d *Draft) releaseEnded(maker format.Address, all slip.Reason) slip.Time {
 	first, list := slip.Time(math.MaxUint64), d.listOf(maker)
 	for _, o := range d.offersOn(d.shelfOf(maker)) {
-		if reason := cmp.Or(all, d.whyEnded(o, list)); reason != slip.None {
-			d.release(o, reason)
-		} else {
+		if reason := cmp.Or(all, d.whyEnded(o, list)); reason == slip.None {
 			first = min(first, o.Until)
+		} else if !d.mayHaveSold(o) {
+			d.release(o, reason)
 		}
 	}
 	return first
@@ -167,8 +168,9 @@ func (d *Draft) Tidy(key string) Verdict {
 }
 
 // cancel ends a wallet's offer. One whose order has yet to come is refused for good.
-func (d *Draft) cancel(from format.Address, c *slip.Cancel) Verdict {
-	a, unanswered := d.admit(from)
+func (d *Draft) cancel(note *Note, c *slip.Cancel) Verdict {
+	from := note.From
+	a, unanswered := d.admit(note, c.Ref)
 	if a == nil {
 		return because(Read, unanswered)
 	}
@@ -179,7 +181,7 @@ func (d *Draft) cancel(from format.Address, c *slip.Cancel) Verdict {
 	} else if !d.facts.inRoster(from) {
 		d.closeRef(a, from, c.Offer)
 	}
-	d.send(from, answer)
+	d.send(note.signer(), answer)
 	return Verdict{}
 }
 
@@ -188,7 +190,7 @@ func (d *Draft) closeRef(a *account, from format.Address, ref slip.Ref) {
 	if _, decided := d.verdictOn(a, ref); !decided {
 		d.put(verdictKey(a.wallet, ref), &pastVerdict{reason: slip.Cancelled, entry: a.Number + 1, at: d.facts.Now})
 		a.Holder, a.Latest = &from, max(a.Latest, ref.Time())
-		d.enter(a, nil, refusal(slip.Advice{Ref: ref}, slip.Cancelled))
+		d.enter(a, nil, refusal(slip.Advice{Event: slip.Offered, Ref: ref}, slip.Cancelled))
 	}
 }
 
@@ -198,9 +200,13 @@ func (d *Draft) look(note *Note, l *slip.Look) Verdict {
 	switch {
 	case !d.facts.isTeller():
 		return because(Read, slip.Misrouted)
+	case note.mandate != nil, !isDesk && d.facts.keeps(slip.WalletOf(note.From)):
+		if a, unanswered := d.admit(note, l.Ref); a == nil {
+			return because(Read, unanswered)
+		}
 	case d.facts.Full(note.From):
 		return because(Read, slip.PayeeFull)
-	case !isDesk && !d.account(slip.WalletOf(note.From)).Funded && !d.paceStranger():
+	case !isDesk && !d.paceStranger():
 		return because(Read, slip.Paced)
 	}
 	answer, list := &slip.Offers{Ref: l.Ref}, d.listOf(l.Maker)
@@ -209,7 +215,7 @@ func (d *Draft) look(note *Note, l *slip.Look) Verdict {
 			answer.Offers = append(answer.Offers, o.Offer)
 		}
 	}
-	d.send(note.From, answer)
+	d.send(note.signer(), answer)
 	return Verdict{}
 }
 

@@ -22,8 +22,8 @@ func (d *Draft) question(note *Note, q *slip.Question) Verdict {
 	case !d.paceStranger(): // nothing here shows that it ever paid
 		return because(Read, slip.Paced)
 	}
-	if !d.facts.Full(note.From) {
-		d.send(note.From, &slip.Denial{Recall: slip.Recall{Payer: q.Payer, Payee: q.Payee, Ref: q.Asked}, Reason: reason})
+	if !d.facts.Full(note.signer()) {
+		d.send(note.signer(), &slip.Denial{Recall: slip.Recall{Payer: q.Payer, Payee: q.Payee, Ref: q.Asked}, Reason: reason})
 	}
 	return Verdict{}
 }

@@ -25,6 +25,7 @@ type Survivor struct {
 	slip.Payment
 	Mailbox format.Address // that it went to
 	Return  bool           // it sent the Payment back
+	Kept    bool           // and a lone key has since credited that after all, so it is debited as a payment is
 	Trade   *slip.Trade    // of a fill, a release, a refused take, a take, or a share of an offer
 	// Refunds is as in a Payment, and nil if that is not known: only the payer's own folder says it.
 	Refunds *string
@@ -70,7 +71,7 @@ func (d *Draft) Rebook(s Survivor) Verdict {
 		case s.Return && s.Trade != nil && f.isTeller():
 			record.open = true
 			d.redoTrade(&s)
-		case s.Return, f.isTeller() && (s.Payer == format.Address{} || s.Payer == f.Self): // a teller itself pays only out of suspense
+		case s.Return && !s.Kept, f.isTeller() && (s.Payer == format.Address{} || s.Payer == f.Self): // a teller itself pays only out of suspense
 			record.open = true
 		case f.isTeller() && f.keeps(slip.WalletOf(s.Payer)):
 			d.rebookOrder(s.Payer, &slip.Order{Ref: s.Ref, Payee: s.Payee, Asset: s.Asset, Amount: s.Amount})

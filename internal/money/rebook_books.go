@@ -20,8 +20,11 @@ import (
 const (
 	parcelPrefix    = ReconciledKey + "b" // the Parcels of one transition. A later one writes over them, so only the chain has them all.
 	sentAheadPrefix = ReconciledKey + "o" // a ledger.Sum for each record that had less than a rebooked Parcel took from it
-	unheardPrefix   = ReconciledKey + "u" // for each colleague that may have a Parcel: the transition after which it must list them
 )
+
+// UnheardPrefix has a record for each colleague that may have a Parcel or a leg: the transition after which it must
+// list them.
+const UnheardPrefix = ReconciledKey + "u"
 
 // A Parcel is a sweep or an estate, as its recipient got it. It has none of an estate's keys.
 type Parcel struct {
@@ -188,9 +191,10 @@ func (d *Draft) dropSent(key string) {
 }
 
 // UnheardKey is in the register while a colleague has not listed what it has of this member's lost transitions.
-func UnheardKey(colleague format.Address) string { return unheardPrefix + string(colleague[:]) }
+func UnheardKey(colleague format.Address) string { return UnheardPrefix + string(colleague[:]) }
 
 // GiveUpOn records such a colleague. It may have a parcel, so none is sent until it is heard, or has left.
+// It may have a leg of a trade too: see mayHaveSold.
 func (d *Draft) GiveUpOn(colleague format.Address, after uint64) {
 	if key := UnheardKey(colleague); d.get(key) == nil {
 		d.set(key, binary.AppendUvarint(nil, after))
@@ -216,4 +220,8 @@ func Unheard(account *format.Account, get func(key string) []byte) *format.Addre
 
 func (d *Draft) awaitsRows() bool {
 	return d.facts.Account != nil && d.hasRebooked() && Unheard(d.facts.Account, d.get) != nil
+}
+
+func (d *Draft) isUnheard(key format.Address) bool {
+	return d.hasRebooked() && d.facts.inRoster(key) && !d.facts.Account.HasLeft(key) && d.get(UnheardKey(key)) != nil
 }

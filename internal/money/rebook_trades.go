@@ -121,16 +121,40 @@ func (d *Draft) exchange(wallet format.Address, pays string, paid uint64, gets s
 	return a
 }
 
+// A desk that has not listed its rows may have the only leg that is left of a fill. Money that has gone back to a desk
+// cannot be taken again, and a refusal cannot be undone. So until it is heard, or has left, a teller does neither.
+
+// mayHaveSold reports a desk's offer from before the recovery, of which such a fill may have taken some.
+// A wallet's is released, since its account can have arrears.
+func (d *Draft) mayHaveSold(o *Standing) bool {
+	return o.Made > 0 && d.awaitsRows() && MayBeLost(o.At, d.reconciled().Mark) &&
+		(o.Taker == format.Address{} || d.isUnheard(o.Taker) || d.isUnheard(o.Maker))
+}
+
+// mayHaveFilled reports a wallet's take that may be such a fill's, and so gets no verdict.
+func (d *Draft) mayHaveFilled(t *slip.Take) bool {
+	if !d.isUnheard(t.Maker) {
+		return false
+	}
+	o, found := load[Standing](d, OfferKey(t.Maker, t.Offer))
+	return !found || MayBeLost(o.At, d.reconciled().Mark)
+}
+
 // A recovery may have lost any list or cancel, so no offer outlasts it. It has ended once the chain has the mark.
 
-// tidiedKey holds the mark whose offers a teller has released.
+// tidiedKey holds the mark whose offers a teller has released, less one if it has kept some for want of rows.
 const tidiedKey = ReconciledKey + "e"
 
 // HasOffersToTidy reports whether a teller may still have offers from before the last recovery. Its writer then calls Tidy for each maker, and EndTidying.
-func (d *Draft) HasOffersToTidy() bool { return d.sum(tidiedKey).Lo < uint64(d.reconciled().Mark) }
+func (d *Draft) HasOffersToTidy() bool { return d.sum(tidiedKey).Lo < d.tidyUpTo() }
 
 // EndTidying records that.
-func (d *Draft) EndTidying() { d.setSum(tidiedKey, amount{Lo: uint64(d.reconciled().Mark)}) }
+func (d *Draft) EndTidying() { d.setSum(tidiedKey, amount{Lo: d.tidyUpTo()}) }
+
+func (d *Draft) tidyUpTo() uint64 {
+	mark := uint64(d.reconciled().Mark)
+	return mark - min(mark, uint64(flagIf(d.awaitsRows(), 1)))
+}
 
 // forgetOffers has a desk drop its records, which might never add up.
 func (d *Draft) forgetOffers() {

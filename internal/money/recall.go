@@ -56,7 +56,7 @@ func (d *Draft) recallForWallet(note *Note, r *slip.Recall) Verdict {
 	if r.Payer != note.From {
 		return because(Read, slip.Misrouted)
 	}
-	if a, unanswered := d.admit(note.From); a == nil {
+	if a, unanswered := d.admit(note, r.Ref); a == nil {
 		return because(Read, unanswered)
 	}
 	verdict := because(Read, slip.PayeeFull)

@@ -29,7 +29,7 @@ const (
 // Lasting reports a record that is written once and seldom read, so that it can go to an archive.
 // All others are live, and grow only with the number of keys and of payments out of suspense.
 func Lasting(key string) bool {
-	return Ages(key) || strings.HasPrefix(key, SaleTable) || strings.HasPrefix(key, OutcomeTable)
+	return Ages(key) || key != "" && (key[:1] == SaleTable || key[:1] == OutcomeTable || key[:1] == BankTable)
 }
 
 // Ages reports a Lasting record of a teller's, whose folder drops it in time.
@@ -52,6 +52,7 @@ type Account struct {
 	// These take no bytes until controls are set, and no read of their own.
 	Controls slip.Controls
 	spent    spending
+	Replaced bool // its custody names another key than its first
 }
 
 // AccountKey holds a wallet's Account.
@@ -75,9 +76,12 @@ func (a *Account) Code(c *codec.Coder) {
 		a.Swept.Code(c)
 		codec.Uint(c, &a.Desk)
 	}
-	if a.Controls.Version > 0 || c.More() {
+	if a.Controls.Version > 0 || a.Replaced || c.More() {
 		a.Controls.Code(c)
 		a.spent.Code(c)
+	}
+	if a.Replaced || c.More() {
+		c.Bool(&a.Replaced)
 	}
 	if c.Decoding() && len(a.Balances) > slip.MaxAccountAssets {
 		c.Fail(errors.New("an account has too many assets"))
@@ -181,6 +185,7 @@ func settledKey(ref slip.Ref) string { return SettledTable + string(ref[:]) }
 func debtKey(w slip.Wallet, asset string) string { return ledger.OwedPrefix + string(w[:]) + asset }
 
 // A Held is an output that waits for room in its recipient's mailbox, or for its turn.
+// An advice is held under the key of its mailbox, and To is its wallet.
 type Held Output
 
 // heldKey is unique, since one note causes at most one return. An account's statement has a zero cause.

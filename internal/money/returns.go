@@ -17,7 +17,7 @@ func (d *Draft) giveBack(cause *Note, to format.Address, why slip.Why, s slip.Sl
 	switch waits := d.facts.Full(to) || !d.facts.MayReturn(to, d.believes(cause)); {
 	case !waits:
 		d.send(to, s)
-	case !d.isCourtesy(s):
+	case !d.isCourtesy(to, s):
 		d.hold(to, cause.ID, s)
 	case d.sum(CourtesyTable).Cmp64(maxCourtesies) >= 0:
 		return Verdict{Outcome: Read, Why: why}
@@ -40,7 +40,10 @@ func (d *Draft) hold(to format.Address, cause format.NoteID, s slip.Slip) {
 const maxCourtesies = 4096
 
 // isCourtesy reports a teller's answer that neither carries nor states its treasury's money.
-func (d *Draft) isCourtesy(s slip.Slip) bool {
+func (d *Draft) isCourtesy(to format.Address, s slip.Slip) bool {
+	if _, declines := s.(*slip.Declined); declines && d.facts.Account.EverBank(to) { // which owes its customer that
+		return false
+	}
 	r, isReturn := s.(*slip.Return)
 	_, isAdvice := s.(*slip.Advice)
 	return d.facts.isTeller() && !isAdvice && (!isReturn || r.Treasury != d.facts.Treasury)
@@ -51,15 +54,23 @@ func (d *Draft) Release(key string) Verdict {
 	return d.step(noteRoom, func() Verdict {
 		held, found := load[Held](d, key)
 		d.set(key, nil)
-		if !found || !strings.HasPrefix(key, HeldTable+string(held.To[:])) || seal.CheckAddress(held.To) != nil {
+		advice, isAdvice := held.Slip.(*slip.Advice)
+		isUnder := func(to format.Address) bool { return strings.HasPrefix(key, HeldTable+string(to[:])) }
+		if !found || !isAdvice && !isUnder(held.To) || seal.CheckAddress(held.To) != nil {
 			return Verdict{} // a thief's record must not stop the key that replaced the stolen one
 		}
-		if d.isCourtesy(held.Slip) {
+		if d.isCourtesy(held.To, held.Slip) {
 			d.take(CourtesyTable, amount{Lo: 1})
 		}
-		if advice, is := held.Slip.(*slip.Advice); is {
-			d.account(slip.WalletOf(held.To)).stateIn(advice)
+		if isAdvice {
+			a := d.account(slip.WalletOf(held.To))
+			a.stateIn(advice)
 			advice.Entry = min(advice.Entry, advice.Number) // which only a thief's record exceeds
+			held.To = a.mailbox(held.To)
+			if !isUnder(held.To) { // the wallet has another key by now, whose mailbox may be full too
+				d.tell(a, nil, *advice)
+				return Verdict{Outcome: SentBack}
+			}
 		}
 		d.send(held.To, held.Slip)
 		return Verdict{Outcome: SentBack}
@@ -78,7 +89,9 @@ func (d *Draft) returned(note *Note, r *slip.Return) Verdict {
 		return because(Read, slip.NeverPaid)
 	case r.Reason == slip.PayeeIsDesk && f.isForeign(note.Stamp.Account):
 		return d.returnedDebt(note, r)
-	case d.hasComeBack(r), !d.takeBack(d.payoutKey(r.By, &r.Payment), note.From, r):
+	case d.hasComeBack(r):
+		return because(Read, slip.MayBeRepeat)
+	case !d.takeBack(d.payoutKey(r.By, &r.Payment), note.From, r):
 		return d.doubt(note, r, slip.NeverPaid)
 	}
 	d.noteComeBack(note, r)
@@ -196,9 +209,14 @@ func (d *Draft) bounced(note *Note) Verdict {
 			back := &slip.Return{Treasury: paid.Account, By: paid.Partition, Payment: s.Payment, Why: slip.Why{Reason: slip.PayeeLeft}}
 			return d.returned(note, back)
 		}
+	case *slip.Deposit:
+		return d.undoDeposit(note.From, s.Ref, slip.Why{Reason: slip.PayeeLeft})
 	case *slip.Return:
 		return d.sendToHeir(note, s)
 	case *slip.Advice: // a desk that has left cannot turn the credit down itself
+		if d.isShutOut(note) {
+			return because(Read, slip.ReplacedKey)
+		}
 		if d.evadesControls(note) {
 			return because(Read, slip.Frozen)
 		}

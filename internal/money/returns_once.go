@@ -10,7 +10,7 @@ import (
 // A recovery can lose the transition in which a bank turned a payout down, and keep its return. No recovery stops
 // a bank from consuming, so it returns that payout again. The sum that it was paid may cover both.
 
-// CameBackTable has a cameBack for each payout that has come back. A hand-over moves it with the sums that were paid out.
+// CameBackTable has a cameBack for each payout that has come back. An heir gets it with the sums that were paid out.
 const CameBackTable = ReconciledKey + "p"
 
 func cameBackKey(r *slip.Return) string {
@@ -23,10 +23,12 @@ type cameBack struct{ at slip.Time }
 
 func (c *cameBack) Code(coder *codec.Coder) { codec.Uint(coder, &c.at) }
 
-// hasComeBack reports a return like an earlier one, if a recovery may have lost the making of either. Otherwise they are equal parts of a payout.
+// hasComeBack reports a return like an earlier one, if a recovery may have lost the making of either. Otherwise they are
+// equal parts of a payout. So are two of the same moment, since no recovery can have come between those.
 func (d *Draft) hasComeBack(r *slip.Return) bool {
 	first, found := load[cameBack](d, cameBackKey(r))
-	return found && MayBeLost(min(first.at, d.noteTime), max(d.facts.Mark, d.reconciled().Mark))
+	mark := max(d.facts.Mark, d.reconciled().Mark)
+	return found && first.at != d.noteTime && MayBeLost(min(first.at, d.noteTime), mark)
 }
 
 // noteComeBack records the return of a payout. An earlier release's return need not name a payment of its own.

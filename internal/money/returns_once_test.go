@@ -37,11 +37,14 @@ func TestALonePayerKnowsARepeatBeforeItHasReconciled(t *testing.T) {
 		pay := func(d *Draft) Verdict { return d.Pay(Payment{To: bob, Ref: refAt(i + 1), Asset: "USD", Amount: 5}) }
 		paid = only[*slip.Transfer](t, c.do(t, Paid, pay)).Payment
 	}
-	back := func(amount uint64) *Note {
+	back := func(amount uint64, at int64) *Note {
 		paid.Amount = amount
-		return fromLone(bob, &slip.Return{By: alice, Payment: paid, Why: slip.Why{Reason: slip.TurnedDown}})
+		note := fromLone(bob, &slip.Return{By: alice, Payment: paid, Why: slip.Why{Reason: slip.TurnedDown}})
+		note.ID = format.NewNote(alice, time.UnixMilli(at), nil).ID
+		return note
 	}
-	c.book(t, Credited, back(5))
-	c.book(t, Read, back(5))
-	c.book(t, Credited, back(4)) // the repeat has taken nothing from the sum that was paid
+	c.book(t, Credited, back(5, 4000))
+	c.book(t, Read, back(5, 4001))
+	c.book(t, Credited, back(2, 4002)) // the repeat has taken nothing from the sum that was paid
+	c.book(t, Credited, back(2, 4002)) // and one transition's parts are no repeat
 }

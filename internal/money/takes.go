@@ -11,7 +11,7 @@ import (
 // dealt books an offer or a take.
 func (d *Draft) dealt(note *Note, deal slip.Deal) Verdict {
 	if note.Stamp == nil {
-		return d.orderDeal(note.From, deal)
+		return d.orderDeal(note, deal)
 	}
 	order := deal.Order()
 	if !d.facts.isTeller() || !d.facts.isColleague(note.Stamp) {
@@ -25,6 +25,10 @@ func (d *Draft) dealt(note *Note, deal slip.Deal) Verdict {
 	}
 	if d.goneAlready(note.From, t.Ref, t.Amount) > 0 {
 		return Verdict{Outcome: Credited}
+	}
+	if MayBeLost(d.noteTime, d.reconciled().Mark) && (d.isUnheard(note.From) || d.isUnheard(t.Maker)) {
+		d.ask(Need{Question: RowsIn})
+		return Verdict{}
 	}
 	var got uint64
 	reason := d.try(func() (reason slip.Reason) {
@@ -64,7 +68,7 @@ func (d *Draft) fill(taker format.Address, isDesk bool, t *slip.Take) (got uint6
 		return 0, slip.BelowLeast
 	case o.Whole && got != o.Amount:
 		return 0, slip.OnlyWhole
-	case d.facts.Full(o.Maker): // or takers could have a teller hold legs without end
+	case d.facts.Full(d.mailboxOf(&o)): // or takers could have a teller hold legs without end
 		return 0, slip.PayeeFull
 	case !d.debit(o.Asset, amount{Lo: got}): // only a thief's record says so
 		return 0, slip.NoSuchOffer
@@ -75,6 +79,14 @@ func (d *Draft) fill(taker format.Address, isDesk bool, t *slip.Take) (got uint6
 	}
 	d.reduce(&o, got)
 	return got, slip.None
+}
+
+// mailboxOf returns where an offer's maker is told of a fill.
+func (d *Draft) mailboxOf(o *Standing) format.Address {
+	if o.Made > 0 {
+		return o.Maker
+	}
+	return d.account(slip.WalletOf(o.Maker)).mailbox(o.Maker)
 }
 
 func (d *Draft) makersLeg(taker format.Address, t *slip.Take, got uint64) *slip.Return {
@@ -96,12 +108,12 @@ func saleOf(taker format.Address, t *slip.Take, got uint64) slip.Advice {
 }
 
 // orderDeal makes a wallet's deal whole or refuses it, and answers each later try with that verdict.
-func (d *Draft) orderDeal(from format.Address, deal slip.Deal) Verdict {
-	a, unanswered := d.admit(from)
+func (d *Draft) orderDeal(note *Note, deal slip.Deal) Verdict {
+	from, o, digest := note.From, deal.Order(), deal.Digest()
+	a, unanswered := d.admit(note, o.Ref)
 	if a == nil {
 		return because(Read, unanswered)
 	}
-	o, digest := deal.Order(), deal.Digest()
 	v, repeated := d.verdictOn(a, o.Ref)
 	if repeated {
 		this := fingerprint(digest[:])
@@ -109,6 +121,9 @@ func (d *Draft) orderDeal(from format.Address, deal slip.Deal) Verdict {
 			this = v.order
 		}
 		return d.repeat(a, v, this, v.advice(deal, digest))
+	}
+	if t, isTake := deal.(*slip.Take); isTake && d.mayHaveFilled(t) {
+		return because(Read, slip.NetworkRecovered)
 	}
 	v = pastVerdict{order: fingerprint(digest[:]), entry: a.Number + 1, at: d.facts.Now}
 	before := *a
@@ -169,11 +184,11 @@ func (d *Draft) conclude(a *account, from format.Address, v *pastVerdict, advice
 func (v *pastVerdict) advice(deal slip.Deal, digest format.Hash) slip.Advice {
 	o := deal.Order()
 	advice := slip.Advice{Event: slip.Offered, Ref: o.Ref, Party: o.Payee, Asset: o.Asset, Amount: ledger.Sum{Lo: o.Amount}, Terms: slip.Terms(digest[:])}
-	if v.reason != slip.None {
-		return refusal(advice, v.reason)
-	}
 	if t, isTake := deal.(*slip.Take); isTake {
 		advice.Event, advice.Trade = slip.Traded, &slip.Trade{Taker: true, Ref: t.Offer, Asset: t.For, Amount: v.got}
+	}
+	if v.reason != slip.None {
+		return refusal(advice, v.reason)
 	}
 	return advice
 }

@@ -95,7 +95,7 @@ func (d *Draft) payOwnAccount(desk format.Address) Verdict {
 		d.decide(a, desk, o)
 	}
 	if d.account(slip.WalletOf(desk)).Holder == nil { // so that a later sweep is advised
-		return d.inquiry(desk, new(slip.Inquiry))
+		return d.inquiry(&Note{From: desk}, new(slip.Inquiry))
 	}
 	return Verdict{}
 }

@@ -1,6 +1,7 @@
 package money
 
 import (
+	"cmp"
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
@@ -51,7 +52,21 @@ func (d *Draft) View(treasury format.Hash) View {
 // Counts reports whether an output with this stamp is from this wallet's home in a treasury that it trusts. No other advice means anything.
 func (f *Facts) Counts(stamp *format.Stamp) bool {
 	tellers := f.Trusted[stamp.Account]
-	return len(tellers) > 0 && slip.WalletOf(f.Self).Home(tellers) == stamp.Partition
+	return len(tellers) > 0 && slip.WalletOf(cmp.Or(f.Wallet, f.Self)).Home(tellers) == stamp.Partition
+}
+
+// MayBeOwn is false for an advice that is not of this wallet's account. Anyone can pay the address of a recovered
+// wallet's mailbox, and have a teller advise it of that. But such an account is never open, and the wallet's always is.
+func (f *Facts) MayBeOwn(a *slip.Advice) bool { return a.Open || cmp.Or(f.Wallet, f.Self) == f.Self }
+
+// Believes reports an advice of this wallet's account, from its home.
+func (f *Facts) Believes(stamp *format.Stamp, a *slip.Advice) bool {
+	return f.Counts(stamp) && f.MayBeOwn(a)
+}
+
+// ForKey returns what the rules know of a lone key that trusts some treasuries.
+func ForKey(key format.Key, trusted map[format.Hash][]format.Address) Facts {
+	return Facts{Self: key.Address(), Wallet: key.Wallet(), Trusted: trusted}
 }
 
 // advised books an advice. It never touches the key's own balance.
@@ -59,7 +74,7 @@ func (d *Draft) advised(note *Note, a *slip.Advice) Verdict {
 	if d.facts.Account != nil {
 		return d.turnDown(note, a)
 	}
-	if !d.facts.Counts(note.Stamp) {
+	if !d.facts.Believes(note.Stamp, a) {
 		d.missed(note.Stamp.Account, a)
 		return because(Read, slip.Untrusted)
 	}

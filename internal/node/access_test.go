@@ -184,7 +184,7 @@ func TestWrongHello(t *testing.T) {
 func TestOnlySiblingsForward(t *testing.T) {
 	r := newRig(t, oneEach, alone)
 	claimAfterForwardBy := func(operator uint8) codec.Value {
-		key := r.keyOnLoop(0, r.first(0).Loops) // which a hello wants unless it names another
+		key := r.keyOnLoop(0, r.first(0).Loops) // which the envelope is for
 		address, peer, l := key.Address(), r.first(0).pose(wire.NodeID{Operator: operator, Index: 9}), r.first(0).open()
 		call := wire.Call{Conn: 1, ID: 1, Key: &address, Body: &wire.Claim{Claim: format.Claim{Counter: 9}}}
 		peer.write(&wire.Envelope{Messages: []wire.Message{{Body: &wire.Forward{Call: call}}}})
@@ -199,6 +199,7 @@ func TestOnlySiblingsForward(t *testing.T) {
 // standIn takes a stopped operator's place. It answers operator 0 as two nodes, which acknowledge notes if acks is set.
 func (r *rig) standIn(operator uint8, acks *atomic.Bool) {
 	nodes := []*line{r.first(0).pose(wire.NodeID{Operator: operator}), r.first(0).pose(wire.NodeID{Operator: operator, Index: 1})}
+	var writing sync.Mutex
 	ctx, cancel := context.WithCancel(r.Context())
 	var serving sync.WaitGroup
 	r.Cleanup(func() { cancel(); serving.Wait() })
@@ -207,10 +208,12 @@ func (r *rig) standIn(operator uint8, acks *atomic.Bool) {
 	serving.Go(func() {
 		_ = transport.NodeEntrance().Serve(ctx, listener, tlsKey(r.Keys[operator]), transport.Room{Clients: 1, Peers: 4096, Handshakes: 4096}, func(conn *transport.Conn) {
 			conn.SetReadLimit(wire.MaxPeerFrame)
+			_, _ = conn.Read() // the hello
+			var stream wire.Stream
 			for frame, err := conn.Read(); err == nil; frame, err = conn.Read() {
-				var e wire.Envelope
-				if codec.Decode(frame, &e) != nil || e.Check(r.net, 0) != nil {
-					continue // the hello
+				_, e, err := stream.Read(frame)
+				if err != nil || e.Check(r.net, 0) != nil {
+					return
 				}
 				answer := wire.Envelope{Session: 1, Echo: e.Clock}
 				for _, m := range e.Messages {
@@ -218,9 +221,11 @@ func (r *rig) standIn(operator uint8, acks *atomic.Bool) {
 						answer.Messages = append(answer.Messages, wire.Message{Body: r.held(operator, batch)})
 					}
 				}
+				writing.Lock()
 				for _, l := range nodes {
-					_ = l.conn.Write(codec.Encode(&answer))
+					_ = l.conn.Write(l.encode(&answer))
 				}
+				writing.Unlock()
 			}
 		})
 	})

@@ -147,8 +147,13 @@ func TestFlippedBitIsRepaired(t *testing.T) {
 			l, note := m.open(), r.note(p.keys[0], 16<<10)
 			as[*wire.Receipts](r, l.send(note))
 			p.waiting[note.To] = append(p.waiting[note.To], note.ID)
-			as[*wire.Receipts](r, l.send(r.note(r.keyIn(0), 8))) // or the damage would look like a torn write
 			text := note.Sealed[8000:8032]
+			if c.files == log { // a later round must follow, or the damage would look like a torn write
+				later := r.note(r.keyIn(0), 64)
+				r.await("the note is in the log", func() bool { return len(m.holding(log, text)) > 0 })
+				as[*wire.Receipts](r, l.send(later)) // which the peers alone may have signed
+				r.await("a later note is too", func() bool { return len(m.holding(log, later.Sealed[:32])) > 0 })
+			}
 			if c.files != log { // blocks are filed in order, so the second later one shows that the first is pointed to
 				for range 2 {
 					later := r.note(r.keyIn(0), 64)

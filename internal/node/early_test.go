@@ -1,23 +1,12 @@
 package node_test
 
 import (
-	"bufio"
-	"cmp"
 	"math"
-	"net/netip"
-	"slices"
 	"testing"
-	"time"
-
-	"github.com/gobwas/ws"
-	"github.com/gobwas/ws/wsutil"
 
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
-	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/testnet/try"
-	"noterelay.example/noterelay/internal/transport"
 )
 
 func TestALoginBehindTheHelloWorksOnItsConnectionAlone(t *testing.T) {
@@ -46,33 +35,6 @@ func TestNothingBehindAHelloThatIsTurnedAwayIsTaken(t *testing.T) {
 	r.refused(l.next(), wire.Denied, "needs an access token")
 	l.awaitEnd()
 	r.expectInbox(r.client, owner)
-}
-
-func TestABrowserThatAsksHasItsChallengeBeforeItsHello(t *testing.T) {
-	r := newRig(t, oneEach, alone, func(c *node.Config) {
-		listen := netip.MustParseAddrPort(c.Listen)
-		c.Web = netip.AddrPortFrom(listen.Addr(), listen.Port()+1).String()
-	})
-	hello := r.hello(r.token(math.MaxUint32), nil)
-	var challenges []format.Challenge
-	for range 2 {
-		conn, ahead, _, err := ws.Dial(t.Context(), "ws://"+r.first(1).Web+transport.RelayPath+"?challenge")
-		r.ok(err)
-		t.Cleanup(func() { _ = conn.Close() })
-		r.ok(conn.SetDeadline(time.Now().Add(rigPatience)))
-		stream := bufio.NewReadWriter(cmp.Or(ahead, bufio.NewReader(conn)), bufio.NewWriter(conn))
-		next := func() codec.Value {
-			var replies wire.Replies
-			r.ok(codec.Decode(try.Value(wsutil.ReadServerBinary(stream)), &replies))
-			return replies[0].Body
-		}
-		challenge := as[*format.Challenge](r, next())
-		r.ok(wsutil.WriteClientBinary(conn, codec.Encode(&hello)))
-		if welcome := as[*wire.Welcome](r, next()); welcome.Challenge != *challenge || challenge.Operator != 1 || slices.Contains(challenges, *challenge) {
-			t.Errorf("it sent the challenge %v after %v, and then %v", challenge, challenges, welcome.Challenge)
-		}
-		challenges = append(challenges, *challenge)
-	}
 }
 
 func TestAWelcomeThatWaitsForTheFirstAnswerStillComesBeforeIt(t *testing.T) {

@@ -47,6 +47,8 @@ type GatewayConfig struct {
 	Limits
 	StopWithin time.Duration
 	Log        *slog.Logger
+
+	SilentAfter time.Duration // for tests: how late a node may be, and still get new connections
 }
 
 // ports returns the settings that a node has too.
@@ -94,12 +96,13 @@ func RunGateway(ctx context.Context, cfg GatewayConfig) error {
 	if err != nil {
 		return errors.Join(err, port.Close())
 	}
+	openUDP(port, workers, cfg.Log)
 	g := gateway.New(gateway.Config{
 		Network: cfg.Network, Appointment: cfg.Appointment, Deputy: &transport.Deputy{Key: tlsKeyOf(cfg.Key)},
-		Nodes: cfg.Nodes, QueueBytes: cfg.queueBytes(), Log: cfg.Log,
+		Nodes: cfg.Nodes, QueueBytes: cfg.queueBytes(), Log: cfg.Log, SilentAfter: cfg.SilentAfter,
 	}, workers...)
 	files := cmp.Or(cfg.Files, math.MaxInt32)
-	sockets := files - otherFiles(files) - 3*len(workers) - g.Links()
+	sockets := files - otherFiles(files) - 4*len(workers) - g.Links()
 	room := portRoom(sockets, cfg.Web != "", cmp.Or(cfg.MaxConnections, DefaultGatewayConnections), 0, cmp.Or(cfg.Memory, math.MaxInt64)/3)
 	registry := meter.NewRegistry()
 	g.Register(registry, room.Clients)

@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
@@ -75,10 +77,17 @@ func (g *gateway) awaitNotReady(why string) {
 	})
 }
 
+// hearsNoNode reports whether a gateway has turned a hello away, as it does while its node is a little late.
+func hearsNoNode(reply codec.Value) bool {
+	problem, failed := reply.(*wire.Problem)
+	return failed && problem.Reason == wire.NotReady && strings.Contains(problem.Detail, "none of its operator's nodes")
+}
+
 // door returns the address at which lines reach the machine.
 func (m *machine) door() string {
 	if m.front == nil && strings.HasPrefix(m.rig.Name(), "TestThroughAGateway/") {
-		m.front = m.startGateway(1)
+		// These tests expect the node's own answer to each hello, however late a crowded machine makes the node.
+		m.front = m.startGateway(1, func(c *node.GatewayConfig) { c.SilentAfter = rigPatience })
 	}
 	if m.front != nil {
 		return m.front.Listen
@@ -193,6 +202,17 @@ func TestALostLinkResendsNothing(t *testing.T) {
 	r.expectInbox(r.client, key, later.ID)
 }
 
+func TestAGatewayWaitsForASlowNodeToSayWhyAConnectionEnds(t *testing.T) {
+	r := newRig(t, oneEach, alone)
+	m := r.first(0)
+	l := m.through(m.startGateway(1)).open()
+	m.Freeze()
+	_ = l.conn.Write(make([]byte, wire.MaxFrame+1))             // if it has hung up, the read fails
+	time.AfterFunc(1500*time.Millisecond, func() { r.Thaw(0) }) // longer than a client gets to read the reason
+	r.refused(l.next(), wire.Invalid, fmt.Sprint(wire.MaxFrame))
+	l.awaitEnd()
+}
+
 func TestAGatewayThatStopsLeavesNothingUnanswered(t *testing.T) {
 	r, key := newRig(t, oneEach, alone), format.GenerateKey()
 	m := r.first(0)
@@ -282,13 +302,21 @@ func TestAGatewayServesBrowsers(t *testing.T) {
 	answers("GET", "/live.json", bearer, http.StatusOK, "operator 4")
 	answers("POST", "/ticket?for=1h", bearer, http.StatusOK, "")
 
-	conn, _, _, err := ws.Dial(t.Context(), "ws://"+g.Web+transport.RelayPath)
-	r.ok(err)
-	defer func() { _ = conn.Close() }()
-	r.ok(wsutil.WriteClientBinary(conn, codec.Encode(new(r.hello(token, nil)))))
-	var replies wire.Replies
-	r.ok(codec.Decode(try.Value(wsutil.ReadServerBinary(conn)), &replies))
-	as[*wire.Welcome](r, replies[0].Body)
+	challenge := func() format.Challenge {
+		var replies wire.Replies
+		r.await("the gateway hears its node", func() bool {
+			conn, _, _, err := ws.Dial(t.Context(), "ws://"+g.Web+transport.RelayPath)
+			r.ok(err)
+			defer func() { _ = conn.Close() }()
+			r.ok(wsutil.WriteClientBinary(conn, codec.Encode(new(r.hello(token, nil)))))
+			r.ok(codec.Decode(try.Value(wsutil.ReadServerBinary(conn)), &replies))
+			return !hearsNoNode(replies[0].Body)
+		})
+		return as[*wire.Welcome](r, replies[0].Body).Challenge
+	}
+	if first, second := challenge(), challenge(); first == second || first.Operator != 1 {
+		t.Errorf("two WebSockets got the challenges %v and %v", first, second)
+	}
 
 	r.Stop(1)
 	answers("GET", "/network.json", "", http.StatusOK, "operator 4")

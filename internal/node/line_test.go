@@ -14,6 +14,7 @@ import (
 
 // A line speaks the wire protocol itself, so that it can say what the client library never would.
 type line struct {
+	stream wire.Stream // if it poses as a node
 	*rig
 	conn      *transport.Conn
 	deadline  *time.Timer // closes the connection, if one read or write outlasts the rig's patience
@@ -69,10 +70,15 @@ func (r *rig) hello(token *format.Token, peer *wire.Peer) wire.Hello {
 
 func (m *machine) open() *line { return m.openWith(m.rig.token(math.MaxUint32)) }
 
-func (m *machine) openWith(token *format.Token) *line {
+func (m *machine) openWith(token *format.Token) (l *line) {
 	m.rig.Helper()
-	l := m.greet(nil, m.rig.hello(token, nil))
-	l.challenge = as[*wire.Welcome](l.rig, l.next()).Challenge
+	var answer codec.Value
+	m.rig.await("the hello reaches a node", func() bool {
+		l = m.greet(nil, m.rig.hello(token, nil))
+		answer = l.next()
+		return !hearsNoNode(answer)
+	})
+	l.challenge = as[*wire.Welcome](l.rig, answer).Challenge
 	return l
 }
 
@@ -86,10 +92,19 @@ func (l *line) write(frame codec.Value) {
 	l.ok(l.tryWrite(frame))
 }
 
+// encode sends an envelope from loop 0 to loop 0.
+func (l *line) encode(frame codec.Value) []byte {
+	if e, ok := frame.(*wire.Envelope); ok {
+		encoded, _ := l.stream.Frame(nil, wire.Route{}, e, wire.MaxPeerFrame)
+		return encoded
+	}
+	return codec.Encode(frame)
+}
+
 func (l *line) tryWrite(frame codec.Value) error {
 	l.deadline.Reset(rigPatience)
 	defer l.deadline.Stop()
-	return l.conn.Write(codec.Encode(frame))
+	return l.conn.Write(l.encode(frame))
 }
 
 func (l *line) request(credential *format.Credential, body codec.Value) wire.Request {

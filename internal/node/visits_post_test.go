@@ -39,11 +39,24 @@ type poster struct {
 	url   string
 	key   format.Key
 	known door.Known
+	slow  bool
+}
+
+// A trickle is a line of 128 kbit/s.
+type trickle struct{ io.Reader }
+
+func (t trickle) Read(p []byte) (int, error) {
+	time.Sleep(time.Second / 4)
+	return t.Reader.Read(p[:min(len(p), 4<<10)])
 }
 
 func (w *poster) post(body []byte, wantStatus int) io.ReadCloser {
 	w.Helper()
-	response := try.Value(http.Post(w.url, "", bytes.NewReader(body)))
+	var line io.Reader = bytes.NewReader(body)
+	if w.slow {
+		line = trickle{line}
+	}
+	response := try.Value(http.Post(w.url, "", line))
 	w.Cleanup(func() { _ = response.Body.Close() })
 	if response.StatusCode != wantStatus || response.Header.Get("Access-Control-Allow-Origin") != "*" {
 		w.Fatalf("the answer is %s, with %v", response.Status, response.Header)
@@ -79,6 +92,23 @@ func TestAVisitComesByPostThroughAProxy(t *testing.T) {
 		proxy := httptest.NewServer(httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address}))
 		t.Cleanup(proxy.Close)
 		(&poster{rig: r, url: proxy.URL + transport.RelayPath, key: format.GenerateKey()}).makeVisits()
+	}
+}
+
+func TestALargeNoteOnASlowLineOutlastsTheNodesPatience(t *testing.T) {
+	try.Long(t)
+	r := newRig(t, oneEach, alone, func(c *node.Config) {
+		listen := netip.MustParseAddrPort(c.Listen)
+		c.Web = netip.AddrPortFrom(listen.Addr(), listen.Port()+1).String()
+	})
+	w := &poster{rig: r, url: "http://" + r.first(1).Web + transport.RelayPath, key: format.GenerateKey(), slow: true}
+	shown := try.Value(door.ReadShown(try.Value(io.ReadAll(w.post([]byte(door.Ask), http.StatusOK)))))
+	w.ok(w.known.See(shown, w.net, 1, w.net.Tenure(1), time.Now()))
+	send := wire.Request{ID: 1, Body: &wire.Send{Notes: []format.Note{w.note(w.key, 200<<10)}}}
+	l, _ := w.visit(w.token(math.MaxUint32), send)
+	as[*wire.Welcome](w.rig, l.next())
+	if reply := l.nextReply(); reply.ID != send.ID {
+		t.Errorf("the note got no answer, but a %T", reply.Body)
 	}
 }
 

@@ -66,6 +66,16 @@ func (c *Core) WaitingBytes() []uint64 { return c.boxes.WaitingBytes() }
 // Count takes one short step of a search for the fullest mailboxes, and reports whether it passed the last.
 func (c *Core) Count(census *mailbox.Census) bool { return c.boxes.Count(census) }
 
+// TellerWaits tells of the network file's tellers, in the shards where this node votes.
+func (c *Core) TellerWaits() (waits wire.TellerWaits) {
+	for _, teller := range c.tellers {
+		if c.h.Shard(c.h.Net.ShardOf(teller)).Current() {
+			waits = append(waits, wire.TellerWait{Teller: teller, Millis: uint64(c.boxes.Waited(teller).Milliseconds())})
+		}
+	}
+	return waits
+}
+
 // Depths counts the notes that wait in these mailboxes at this node.
 //
 // A note that was sent through several operators is stored once for each, and only its id tells

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/catchup"
 	"noterelay.example/noterelay/internal/protocol/host"
 )
@@ -29,3 +30,6 @@ func (c *Core) Successor(s *host.Replica) (node uint32, told bool) { return c.h.
 
 // LastSpoken returns the operator's newest epoch in a shard that a peer has told of, or 0.
 func (c *Core) LastSpoken(shard format.Shard) format.Epoch { return c.h.LastSpoken(shard) }
+
+// GivenUp returns the shards whose copies this process has erased, since a recovery had given them up.
+func (c *Core) GivenUp() wire.ShardSet { return c.catchUp.GivenUp() }

@@ -13,8 +13,8 @@ import (
 // A write counter that outlasts the machine needs no help from them, so with one the stop leaves no marks.
 func (c *Core) CallRoll(durableCounter bool) { c.catchUp.CallRoll(!durableCounter) }
 
-// Stop follows CallRoll. Within about a second, or once its moves are over, it ends the node's voting, and marks its
-// replicas, so that they can vote again after a reboot without a catch-up.
+// Stop follows CallRoll. Within about a second, or once its moves and slow peers allow, it ends the node's
+// voting, and marks its replicas, so that they can vote again after a reboot without a catch-up.
 func (c *Core) Stop() { c.catchUp.Stop() }
 
 // Stopped reports whether the marks are durable, so that the process may end.

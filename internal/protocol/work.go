@@ -68,3 +68,10 @@ func (c *Core) weighNotes(notes []format.Note) {
 func (c *Core) weighTransition(t *format.Transition) {
 	c.addWork(t.Partition, transitionWork+noteWork*time.Duration(len(t.Consumed)+2*len(t.Outputs)))
 }
+
+// Overloaded reports whether the node's writes are held back, or stand in a queue as long as credit allows.
+func (c *Core) Overloaded() bool { return c.Busy() || c.h.Queues() }
+
+// MayPause reports whether a shard can be moved here with no harm to clients. That takes time to copy it, and
+// a level majority among the other operators, who serve it while this one cannot.
+func (c *Core) MayPause() bool { return c.Level() && !c.Overloaded() && c.h.OthersSuffice() }

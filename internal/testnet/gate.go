@@ -37,6 +37,9 @@ func (l gatedListener) Accept() (net.Conn, error) { return l.gate.guard(l.Listen
 // NewFaulty implements transport.FaultyListener.
 func (l gatedListener) NewFaulty() transport.Faulty { return &gatedConn{gate: l.gate} }
 
+// Loses implements transport.FaultyListener.
+func (l gatedListener) Loses() bool { return l.gate.frozen.Load() != nil }
+
 type gatedConn struct {
 	net.Conn
 	gate   *gate

@@ -46,10 +46,5 @@ func upgradeBrowser(w http.ResponseWriter, r *http.Request) *Conn {
 		return nil
 	}
 	ahead, _ := buffered.Peek(buffered.Reader.Buffered())
-	c := newConn(s, io.MultiReader(bytes.NewReader(bytes.Clone(ahead)), stream), stream, ws.StateServerSide, nil)
-	c.asksChallenge = r.URL.Query().Has("challenge")
-	return c
+	return newConn(s, io.MultiReader(bytes.NewReader(bytes.Clone(ahead)), stream), stream, ws.StateServerSide, nil)
 }
-
-// AsksChallenge reports whether a browser wants its challenge right behind the upgrade, since it has no Binding.
-func (c *Conn) AsksChallenge() bool { return c.asksChallenge }

@@ -64,6 +64,11 @@ func (b *budget) hasRoom() bool {
 	return b.nanoseconds.Tokens() > 0
 }
 
+// overdrawn reports whether it would take this long to pay for them.
+func (b *budget) overdrawn(d time.Duration) bool {
+	return -b.nanoseconds.Tokens() > float64(b.nanoseconds.Limit())*d.Seconds()
+}
+
 func (b *budget) refit() {
 	b.mu.Lock()
 	defer b.mu.Unlock()

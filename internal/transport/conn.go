@@ -2,6 +2,8 @@
 // and nodes and between nodes. On the wire a frame is a binary WebSocket
 // message, so that browsers can speak the same protocol. A wallet's frames may
 // come in a sealed visit instead, on the same port: see package door.
+//
+// The side that dials builds everywhere. The side that serves needs Linux.
 package transport
 
 import (
@@ -39,8 +41,7 @@ type Conn struct {
 	side    ws.State
 	limit   atomic.Int64
 
-	asksChallenge bool
-	sealed        bool // it is a sealed visit
+	sealed bool // it is a sealed visit
 
 	users       atomic.Int32 // the server's call of its handler, and a worker
 	leave       func()       // gives up its place in a server, once both are done; or nil

@@ -1,19 +1,21 @@
 package transport
 
 import (
-	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"errors"
-	"net"
+	"fmt"
 	"sync/atomic"
 	"time"
 )
 
 const deputyName = "noterelay gateway"
+
+// ErrExpired reports a Deputy whose certificate is too old by the dialer's clock.
+var ErrExpired = errors.New("the gateway's certificate has expired")
 
 // Certify returns an X.509 certificate with which another key passes for self until it expires. Only clients
 // accept it: a dialer with a key of its own does not, and nor does any server.
@@ -23,8 +25,17 @@ func Certify(self ed25519.PrivateKey, deputy ed25519.PublicKey, expires time.Tim
 }
 
 func certifiedBy(server ed25519.PublicKey, c *x509.Certificate) bool {
-	return c.Subject.CommonName == deputyName && time.Now().Before(c.NotAfter) &&
+	return c.Subject.CommonName == deputyName &&
 		len(server) == ed25519.PublicKeySize && ed25519.Verify(server, c.RawTBSCertificate, c.Signature)
+}
+
+// checkUnexpired names the clock, since a running gateway renews its certificate long before that expires.
+func checkUnexpired(c *x509.Certificate) error {
+	if now := time.Now(); !now.Before(c.NotAfter) {
+		return fmt.Errorf("%w: it ran until %s, and this machine's clock says %s; check that clock",
+			ErrExpired, c.NotAfter.UTC().Format(time.DateTime), now.UTC().Format(time.DateTime+" MST"))
+	}
+	return nil
 }
 
 // A Deputy serves clients in the name of a key that it does not hold.
@@ -46,14 +57,4 @@ func (d *Deputy) Renew(der []byte) error {
 func (d *Deputy) Certified() bool {
 	c := d.current.Load()
 	return c != nil && time.Now().Before(c.Leaf.NotAfter)
-}
-
-// ServeAs is Serve for a deputy.
-func (e *Entrance) ServeAs(ctx context.Context, l net.Listener, d *Deputy, room Room, handle func(*Conn)) error {
-	config, err := tlsConfig(nil)
-	if err != nil {
-		return errors.Join(err, l.Close())
-	}
-	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return d.current.Load(), nil }
-	return e.serveFrames(ctx, l, config, room, handle)
 }

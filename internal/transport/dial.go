@@ -90,6 +90,9 @@ func pinnedConfig(server ed25519.PublicKey, self ed25519.PrivateKey) (*tls.Confi
 		if err != nil || key == nil || !key.Equal(server) && (self != nil || !certifiedBy(server, state.PeerCertificates[0])) {
 			return &WrongKey{key}
 		}
+		if !key.Equal(server) {
+			return checkUnexpired(state.PeerCertificates[0])
+		}
 		return nil
 	}
 	return config, nil

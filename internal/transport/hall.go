@@ -2,16 +2,31 @@ package transport
 
 import "golang.org/x/sync/semaphore"
 
+// Room is how many sockets a port may hold at once.
+type Room struct {
+	Clients    int // anonymous connections that are seated
+	Peers      int // those whose dialers presented a certificate
+	Handshakes int // sockets that are neither yet
+}
+
 // A hall is one port's places for clients. An anonymous connection waits in the lobby until its
 // handler seats it, so those that have no right to a place cannot keep out those that do.
 type hall struct {
-	lobby  *Lobby
+	lobby *Lobby
+	// porch is the lobby of all workers' visits in datagrams. They are so cheap to begin that in the other they could
+	// push out the handshakes of desks.
+	porch  *Lobby
 	places *semaphore.Weighted
-	visits *semaphore.Weighted // the places that sealed visits may take. Desks and tellers must find one while a crowd waits for them.
+	visits *semaphore.Weighted // the places that wallets may take, so that desks and tellers find one in a crowd
 }
 
 func newHall(room Room) *hall {
-	return &hall{&Lobby{Size: room.Handshakes}, semaphore.NewWeighted(int64(room.Clients)), semaphore.NewWeighted(int64(room.Clients - room.Clients/8))}
+	return &hall{
+		lobby:  &Lobby{Size: room.Handshakes},
+		porch:  &Lobby{Size: room.Handshakes},
+		places: semaphore.NewWeighted(int64(room.Clients)),
+		visits: semaphore.NewWeighted(int64(room.Clients - room.Clients/8)),
+	}
 }
 
 func (h *hall) full() bool {
@@ -30,9 +45,9 @@ func (h *hall) receive(c *Conn, handle func(*Conn)) {
 
 // Seat moves an anonymous connection from the lobby to a client's place, and reports whether one was free.
 // Only its handler may call it, or else the Worker that serves it.
-func (c *Conn) Seat() bool {
+func (c *Conn) Seat(wallet bool) bool {
 	h, count, visits := c.hall, int64(1+c.moreSockets), int64(0)
-	if c.sealed {
+	if c.sealed || wallet {
 		visits = count
 	}
 	if !h.visits.TryAcquire(visits) {

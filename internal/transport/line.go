@@ -1,3 +1,5 @@
+//go:build linux
+
 package transport
 
 import (
@@ -7,7 +9,6 @@ import (
 	"net"
 	"os"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,13 +31,24 @@ var errUnread = errors.New("the other end has stopped reading")
 // A Faulty connection is how tests cut a link, or lose its packets. While it is Held, a worker moves none of its bytes.
 type Faulty interface{ Held(writing bool) bool }
 
-// A line is a socket that a Worker owns. Its reads and writes never wait.
+// A carrier moves a line's bytes. Its methods never wait.
+type carrier interface {
+	// begin has its worker visit the line whenever bytes have come, and watch changes when.
+	begin(*line) error
+	watch(reads, writes bool)
+	// receive returns errNoData if nothing has come, and send 0 if there is no room.
+	receive([]byte) (int, error)
+	send([]byte) (int, error)
+	closeWrite()
+	close()
+}
+
+// A line is a connection that a Worker owns. Its reads and writes never wait.
 type line struct {
 	worker  *Worker
 	conn    *Conn
 	handler Handler
-	fd      int
-	poll    *poll
+	carrier carrier
 	faulty  Faulty  // or nil
 	budget  *budget // that pays for its work, until a sealed visit has said hello; or nil
 
@@ -49,9 +61,8 @@ type line struct {
 	// Something that no poll would show the end of holds these up, so each pass tries again.
 	readWaits, writeWaits, listed bool
 
-	watched uint32 // the events that its poll reports
-	ended   bool
-	over    chan<- error // or nil
+	ended bool
+	over  chan<- error // or nil
 }
 
 // noConn stands in for a connection that a worker has taken over, so that its memory can go. All its methods fail.
@@ -59,15 +70,16 @@ var noConn = new(net.TCPConn)
 
 // takeOver moves a connection's socket out of Go's poller, which would wake a thread for every packet.
 func (w *Worker) takeOver(c *Conn, handler Handler, over chan<- error) error {
-	s, l := c.socket, &line{worker: w, conn: c, handler: handler, poll: w.anonymous, over: over, readable: true}
+	d := &descriptor{poll: w.anonymous}
+	s, l := c.socket, &line{worker: w, conn: c, handler: handler, carrier: d, over: over, readable: true}
 	if c.peer != nil {
-		l.poll = w.keyed
+		d.poll = w.keyed
 	}
 	s.owner.Lock()
 	defer s.owner.Unlock()
 	l.faulty, _ = s.Conn.(Faulty)
 	err := withDescriptor(s.Conn, func(fd int) (err error) {
-		l.fd, err = unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
+		d.fd, err = unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
 		return err
 	})
 	if err != nil {
@@ -78,23 +90,14 @@ func (w *Worker) takeOver(c *Conn, handler Handler, over chan<- error) error {
 	c.users.Add(1)
 	if !w.Post(func() { w.add(l) }) {
 		c.users.Add(-1)
-		return errors.Join(net.ErrClosed, unix.Close(l.fd))
+		return errors.Join(net.ErrClosed, unix.Close(d.fd))
 	}
 	s.line = l
 	return nil
 }
 
-// transfer makes a call that cannot wait, so the scheduler need not be told of it.
-func (l *line) transfer(call uintptr, p []byte) (int, error) {
-	n, _, errno := unix.RawSyscall6(call, uintptr(l.fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0)
-	switch errno {
-	case 0:
-		return int(n), nil
-	case unix.EAGAIN:
-		return 0, errNoData
-	}
-	return 0, errno
-}
+// endSoon closes the line from any goroutine. A worker that has stopped has ended it already.
+func (l *line) endSoon() { l.worker.Post(func() { l.end(net.ErrClosed) }) }
 
 func (l *line) spent() bool { return l.conn.socket.cost >= l.until }
 
@@ -106,7 +109,7 @@ func (l *line) Read(p []byte) (int, error) {
 		l.readWaits = true
 		return 0, errNoData
 	}
-	n, err := l.transfer(unix.SYS_RECVFROM, p)
+	n, err := l.carrier.receive(p)
 	l.readable = n == len(p)
 	if n == 0 && err == nil {
 		return 0, io.EOF
@@ -146,11 +149,7 @@ func (l *line) send(p []byte) (int, error) {
 	if l.writeWaits {
 		return 0, nil
 	}
-	n, err := l.transfer(unix.SYS_SENDTO, p)
-	if errors.Is(err, errNoData) {
-		return 0, nil
-	}
-	return n, err
+	return l.carrier.send(p)
 }
 
 func (l *line) sendRest() error {
@@ -230,18 +229,15 @@ func (l *line) takeFrames() error {
 
 // watch makes sure that the line is visited when it can next move.
 func (l *line) watch() {
-	var events uint32
-	if !l.readWaits {
-		events |= unix.EPOLLIN
+	l.carrier.watch(!l.readWaits, !l.writeWaits && l.unsent.Len() > 0)
+	if l.readWaits || l.writeWaits {
+		l.visitAgain()
 	}
-	if !l.writeWaits && l.unsent.Len() > 0 {
-		events |= unix.EPOLLOUT
-	}
-	if events != l.watched {
-		l.watched = events
-		_ = l.poll.control(unix.EPOLL_CTL_MOD, l.fd, events) // it fails only for a socket that is not on the poll
-	}
-	if (l.readWaits || l.writeWaits) && !l.listed {
+}
+
+// visitAgain has the next pass visit the line.
+func (l *line) visitAgain() {
+	if !l.listed {
 		l.listed = true
 		l.worker.waiting = append(l.worker.waiting, l)
 	}
@@ -253,11 +249,9 @@ func (l *line) end(cause error) {
 	}
 	l.ended = true
 	l.handler.End()
-	delete(l.worker.lines, int32(l.fd))
 	l.worker.unsent.Add(int64(-l.unsent.Len()))
 	l.unsent = backlog{}
-	_ = l.poll.control(unix.EPOLL_CTL_DEL, l.fd, 0) // a child process may hold a copy for a moment
-	_ = unix.Close(l.fd)
+	l.carrier.close()
 	l.conn.letGo()
 	if l.over != nil {
 		l.over <- cause
@@ -285,6 +279,6 @@ func (c *Conn) SaidAll() {
 
 func (l *line) endVisit() {
 	if l.saidAll && l.conn.sealed && l.unsent.Len() == 0 && !l.ended {
-		_ = unix.Shutdown(l.fd, unix.SHUT_WR) // it fails only if the other end has gone
+		l.carrier.closeWrite()
 	}
 }

@@ -19,20 +19,45 @@ type Lobby struct {
 	waiting list.List
 }
 
+// LeastProgress is the bytes that a slow line must move in 10 s, for a transfer to get 10 s more.
+const LeastProgress = 2 << 10
+
+type seat struct {
+	timeout *time.Timer
+	over    bool // it has left, or been pushed out
+}
+
 // Enter admits c, and closes it unless leave is called in time.
-func (l *Lobby) Enter(c io.Closer) (leave func()) {
-	timeout := time.AfterFunc(handshakeTimeout, func() { _ = c.Close() })
+func (l *Lobby) Enter(c io.Closer) (leave func()) { return l.enter(c, func() bool { return false }) }
+
+// enter renews the time for as long as progresses says so, whenever it is up.
+func (l *Lobby) enter(c io.Closer, progresses func() bool) (leave func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	s := new(seat)
+	s.timeout = time.AfterFunc(handshakeTimeout, func() {
+		l.mu.Lock()
+		stays := !s.over && progresses()
+		if stays {
+			s.timeout.Reset(handshakeTimeout)
+		}
+		l.mu.Unlock()
+		if !stays {
+			_ = c.Close()
+		}
+	})
 	if l.waiting.Len() >= l.Size {
-		l.waiting.Remove(l.waiting.Front()).(*time.Timer).Reset(0)
+		oldest := l.waiting.Remove(l.waiting.Front()).(*seat)
+		oldest.over = true
+		oldest.timeout.Reset(0)
 	}
-	seat := l.waiting.PushBack(timeout)
+	place := l.waiting.PushBack(s)
 	return func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.waiting.Remove(seat)
-		timeout.Stop()
+		l.waiting.Remove(place)
+		s.over = true
+		s.timeout.Stop()
 	}
 }
 

@@ -1,3 +1,5 @@
+//go:build linux
+
 package transport
 
 import (
@@ -7,10 +9,15 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"noterelay.example/noterelay/internal/format/datagram"
 )
 
-// portEvent stands for a worker's port in its poll, where all else is a line's descriptor.
-const portEvent = -1
+// These stand for a worker's port and its hatch in its poll, where all else is a line's descriptor.
+const (
+	portEvent  = -1
+	hatchEvent = -2
+)
 
 // portQueue is how many connections may wait for Accept. The rest stay in the kernel, where they cost nothing.
 const portQueue = 16
@@ -25,6 +32,9 @@ type Port struct {
 
 	mu sync.RWMutex // so that nobody uses the descriptor once it may be another file's
 	fd int          // negative once closed
+
+	cookies datagram.Cookies
+	udp     []int // one socket for each worker, until that takes it; under mu
 }
 
 // OpenPort is Listen for a port that also takes sealed visits.
@@ -56,6 +66,7 @@ func (p *Port) Accept() (net.Conn, error) {
 		return nil, net.ErrClosed
 	case fd := <-p.others:
 		<-p.places
+		persist(fd)
 		return connOf(fd)
 	}
 }
@@ -68,7 +79,8 @@ func (p *Port) Close() error {
 		return net.ErrClosed
 	}
 	close(p.closed)
-	err := unix.Close(p.fd)
+	err := errors.Join(unix.Close(p.fd), closeAll(p.udp))
+	p.udp = nil
 	for p.fd = -1; ; {
 		select {
 		case fd := <-p.others:

@@ -123,7 +123,9 @@ func TestAPostIsBackInTheLobbyForItsResponsesEnd(t *testing.T) {
 
 func TestAVisitEndsWhenItsPostBreaksOff(t *testing.T) {
 	var b *postbox
-	b = openPostbox(t, roomFor(8), func(c *Conn) Handler { return &handing{conn: c, to: watched{&parrot{c, true}, b.ended}} })
+	b = openPostbox(t, roomFor(8), func(c *Conn) Handler {
+		return &handing{conn: c, to: watched{&parrot{conn: c, handed: true}, b.ended}}
+	})
 	c, visit := b.begin("Transfer-Encoding: chunked"), b.visit([]byte("hello"))
 	try.Value(fmt.Fprintf(c, "%x\r\n%s\r\nno chunk\r\n", len(visit), visit))
 	try.Value(http.ReadResponse(bufio.NewReader(c), nil))
@@ -147,7 +149,7 @@ type handing struct {
 }
 
 func (h *handing) Take(frame []byte) {
-	h.conn.Seat()
+	h.conn.Seat(false)
 	h.conn.SetMeter(h.meter)
 	h.conn.Hand(h.to)
 	_ = h.conn.Write(frame)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -32,6 +33,8 @@ type sealedStream struct {
 
 	buffer     []byte
 	raw, plain []byte // what of it is yet to be opened, and to be read
+
+	ahead []byte // frames that wait to share the next chunk
 }
 
 func newSealedConn(s *socket, end visitEnd, side ws.State) *Conn {
@@ -98,7 +101,31 @@ func (s *sealedStream) fill() error {
 	return err
 }
 
+// WriteAhead is Write for frames that may wait for the next Write or Flush. In a sealed visit they then share a chunk.
+func (c *Conn) WriteAhead(frames ...[]byte) (err error) {
+	for _, frame := range frames {
+		if s, sealed := c.out.(*sealedStream); sealed {
+			s.ahead = append(binary.BigEndian.AppendUint32(s.ahead, uint32(len(frame))), frame...)
+		} else {
+			err = errors.Join(err, c.Write(frame))
+		}
+	}
+	return err
+}
+
+// Flush sends what was written ahead.
+func (c *Conn) Flush() (err error) {
+	if c.sealed {
+		_, err = c.out.Write(nil)
+	}
+	return err
+}
+
 func (s *sealedStream) Write(p []byte) (int, error) {
+	written := len(p)
+	if s.ahead != nil {
+		p, s.ahead = append(s.ahead, p...), nil
+	}
 	spare := records.Get().(*bytes.Buffer)
 	defer records.Put(spare)
 	spare.Reset()
@@ -108,5 +135,5 @@ func (s *sealedStream) Write(p []byte) (int, error) {
 			return 0, err
 		}
 	}
-	return len(p), nil
+	return written, nil
 }

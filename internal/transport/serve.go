@@ -1,3 +1,5 @@
+//go:build linux
+
 package transport
 
 import (
@@ -15,13 +17,6 @@ import (
 )
 
 var errHungUp = errors.New("the dialer has hung up")
-
-// Room is how many sockets a port may hold at once.
-type Room struct {
-	Clients    int // anonymous connections that are seated
-	Peers      int // those whose dialers presented a certificate
-	Handshakes int // sockets that are neither yet
-}
 
 var rejectFull = ws.RejectConnectionError(
 	ws.RejectionStatus(http.StatusServiceUnavailable), ws.RejectionReason(ErrFull.Error()))
@@ -116,4 +111,14 @@ func (s *server) upgrade(sock *socket, stream *tls.Conn) (*Conn, error) {
 		c.leave()
 	}
 	return c, err
+}
+
+// ServeAs is Serve for a deputy.
+func (e *Entrance) ServeAs(ctx context.Context, l net.Listener, d *Deputy, room Room, handle func(*Conn)) error {
+	config, err := tlsConfig(nil)
+	if err != nil {
+		return errors.Join(err, l.Close())
+	}
+	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return d.current.Load(), nil }
+	return e.serveFrames(ctx, l, config, room, handle)
 }

@@ -25,7 +25,7 @@ type socket struct {
 	stream io.ReadWriter // the Conn, and then the worker's line
 
 	owner sync.Mutex
-	line  *line // once a worker has taken it over
+	line  interface{ endSoon() } // once a worker has taken it over
 
 	turn *turn // nil once the handshake is over
 
@@ -46,7 +46,7 @@ func (s *socket) Close() error {
 	defer s.owner.Unlock()
 	if l := s.line; l != nil {
 		s.line = nil
-		l.worker.Post(func() { l.end(net.ErrClosed) }) // a worker that has stopped has ended it already
+		l.endSoon()
 		return nil
 	}
 	return s.Conn.Close()

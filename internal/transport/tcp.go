@@ -6,8 +6,6 @@ import (
 	"net"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // headStart is how long one address of a name has before the next is tried as well, as in RFC 8305.
@@ -45,18 +43,6 @@ func showSocket(ctx context.Context, _, _ string, socket syscall.RawConn) error 
 	}
 	return nil
 }
-
-// SparePackets prepares a socket that is yet to connect for a visit, which has so little to say that most of its packets would
-// be TCP's own. The handshake's last packet then carries the first write, and a close is one reset in place of three packets.
-func SparePackets(socket syscall.RawConn) {
-	_ = socket.Control(func(fd uintptr) { // if any of this fails, it only costs those packets
-		_ = delayAcks(int(fd))
-		_ = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
-	})
-}
-
-// delayAcks keeps a new connection from acknowledging each of its first packets at once.
-func delayAcks(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) }
 
 // firstToAnswer starts each dial once the one before it has failed or had its head start.
 // It returns the first connection, or else the first error. There is at least one host.

@@ -55,7 +55,7 @@ func roomFor(clients int) Room { return Room{clients, maxKeyedConns, clients + m
 // seated gives each anonymous client a place, as a node does for one with a token.
 func seated(handle func(*Conn)) func(*Conn) {
 	return func(c *Conn) {
-		if c.PeerKey() != nil || c.Seat() {
+		if c.PeerKey() != nil || c.Seat(false) {
 			handle(c)
 		}
 	}

@@ -1,6 +1,9 @@
+//go:build linux
+
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"time"
@@ -50,10 +53,18 @@ type Reception struct {
 	Waits func() bool
 	// Full, unless it is nil, reports whether the visits that were let in already wait too long.
 	Full func() bool
+	// Sheds, unless it is nil, is asked once about each visit, and reports whether to turn it away.
+	Sheds func(now time.Time) bool
 }
 
+func (r *Reception) sheds() bool { return r.Sheds != nil && r.Sheds(r.Worker.Now) }
+
 // A FaultyListener is how tests make a port's sealed visits Faulty.
-type FaultyListener interface{ NewFaulty() Faulty }
+type FaultyListener interface {
+	NewFaulty() Faulty
+	// Loses is asked about each datagram, either way.
+	Loses() bool
+}
 
 // TakeVisits has the entrance take sealed visits as well. Call it before it serves. The listener of Serve or ServeAs must be the port, or wrap it.
 func (e *Entrance) TakeVisits(port *Port, d *Door, receptions ...Reception) {
@@ -77,6 +88,7 @@ func (u *usher) watchPort(l net.Listener) {
 	u.Worker.Post(func() {
 		u.Worker.usher = u
 		_ = u.port.watch(u.Worker.anonymous) // it fails only for lack of the kernel's memory, and then the others accept
+		u.openHatch()
 	})
 }
 
@@ -121,7 +133,7 @@ func (u *usher) accept() (more bool) {
 		case wasBehind && hasHungUp(fd): // it gave up while it waited, and must not delay those behind it
 			work++
 			_ = unix.Close(fd)
-		case crowded && (!room || waited(fd) > longestCrowdedWait):
+		case crowded && (!room || waited(fd) > longestCrowdedWait), u.sheds():
 			work++
 			u.turnAway(fd)
 		default:
@@ -152,15 +164,20 @@ func (u *usher) turnAway(fd int) {
 
 // receive begins a visit, which counts for so many sockets.
 func (u *usher) receive(fd, sockets int) {
-	s, host := newSocket(noConn), u.door.Host()
-	end := &hostEnd{Host: host, door: u.door}
-	c := newSealedConn(s, end, ws.StateServerSide)
-	l := &line{worker: u.Worker, conn: c, handler: u.Greet(c, host), fd: fd, poll: u.Worker.anonymous, readable: true, budget: u.budget}
+	l := &line{carrier: &descriptor{fd: fd, poll: u.Worker.anonymous}}
 	if u.faults != nil {
 		l.faulty = u.faults.NewFaulty()
 	}
+	u.begin(l, &hostEnd{Host: u.door.Host()}, sockets)
+}
+
+// begin serves a visit over a line that has only its carrier yet.
+func (u *usher) begin(l *line, end *hostEnd, sockets int) {
+	s := newSocket(noConn)
+	c := newSealedConn(s, end, ws.StateServerSide)
+	l.worker, l.conn, l.handler, l.readable, l.budget = u.Worker, c, u.Greet(c, end.Host), true, u.budget
 	s.stream, s.line, s.most = l, l, StrangerCost
-	c.hall, c.leave, end.conn = u.hall, func() {}, c
+	c.hall, c.leave, end.door, end.conn = u.hall, func() {}, u.door, c
 	c.moreSockets = sockets - 1
 	c.users.Add(1)
 	u.budget.charge(visitSocketCost)
@@ -182,6 +199,7 @@ type hostEnd struct {
 	*door.Host
 	door *Door
 	conn *Conn
+	busy bool // it turns the visit away
 }
 
 func (h *hostEnd) Open(data []byte) (plain []byte, used int, err error) {
@@ -189,6 +207,10 @@ func (h *hostEnd) Open(data []byte) (plain []byte, used int, err error) {
 		return h.Host.Open(data, 0) // which needs the time no longer
 	}
 	now := h.door.Now()
+	if h.busy && len(data) > 0 {
+		_, failed := h.conn.socket.Write(h.door.AppendBusy(nil, data, now))
+		return nil, 0, cmp.Or(failed, errSkip)
+	}
 	plain, used, err = h.Host.Open(data, now)
 	if err != door.ErrAsked && err != door.ErrRebuffed {
 		return plain, used, err

@@ -8,6 +8,8 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -22,19 +24,31 @@ import (
 type parrot struct {
 	conn   *Conn
 	handed bool
+	tally  *tally // or nil
 }
 
 func (*parrot) Begin()              {}
-func (*parrot) End()                {}
 func (*parrot) Drained()            {}
 func (*parrot) Refuse(error)        {}
 func (*parrot) Room(int, bool) bool { return true }
 
+// A tally counts what parrots have seen.
+type tally struct{ visits, frames, ends atomic.Int32 }
+
+func (p *parrot) End() {
+	if p.tally != nil {
+		p.tally.ends.Add(1)
+	}
+}
+
 func (p *parrot) Take(frame []byte) {
+	if p.tally != nil {
+		p.tally.frames.Add(1)
+	}
 	if !p.handed {
-		p.conn.Seat()
+		p.conn.Seat(false)
 		p.conn.SetReadLimit(1 << 20)
-		p.conn.Hand(&parrot{p.conn, true})
+		p.conn.Hand(&parrot{conn: p.conn, handed: true, tally: p.tally})
 	}
 	_ = p.conn.Write(frame)
 }
@@ -46,16 +60,33 @@ type doorstep struct {
 	address  string
 	public   [32]byte
 	dial     func() (*Conn, error) // over TLS
+	workers  []*Worker
+	full     atomic.Bool
+	shedding atomic.Bool
+	tally
 }
 
-func openDoor(t *testing.T, room Room) *doorstep {
-	port, serving := try.Value(OpenPort("127.0.0.1:0")), new(sync.WaitGroup)
+func openDoor(t *testing.T, room Room) *doorstep { return openDoorAt(t, "127.0.0.1:0", room) }
+
+func openDoorAt(t *testing.T, address string, room Room) *doorstep {
+	const workers = 3
+	port, serving := try.Value(OpenPort(address)), new(sync.WaitGroup)
+	for errors.Is(port.OpenUDP(workers), syscall.EADDRINUSE) { // the system has picked a port that is free for TCP
+		try.OK(t, port.Close())
+		port = try.Value(OpenPort(address))
+	}
 	s := &doorstep{T: t, entrance: NodeEntrance(), door: NewDoor(), address: port.Addr().String()}
 	s.public, _ = s.door.Tend(s.door.Now())
 	s.door.Show(door.Card{Key: s.public})
 	var receptions []Reception
-	for _, w := range try.Value(NewWorkers(2)) {
-		receptions = append(receptions, Reception{Worker: w, Greet: func(c *Conn, _ *door.Host) Handler { return &parrot{conn: c} }})
+	greet := func(c *Conn, _ *door.Host) Handler {
+		s.visits.Add(1)
+		return &parrot{conn: c, tally: &s.tally}
+	}
+	s.workers = try.Value(NewWorkers(workers))
+	for _, w := range s.workers {
+		receptions = append(receptions, Reception{Worker: w, Greet: greet, Full: s.full.Load})
+		receptions[len(receptions)-1].Sheds = func(time.Time) bool { return s.shedding.Load() }
 		serving.Go(func() {
 			w.Run(t.Context(), func() time.Duration { return time.Millisecond }, func() bool { return false })
 		})
@@ -94,6 +125,31 @@ func TestVisitsLeavePlacesForDesks(t *testing.T) {
 	s := openDoor(t, Room{Clients: 8, Handshakes: 16})
 	for range 12 {
 		roundTrip(t, s.knock(dialTCP(t, s.address), s.public), 10)
+	}
+	secured := try.Value(s.dial())
+	defer func() { _ = secured.Close() }()
+	roundTrip(t, secured, 10)
+}
+
+func TestWalletsOverTLSLeavePlacesForDesks(t *testing.T) {
+	h, seated := newHall(Room{Clients: 8, Handshakes: 16}), map[bool]int{}
+	for _, wallet := range []bool{true, false} {
+		for range 8 {
+			if c := (&Conn{hall: h, leave: func() {}}); c.Seat(wallet) {
+				seated[wallet]++
+			}
+		}
+	}
+	if seated[true] != 7 || seated[false] != 1 {
+		t.Errorf("%d wallets and %d desks found a place", seated[true], seated[false])
+	}
+}
+
+func TestADoorThatShedsVisitsLetsDesksIn(t *testing.T) {
+	s := openDoor(t, smallLobby)
+	s.shedding.Store(true)
+	if _, err := AskCard(dialTCP(t, s.address)); !errors.Is(err, door.ErrBusy) {
+		t.Errorf("a visit ended with %v", err)
 	}
 	secured := try.Value(s.dial())
 	defer func() { _ = secured.Close() }()

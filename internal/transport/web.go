@@ -1,3 +1,5 @@
+//go:build linux
+
 package transport
 
 import (
@@ -9,6 +11,8 @@ import (
 	"net"
 	"net/http"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 // RelayPath is where ServeWeb serves frames: over a WebSocket, or in a sealed visit that comes by POST.
@@ -83,7 +87,8 @@ func (l handedOn) Accept() (net.Conn, error) {
 // Close leaves the port to the Entrance, which takes anyone else's closing of it for a failure.
 func (handedOn) Close() error { return nil }
 
-// An httpLobby keeps an HTTP connection in the lobby until it carries frames. Each finished request renews its time.
+// An httpLobby keeps an HTTP connection in the lobby until it carries frames. Each finished request renews its time,
+// and so does a slow line that makes progress.
 type httpLobby struct {
 	lobby  *Lobby
 	leaves sync.Map
@@ -97,7 +102,31 @@ func (h *httpLobby) follow(c net.Conn, state http.ConnState) {
 	}
 	h.leave(c)
 	if state == http.StateNew || state == http.StateIdle {
-		h.leaves.Store(c, h.lobby.Enter(c))
+		h.leaves.Store(c, h.lobby.enter(c, progressOf(c)))
+	}
+}
+
+// progressOf returns a function that reports whether a connection has moved LeastProgress since it was last asked.
+// Only the kernel knows what has arrived, since a write ends when its bytes are buffered.
+func progressOf(c net.Conn) func() bool {
+	if secured, ok := c.(*tls.Conn); ok {
+		c = secured.NetConn()
+	}
+	moved := func() (bytes uint64) {
+		_ = withDescriptor(c.(*socket).Conn, func(fd int) error { // if that fails, nothing has moved
+			info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+			if err == nil {
+				bytes = info.Bytes_acked + info.Bytes_received
+			}
+			return err
+		})
+		return bytes
+	}
+	last := moved()
+	return func() bool {
+		before := last
+		last = moved()
+		return last >= before+LeastProgress
 	}
 }
 

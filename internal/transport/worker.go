@@ -1,3 +1,5 @@
+//go:build linux
+
 package transport
 
 import (
@@ -47,9 +49,10 @@ type Worker struct {
 	rung             atomic.Bool
 	unsent           atomic.Int64
 
-	lines   map[int32]*line
-	waiting []*line // that each pass must try again
-	usher   *usher  // or nil
+	lines   map[int32]*line // by descriptor
+	waiting []*line         // that each pass must try again
+	usher   *usher          // or nil
+	hatch   *hatch          // or nil
 
 	mu      sync.Mutex
 	posted  []func()
@@ -133,8 +136,7 @@ func (w *Worker) Serve(c *Conn, handler Handler) error {
 func (w *Worker) Adopt(c *Conn, handler Handler) error { return w.takeOver(c, handler, nil) }
 
 func (w *Worker) add(l *line) {
-	w.lines[int32(l.fd)], l.watched = l, unix.EPOLLIN
-	err := l.poll.control(unix.EPOLL_CTL_ADD, l.fd, l.watched)
+	err := l.carrier.begin(l)
 	l.handler.Begin()
 	if err != nil {
 		l.end(err)
@@ -165,6 +167,7 @@ func (w *Worker) Run(ctx context.Context, tick func() time.Duration, work func()
 		left := work()
 		looking = w.rung.Swap(false) || looking
 		if (looking || len(w.waiting) > 0) && !w.Now.Before(next) {
+			w.hatch.flush() // so that these answers do not wait for the pass
 			found, more := w.pass()
 			left = work()
 			length := tick()
@@ -177,6 +180,7 @@ func (w *Worker) Run(ctx context.Context, tick func() time.Duration, work func()
 				w.bell.set()
 			}
 		}
+		w.hatch.flush()
 		switch wait := time.Until(next); {
 		case looking || len(w.waiting) > 0:
 			timer.Reset(wait)
@@ -208,6 +212,10 @@ func (w *Worker) pass() (found, more bool) {
 				dialled = true
 				continue
 			}
+			if e.Fd == hatchEvent {
+				more = w.hatch.receive() || more
+				continue
+			}
 			l := w.lines[e.Fd]
 			if l.readWaits && e.Events&(unix.EPOLLERR|unix.EPOLLHUP) != 0 { // a poll reports these unasked, and for ever
 				l.end(net.ErrClosed)
@@ -233,6 +241,7 @@ func (w *Worker) stop() {
 	for _, l := range w.lines {
 		l.end(net.ErrClosed)
 	}
+	w.hatch.close()
 	_ = w.bell.file.Close()
 	w.closePolls()
 }

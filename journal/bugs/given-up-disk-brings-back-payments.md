@@ -1,8 +1,6 @@
 # A disk that a recovery gave up brings back payments, and never catches up
 
-**Still open. The rule below was taken back,** for [these reasons](#why-the-rule-was-taken-back). It is [a patch](given-up-disk.patch), which applies to 839c053e.
-
-**Fixed for the steps below,** with the gaps at the end. So the runbook still forbids the step that causes this.
+**Fixed** by [a rule of the protocol](../given-up-copies.md). The first fix, which this entry describes, was taken back for [these reasons](#why-the-rule-was-taken-back). It is [a patch](given-up-disk.patch), which applies to 839c053e.
 
 **Found by** a look into a node that stayed at "catching up" after it was given back a disk from before `node recover`.
 
@@ -28,7 +26,7 @@ To stay out of that shard is safe, but no rule chose it.
 **What a trace showed.** The old disk starts as bad, and the first envelope of a peer gives it the [recovery mark](../recovery-mark.md), which it saves. A later one shows that its operator's epoch has leapt, from 1 to 513.
 From then on it is an ordinary restored backup: it claims above that epoch, and keeps all that it holds. The tags in the names of a store's logs do not help, since they only notice two histories mixed in one folder.
 
-**The fix,** in `internal/node/loop/givenup.go`, changes nothing in the protocol. A node suspects its disk when a peer has a higher mark than the disk had at the start, and a replica that it held then is superseded.
+**The first fix,** in `internal/node/loop/givenup.go`, changes nothing in the protocol. A node suspects its disk when a peer has a higher mark than the disk had at the start, and a replica that it held then is superseded.
 It then sends only empty envelopes. Once three other operators vote in all its shards, it moves every loop's store to `given-up-…`, which nothing deletes, and starts empty.
 It stops looking once a voter confirms the epoch of one of its current replicas, or its administrator agrees to a merge. `TestADiskThatARecoveryGaveUpBringsBackNoPayment` guards it.
 

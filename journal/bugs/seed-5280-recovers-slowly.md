@@ -24,6 +24,8 @@ But "slow recovery" is at least two mechanisms, and in neither seed is the line 
 
 ### Seed 1480: committed outputs are delivered long after the burst
 
+The seed itself passes since the seeds were drawn anew. Its cause was not mended.
+
 The disks are the limit. Five operators of two nodes get 400 notes of 16 KiB a second from 3.4 to 8.4 s, nine in ten of them payouts.
 
 1. Two of the three desks have their chains on node 0 of each operator. Part of their outputs go to mailboxes on node 1, whose backlog does not hold back node 0's commits.

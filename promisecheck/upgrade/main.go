@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,7 +22,7 @@ type trial struct {
 	length   time.Duration
 	kills    int
 	spread   time.Duration // between the first operator's restart and the last's
-	abrupt   bool          // the old nodes are killed
+	clean    bool          // the old nodes stop cleanly, though the manual says to kill them
 
 	bank, vault    *party
 	courier        *party // sends with the new program from the start of the upgrade
@@ -29,6 +30,8 @@ type trial struct {
 	statements     map[*party][]line // as the old program printed them
 	treasuryID     string
 	tellers        party // their host
+
+	couriered atomic.Int64 // notes that were saved during the upgrade
 
 	mu        sync.Mutex
 	transfers []*transfer
@@ -42,7 +45,7 @@ func main() {
 	dir := flag.String("dir", "", "a new `folder` for the network and the clients (required)")
 	flag.IntVar(&t.format, "format", 0, "the earlier release's store format, from 1 (required)")
 	flag.DurationVar(&t.spread, "spread", 10*time.Second, "how long after the first operator the last one restarts")
-	flag.BoolVar(&t.abrupt, "sigkill", false, "kill the old nodes, instead of stopping them cleanly")
+	flag.BoolVar(&t.clean, "clean-stop", false, "stop the old nodes cleanly, so that writes wait for all five")
 	flag.IntVar(&t.nodes, "nodes-per-operator", 3, "processes of each of the five operators")
 	flag.DurationVar(&t.length, "for", 20*time.Second, "how long the old release trades")
 	flag.IntVar(&t.kills, "kills", 0, "how often each node is killed during its first start")

@@ -19,6 +19,9 @@ import (
 const (
 	operators    = 5
 	longestPause = 30 * time.Second
+	// firstMajorityFormat is the first whose disks all vote at once under the new program.
+	firstMajorityFormat = 4
+	sendsOnThree        = 10
 )
 
 // eachNode does something to all of an operator's nodes at once.
@@ -52,9 +55,9 @@ func (t *trial) interruptStart(n node) error {
 // upgradeOperator restarts all of an operator's nodes at its turn, whatever the others are doing.
 func (t *trial) upgradeOperator(operator int) error {
 	time.Sleep(time.Second + t.spread*time.Duration(operator)/(operators-1))
-	steps := []func(node) error{node.stop}
-	if t.abrupt {
-		steps[0] = node.kill
+	steps := []func(node) error{node.kill}
+	if t.clean {
+		steps[0] = node.stop
 	}
 	if t.format < 3 {
 		steps = append(steps, node.shareMachine)
@@ -63,9 +66,23 @@ func (t *trial) upgradeOperator(operator int) error {
 }
 
 func (t *trial) upgradeOperators() error {
-	err := together([]int{0, 1, 2, 3, 4}, t.upgradeOperator)
-	time.Sleep(3 * time.Second)
-	return err
+	defer time.Sleep(3 * time.Second)
+	if t.clean || t.format < firstMajorityFormat {
+		return together([]int{0, 1, 2, 3, 4}, t.upgradeOperator)
+	}
+	if err := together([]int{0, 1, 2}, t.upgradeOperator); err != nil {
+		return err
+	}
+	// Desks have not upgraded yet, so only the courier can show that the three serve.
+	if err := until(func() error {
+		if saved := t.couriered.Load(); saved < sendsOnThree {
+			return fmt.Errorf("while two operators stay behind, the others have saved %d of %d notes", saved, sendsOnThree)
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	return together([]int{3, 4}, t.upgradeOperator)
 }
 
 // checkDisksKept fails if a node has had to catch up as from a lost disk.
@@ -89,7 +106,9 @@ func (t *trial) upgradeOperatorsUnderLoad() error {
 	load.Go(func() { t.trade(ctx, func(desk int) []*party { return t.wallets[desk : desk+1] }) })
 	load.Go(func() {
 		for ctx.Err() == nil {
-			_ = t.try(t.draft(t.courier, t.vault, 1)) // it is repeated later
+			if t.try(t.draft(t.courier, t.vault, 1)) == nil { // or else it is repeated later
+				t.couriered.Add(1)
+			}
 			time.Sleep(200 * time.Millisecond)
 		}
 	})

@@ -20,7 +20,7 @@ import type { TradeRow } from "./trade_rows.js";
 import { atHome, whyNotCredited, whyUnpaid } from "./words.js";
 
 /** A payment, with where its notes were last seen, and how much of it has come back. */
-export type Followed = Sent & { legs: Leg[]; cameBack: "part" | "all" | undefined; elsewhere?: true };
+export type Followed = Sent & { legs: Leg[]; cameBack: "part" | "all" | undefined; elsewhere?: true; settled?: boolean };
 
 /** A payment, a row of a trade, or a note that waits or was collected. It is `held` while its return may not have left. */
 export type Entry = Followed | (Incoming & Partial<Verdict> & { held?: boolean; dealt?: TradeRow });
@@ -91,6 +91,7 @@ export function stateOf(entry: Entry): { state: string; tone: string } {
   }
   const { legs, cameBack, amount } = entry;
   if (cameBack) return { state: cameBack === "part" ? "Part came back" : "Came back", tone: "refused" };
+  if (entry.settled) return { state: "Settled", tone: "saved" };
   if (legsIn(legs, "waiting").length > 0) return { state: "Waiting", tone: "in_doubt" };
   if (legsIn(legs, "unclaimed").length > 0) return { state: "Not collected yet", tone: "in_doubt" };
   const arrived = total(legsIn(legs, "arrived", "consumed")) === amount;

@@ -33,12 +33,12 @@ export async function reviewDeal(
   session: Session,
   { title, gives, gets, price, party = "", promise, treasury }: Proposal,
 ): Promise<boolean> {
-  if (!session.balances.current && !session.balances.error) await session.balances.renew();
+  const holdings = await session.balances.now();
   await session.readActivity();
   if (session.activity.some((entry) => isSettling(entry) && "dealt" in entry)) {
     throw new Error("Your last trade or offer is still being confirmed. Wait for that one.");
   }
-  checkFunds(session, gives, treasury);
+  checkFunds(session, holdings, gives, treasury);
   say("#deal-title", title);
   for (const [name, { label, amount, asset }] of Object.entries({ gives, gets })) {
     say(`#deal-${name}`, label);

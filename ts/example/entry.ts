@@ -1,9 +1,11 @@
 // The first screen, which unlocks, makes or restores a key, and takes a token.
-import { holderOf, isOffer, Key, type Network, type Store } from "../src/index.js";
+import { holderOf, isOffer, Key, parseWords, recoveryAddressOf, type Network, type Store } from "../src/index.js";
 import { field, find, onSubmit, say } from "./dom.js";
 import { addressOf, type Keyring } from "./keyring.js";
 import { linkedRequest } from "./links.js";
 import { lock, obeyLocks } from "./lock.js";
+import { linksToOtherPages } from "./other_pages.js";
+import { recoverKey } from "./recovery.js";
 import { short } from "./words.js";
 
 const minPassphrase = 8;
@@ -12,6 +14,8 @@ const maxKeyFile = 1 << 20;
 export interface Login {
   keyFile: string;
   token: string;
+  /** The page has just made the key. */
+  isNew?: boolean;
 }
 
 const tokenKey = (holder: string | undefined) => (holder ? `token/${holder}` : "token");
@@ -55,29 +59,36 @@ export async function enter(network: Network, store: Store, keyring: Keyring): P
   const tellOfLink = () => {
     document.querySelector("#linked")?.toggleAttribute("hidden", !linkedRequest());
     document.querySelector("#linked-offer")?.toggleAttribute("hidden", !isOffer(location.hash));
+    const link = linkedRequest() ?? (isOffer(location.hash) ? location.href : undefined);
+    document.querySelector("#other-pages")?.replaceChildren(...(link ? linksToOtherPages(network, link) : []));
   };
   addEventListener("hashchange", tellOfLink);
   tellOfLink();
-  const keyFile = await askForKey(network, store, keyring);
+  const { keyFile, isNew } = await askForKey(network, store, keyring);
   obeyLocks();
   const address = addressOf(keyFile);
-  return { keyFile, token: (await storedToken(network, store, address, keyFile)) ?? (await askForToken(network, store, address)) };
+  return { keyFile, isNew, token: (await storedToken(network, store, address, keyFile)) ?? (await askForToken(network, store, address)) };
 }
 
-async function askForKey(network: Network, store: Store, keyring: Keyring): Promise<string> {
+async function askForKey(network: Network, store: Store, keyring: Keyring): Promise<{ keyFile: string; isNew: boolean }> {
   const [addresses, unencrypted] = [await keyring.addresses(), await keyring.unencrypted()];
   offerChoices(addresses, unencrypted);
   say("#network", network.name);
-  find("#token-entry").hidden = (await storedToken(network, store, addresses[0])) !== undefined;
+  const hasToken = (await storedToken(network, store, addresses[0])) !== undefined;
+  const askForTokenIfNeeded = () => (find("#token-entry").hidden = hasToken && field("choice").value !== "recover");
+  askForTokenIfNeeded();
+  find("#choice").addEventListener("change", askForTokenIfNeeded);
+  const recover = async (words: string) => recoverKey(network, await storedToken(network, store, recoveryAddressOf(network, words)), words);
   find("#setup").hidden = false;
   const keyFile = await new Promise<string>((done) =>
     onSubmit("#setup", async () => {
       if (field("token").value.trim()) await saveToken(network, store, field("token").value);
-      done(await chosenKey(keyring, unencrypted));
+      done(await chosenKey(keyring, unencrypted, recover));
     }),
   );
+  const isNew = field("choice").value === "new";
   find("#setup").remove(); // with the secrets that were typed into it
-  return keyFile;
+  return { keyFile, isNew };
 }
 
 /** A token that is bound to an address can only be asked for once there is a key. */
@@ -103,6 +114,7 @@ function offerChoices(addresses: string[], unencrypted: string | undefined): voi
   const showFields = () => {
     const unlocking = addresses.includes(choice.value);
     find("#restore").hidden = choice.value !== "restore";
+    find("#recover").hidden = choice.value !== "recover";
     find("#choosing").hidden = unlocking;
     field("passphrase").autocomplete = unlocking ? "current-password" : "new-password";
   };
@@ -111,18 +123,22 @@ function offerChoices(addresses: string[], unencrypted: string | undefined): voi
   field("secret").oninput = () => (field("key-file").value = ""); // the text then counts, and not an earlier file
 }
 
-async function chosenKey(keyring: Keyring, unencrypted: string | undefined): Promise<string> {
+async function chosenKey(keyring: Keyring, unencrypted: string | undefined, recover: (words: string) => Promise<string>): Promise<string> {
   const choice = field("choice").value;
   const passphrase = field("passphrase").value;
   const restored = (await field("key-file").files?.[0]?.slice(0, maxKeyFile).text()) ?? field("secret").value;
   const toAdd: Record<string, string | undefined> = { new: Key.generate().export(), restore: restored, encrypt: unencrypted };
-  const keyFile = toAdd[choice];
-  if (keyFile === undefined) return keyring.unlock(choice, passphrase);
+  const given = toAdd[choice];
+  if (given === undefined && choice !== "recover") return keyring.unlock(choice, passphrase);
 
-  const address = addressOf(keyFile);
+  if (given === undefined) parseWords(field("recovery-words").value);
+  else Key.parse(given);
   if (passphrase.length < minPassphrase) throw new Error(`Choose a passphrase of at least ${minPassphrase} characters.`);
   if (passphrase !== field("repeated").value) throw new Error("The two passphrases differ.");
+  const keyFile = given ?? (await recover(field("recovery-words").value)); // last, since it shuts the earlier keys out
+  const address = addressOf(keyFile);
   await keyring.add(keyFile, passphrase);
-  if (choice === "restore") await keyring.noteCopy(address);
+  if (Key.parse(keyFile).tie) await keyring.noteWords(address);
+  if (choice === "restore" || choice === "recover") await keyring.noteCopy(address);
   return keyFile;
 }

@@ -1,5 +1,5 @@
-// The keys of this browser, each encrypted under a passphrase. A key is never replaced by another.
-import { formatAddress, fromText, Key, toText, type Store } from "../src/index.js";
+// The keys of this browser, each encrypted under a passphrase. There is one for each address.
+import { formatAddress, fromText, Key, protectionLine, toText, type Store } from "../src/index.js";
 
 /** OWASP's advice for PBKDF2 with SHA-256. */
 const iterations = 600_000;
@@ -20,7 +20,7 @@ async function derive(passphrase: string, { salt, iterations }: Pick<Locked, "sa
   return crypto.subtle.deriveKey({ name: "PBKDF2", hash: "SHA-256", salt, iterations }, secret, aes, false, ["encrypt", "decrypt"]);
 }
 
-export const addressOf = (keyFile: string): string => formatAddress(Key.parse(keyFile).address);
+export const addressOf = (keyFile: string): string => formatAddress(Key.parse(keyFile).wallet);
 
 export class Keyring {
   constructor(private readonly store: Store) {}
@@ -49,9 +49,19 @@ export class Keyring {
   async unlock(address: string, passphrase: string): Promise<string> {
     const locked = (await this.store.get(`keys/${address}`)) as Locked;
     const plain = await crypto.subtle.decrypt(aes, await derive(passphrase, locked), locked.sealed).catch(() => {
-      throw new Error("That is not this wallet's passphrase. If you have forgotten it, restore the saved key.");
+      throw new Error("That is not this wallet's passphrase. If you have forgotten it, restore the saved key, or use your recovery words.");
     });
-    return toText(new Uint8Array(plain));
+    const [keyFile, recovery] = [toText(new Uint8Array(plain)), await this.store.get(`words/${address}`)];
+    return typeof recovery === "string" && !Key.parse(keyFile).tie ? `${protectionLine(recovery)}\n${keyFile}` : keyFile;
+  }
+
+  async hasWords(address: string): Promise<boolean> {
+    return (await this.store.get(`words/${address}`)) !== undefined;
+  }
+
+  /** Records that a wallet has recovery words, with the address of their key if that is known. */
+  noteWords(address: string, recovery?: string): Promise<void> {
+    return this.store.put(`words/${address}`, recovery ?? true);
   }
 
   async hasCopy(address: string): Promise<boolean> {

@@ -14,10 +14,14 @@ import { useDecimals } from "./money.js";
 import { useNames } from "./names.js";
 import { keepACopy } from "./offline.js";
 import { openLinkedRequest, wirePayment } from "./payment.js";
+import { wireProtection } from "./recovery.js";
 import { wireSelling } from "./selling.js";
 import { Session } from "./session.js";
 import { loadNetwork } from "./start.js";
 import { counted, why } from "./words.js";
+
+/** check.ts sets it, and says so on the page if it is false. */
+declare const browserFits: Promise<boolean>;
 
 /** How long the page goes on saying how a collection ended. What is left in doubt has a warning of its own. */
 const collectedMs = 10_000;
@@ -51,12 +55,13 @@ function useDirectory({ decimals, names }: Directory): void {
 async function main(): Promise<void> {
   if (window.top !== window) throw new Error("The wallet does not run inside another page.");
   if (!isSecureContext) throw new Error("The wallet needs HTTPS, or a page on localhost: browsers offer no cryptography elsewhere.");
+  if (!(await browserFits)) return;
   dropStoredKey();
   ignoreDoubleClicks();
   const [network, store] = await Promise.all([loadNetwork(useDirectory), browserStore()]);
   keepACopy();
   const keyring = new Keyring(store);
-  const { keyFile, token } = await enter(network, store, keyring);
+  const { keyFile, token, isNew = false } = await enter(network, store, keyring);
   const session = new Session(network, new Wallet({ network, token, key: Key.parse(keyFile), keyFile, store, withhold: hasLapsed }));
 
   useClockOf(session.wallet);
@@ -66,6 +71,7 @@ async function main(): Promise<void> {
   const openLinkedOffer = wireBuying(session);
   wireSelling(session);
   await wireBackup(session, keyring, { keyFile, token });
+  await wireProtection(network, session.wallet, keyring, isNew);
   find("#lock").onclick = lock;
   onSubmit("#retoken", async () => {
     await saveToken(network, store, field("new-token").value, session.wallet.address);

@@ -15,26 +15,11 @@ export interface TradeRow {
 }
 
 const kinds: StatementEntry["kind"][] = ["offered", "released", "gave", "got"];
-const onlyOfTrades: Verdict["obstacle"][] = [
-  "no_offer",
-  "other_assets",
-  "other_taker",
-  "below_least",
-  "over_offer",
-  "only_whole",
-  "cancelled",
-  "offer_over",
-  "many_offers",
-];
 
 const isMadeBy = (entry: StatementEntry, deal: Deal) =>
   deal.kind !== "cancel" && deal.ref === entry.ref && deal.treasury === entry.treasury;
 
-/** A refusal does not say what it refuses. So another device's take, refused for a low balance, reads as a payment. */
-export const isOfTrade = (entry: StatementEntry, deals: Deal[]): boolean =>
-  kinds.includes(entry.kind) ||
-  (entry.kind === "refused" &&
-    (!entry.party || onlyOfTrades.includes(refusalFor(entry.reason ?? 0).obstacle) || deals.some((deal) => isMadeBy(entry, deal))));
+export const isOfTrade = ({ kind, trade }: StatementEntry): boolean => kinds.includes(kind) || trade !== undefined;
 
 /** Says why an offer or a take was refused. */
 export const whyNotMade = (deal: Verdict & { withdrawn?: true }): string =>
@@ -50,7 +35,8 @@ const notMade = (what: string, money: string, verdict: Verdict) => ({
 function describeEntry({ kind, party, asset, amount, reason = 0, trade, tradeID = "" }: StatementEntry): Omit<TradeRow, "sign"> {
   if (kind === "offered") return { title: "Set aside for your offer", remark: "What is not sold comes back", state: "Offered", tone: "" };
   if (kind === "released") return { title: "Back from your offer", remark: why(refusalFor(reason)), state: "Released", tone: "" };
-  if (!trade) return notMade(party ? `Trade with ${nameOf(party)}` : "Your offer", formatMoney(amount, asset), refusalFor(reason));
+  if (!trade || kind === "refused")
+    return notMade(trade?.taker ? `Trade with ${nameOf(party)}` : "Your offer", formatMoney(amount, asset), refusalFor(reason));
   const other = formatMoney(trade.amount, trade.asset);
   const deed = kind === "gave" ? "Paid to" : trade.taker ? "Bought from" : "Sold to";
   const remark = `For ${other}${trade.taker ? "" : " of your offer"} · Trade …${tradeID.slice(-8)}`;
@@ -72,7 +58,7 @@ function rowOfDeal(deal: Deal): Entry {
 /** Lists them oldest first. A stored deal has a row until the statement tells of it. A refused one keeps it, since it knows more. */
 export function tradeRows(entries: StatementEntry[], deals: Deal[]): Entry[] {
   const refused = deals.filter(({ outcome }) => outcome === "refused");
-  const told = entries.filter((entry) => isOfTrade(entry, deals) && entry.amount > 0n && !refused.some((deal) => isMadeBy(entry, deal)));
+  const told = entries.filter((entry) => isOfTrade(entry) && entry.amount > 0n && !refused.some((deal) => isMadeBy(entry, deal)));
   const rows = told.map((entry): Entry => {
     const { kind, party: from, asset, amount, time = 0, ref = "", tradeID: noteID = "", beforeRecovery } = entry;
     const [outcome, dealt] = [

@@ -13,6 +13,7 @@ export const obstacles: Partial<Record<Obstacle, string>> = {
   no_answer: "Too few operators answered in time.",
   teller_silent: "The teller that keeps your money has not answered.",
   frozen: "Your account is frozen. Its money stays there. Ask your treasury to release it.",
+  replaced_key: "This wallet was recovered from its words, so this key can no longer spend. Lock it, and recover the wallet here.",
   claimed: "The recipient has collected it meanwhile.",
   too_soon: "The recipient still has time to collect it.",
   paid_since: "This wallet made another payment meanwhile, which may be the same one.",
@@ -85,7 +86,7 @@ export function outlookOf(sent: Sent): string {
   return `${cause}It may still be paid until ${when(Math.ceil(deadline / 60_000) * 60_000)}.`;
 }
 
-const delaying: Obstacle[] = ["busy", "no_answer", "teller_silent", "denied", "disks_full"];
+const delaying: Obstacle[] = ["busy", "no_answer", "teller_silent", "replaced_key", "other_words", "denied", "disks_full"];
 const passing: (Obstacle | undefined)[] = ["busy", "no_answer", "recipient_full", "disks_full", "rival", "expired"];
 
 export function outcomeOf(sent: Sent): string {

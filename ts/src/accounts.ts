@@ -130,7 +130,7 @@ export class Accounts {
 
   #homes(): Uint8Array[] {
     const { network, key } = this.pool.login;
-    return network.trustedAccounts.flatMap((treasury) => network.homeOf(key.address, hexToBytes(treasury)) ?? []);
+    return network.trustedAccounts.flatMap((treasury) => network.homeOf(key.wallet, hexToBytes(treasury)) ?? []);
   }
 
   /** Sums up those of all the wallet's homes. It asks about them only if the mailbox is crowded. */
@@ -179,11 +179,12 @@ export class Accounts {
   /** Reports whether all is known that the teller could add. A key with no sign of money asks nothing, since tellers pace strangers. */
   async #inquire(treasury: Uint8Array, books: Books, edits: Edits, { head, waiting, whole }: Look, mishaps: Mishaps): Promise<boolean> {
     const doubted = books.doubt(treasury, mishaps.recovered);
-    const [name, teller] = [bytesToHex(treasury), this.pool.login.network.homeOf(this.pool.login.key.address, treasury)];
+    const [name, teller] = [bytesToHex(treasury), this.pool.login.network.homeOf(this.pool.login.key.wallet, treasury)];
     const [view, desks] = [books.view(treasury), duesIn(edits).map(({ desk }) => desk)];
     const isEarlierPayment = ({ stamp, plain }: Waiting) => plain && stamp && isOfAccount(stamp) && bytesToHex(stamp.account) === name;
     // A recovery may have lost every sign of money.
-    const mayHaveMoney = mishaps.recovered > 0n || view.number > 0n || head.number > 0n || waiting.some(isEarlierPayment);
+    const mayHaveMoney =
+      this.pool.login.key.isRecovered || mishaps.recovered > 0n || view.number > 0n || head.number > 0n || waiting.some(isEarlierPayment);
     const mayLack = doubted || mishaps.heldBack || (this.tellers.mayBeFull && view.number > 0n);
     if (!teller || !(!whole || mayLack || view.stale || desks.length > 0 || (!view.open && mayHaveMoney))) return true;
 
@@ -208,7 +209,7 @@ export class Accounts {
   /** Has the wallet's teller state its account. */
   #state(treasury: Uint8Array, desks: Uint8Array[]): Promise<Waiting> {
     const [{ network, key }, ref] = [this.pool.login, newRef()];
-    const teller = network.homeOf(key.address, treasury);
+    const teller = network.homeOf(key.wallet, treasury);
     check(teller, "other_treasury", otherTreasury);
     const isAnswer = (slip: Slip) => slip.type === "advice" && slip.event === events.stated;
     return this.tellers.ask({ teller, slip: { type: "inquiry", ref, desks }, ref, isAnswer, patienceMs: inquiryMs });

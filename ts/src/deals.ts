@@ -8,7 +8,7 @@ import { encode } from "./codec.js";
 import { check, Rejected } from "./errors.js";
 import { zeroHash } from "./format.js";
 import type { History } from "./history.js";
-import { drawnAt, isVoid, RecordChain, recordKey, reused, voidID } from "./keyed.js";
+import { bindID, drawnAt, isVoid, recordOf, reused, voidID } from "./keyed.js";
 import { formatAddress, parseAddress } from "./keys.js";
 import type { Head } from "./ledger.js";
 import {
@@ -152,7 +152,7 @@ export class Deals {
 
   #home(treasury: Uint8Array): Uint8Array {
     const { network, key } = this.pool.login;
-    const teller = network.homeOf(key.address, treasury);
+    const teller = network.homeOf(key.wallet, treasury);
     checkListed(teller !== undefined, bytesToHex(treasury));
     return teller;
   }
@@ -164,7 +164,7 @@ export class Deals {
   async #post(given: string | undefined, terms: Terms, named: string | undefined): Promise<Offered | Traded> {
     const { network, key } = this.pool.login;
     const treasury = bytesToHex(this.#treasury(named));
-    check(!equalBytes(partyTo(terms) ?? zeroHash, key.address), "bad_trade", "a key cannot trade with itself");
+    check(!equalBytes(partyTo(terms) ?? zeroHash, key.wallet), "bad_trade", "a key cannot trade with itself");
     const fingerprint = this.#fingerprint(treasury, terms);
     const draft = (id: string): Offered | Traded => {
       const made = { id, time: this.pool.now(), treasury, asset: terms.asset, amount: terms.amount, for: terms.for, ...unproved };
@@ -227,14 +227,14 @@ export class Deals {
     check(!(await this.payer.chainHas(id, head)), "id_reused", reused);
     const note = hexToBytes(noteIDOf(bytesToHex(orderRef(network, key, id))));
     const wanted = { paid: true, terms, to: partyTo(deal) ?? zeroHash, note, saved: false, treasury: hexToBytes(treasury) };
-    const { record } = await new RecordChain(this.pool, recordKey(network, key, id)).begin(wanted);
+    const record = await bindID(this.pool, id, wanted);
     check(record.treasury && equalBytes(record.terms, terms), "id_reused", reused);
     return { treasury: record.treasury, ref: record.note.slice(0, 16) };
   }
 
   /** A deal that is `spent` has long expired. It can only fetch the first verdict, or have its ref refused for good. */
   async #order(terms: Terms, { treasury, ref }: Source, head: Head, spent: boolean) {
-    const [self, began] = [this.pool.login.key.address, await this.pool.time()];
+    const [self, began] = [this.pool.login.key.wallet, await this.pool.time()];
     const slip = dealAt(terms, ref, spent ? 0 : began);
     const answer = await this.tellers.ask({ teller: this.#home(treasury), slip, ref, isAnswer: (advice) => answers(advice, slip) });
     const verdict = await this.orders.verdictIn(answer, treasury, head, began);
@@ -250,7 +250,7 @@ export class Deals {
     const { network, key } = this.pool.login;
     if (isOffer(name)) {
       const { treasury, maker, offer } = readLink(name);
-      check(equalBytes(maker, key.address), "bad_trade", `the offer is ${formatAddress(maker)}'s, and only its maker can change it`);
+      check(equalBytes(maker, key.wallet), "bad_trade", `the offer is ${formatAddress(maker)}'s, and only its maker can change it`);
       return { treasury: this.#treasury(bytesToHex(treasury)), ref: offer.ref };
     }
     checkID(name);
@@ -274,10 +274,9 @@ export class Deals {
 
   /** An id is bound before its offer is sent, so one with no record has made none. If this store still means to, it is bound now, to be stopped. */
   async #recorded(id: string): Promise<Source | undefined> {
-    const { network, key } = this.pool.login;
     const letter = (await this.store.get(`id/${id}`)) as Letter | undefined;
     if (letter?.deal.kind === "offer") return this.#bind(letter.deal, letter.terms, await this.orders.walletsHead());
-    const record = (await new RecordChain(this.pool, recordKey(network, key, id)).read())?.record;
+    const record = await recordOf(this.pool, id);
     return record?.treasury && { treasury: record.treasury, ref: record.note.slice(0, 16) };
   }
 

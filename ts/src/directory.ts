@@ -3,6 +3,7 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { decode, encode, fromText, list, struct, text, u8 } from "./codec.js";
 import { check, rejectAs } from "./errors.js";
 import { Account, Address } from "./format.js";
+import { fetchText } from "./http.js";
 import { formatAddress, parseAddress, verifySignature } from "./keys.js";
 import type { Network } from "./network.js";
 
@@ -72,8 +73,8 @@ export function parseDirectory(network: Network, json: string): Directory {
 
 /** Reads any node's /directory.json. It is empty if the node has none. */
 export async function fetchDirectory(network: Network, url: string | URL): Promise<Directory> {
-  const response = await fetch(url, { signal: AbortSignal.timeout(10_000) });
-  if ([204, 404].includes(response.status)) return { names: new Map(), decimals: new Map() };
-  check(response.ok, "bad_reply", `${String(url)} answered with status ${response.status}`);
-  return parseDirectory(network, await response.text());
+  const { status, text } = await fetchText(url);
+  if ([204, 404].includes(status)) return { names: new Map(), decimals: new Map() };
+  check(status === 200, "bad_reply", `${String(url)} answered with status ${status}`);
+  return parseDirectory(network, text);
 }

@@ -24,6 +24,7 @@ export type FailureClass =
   | "id_reused"
   | "paid_since"
   | "unknown_id"
+  | "unknown_words"
   | "desk_key"
   | "no_policy"
   | "other_payment"

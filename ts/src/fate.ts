@@ -6,7 +6,7 @@ import type { Collector } from "./collector.js";
 import { isConsumed, search } from "./direct.js";
 import { check } from "./errors.js";
 import { standingsAt } from "./heirs.js";
-import type { History } from "./history.js";
+import type { History, StatementEntry } from "./history.js";
 import type { Incoming } from "./incoming.js";
 import { parseAddress } from "./keys.js";
 import type { Sent } from "./outbox.js";
@@ -23,10 +23,11 @@ import type { Writer } from "./writer.js";
 /**
  * Waiting: in the mailbox of `via`, or on its way from that teller to the payee's. Arrived: `via` has passed it on to the recipient.
  * Unclaimed: it is in the account of a key that has never been used. Consumed: the recipient has taken it, and may still send it back.
+ * Settled: a bank has paid this payout outside, and may still return it.
  * Returned: it was not credited, or was recalled. Unknown: the operators do not have it, only another store knows its notes,
  * or it was ordered before the operators last recovered from lost disks.
  */
-export type LegState = "unknown" | "waiting" | "unclaimed" | "arrived" | "consumed" | "returned" | "partly_returned";
+export type LegState = "unknown" | "waiting" | "unclaimed" | "arrived" | "consumed" | "settled" | "returned" | "partly_returned";
 
 /** One note of a payment, and where it is. */
 export interface Leg extends Part, Flagged {
@@ -116,6 +117,8 @@ export class Tracer {
     const [back] = refunds;
     const state = refunds.reduce((sum, each) => sum + each.amount, 0n) < amount ? "partly_returned" : "returned";
     if (back) return { state, reason: wordsOf({ reason: back.reason ?? reasons.none, words: back.memo ?? new Uint8Array() }) };
+    const settles = (entry: StatementEntry) => entry.party === to && entry.asset === asset && entry.amount === amount;
+    if (entries.some((entry) => entry.kind === "settled" && settles(entry))) return { state: "settled" };
     if (entries.some(({ beforeRecovery }) => beforeRecovery)) return { state: "unknown", beforeRecovery: true };
     const payee = parseAddress(to);
     const teller = network.homeOf(payee, hexToBytes(treasury));

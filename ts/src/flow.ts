@@ -34,8 +34,9 @@ export function room(kind: "notes" | "read", size: number, queuedMs: number, loa
 /** Reports whether an operator's delay is so much longer than another's, that its clients should move. */
 export const outdone = (delayMs: number, otherMs: number): boolean => delayMs >= 2 * otherMs + noticeableMs;
 
-/** About how long an order waits before it asks again whether its teller has room. */
-export const behindPauseMs = 400;
+/** How long an order that has lasted so long waits to ask again whether its teller has room. It asks for the last time at the busy limit. */
+export const behindPauseMs = (lastedMs: number): number =>
+  Math.min(Math.max(400, lastedMs) * (1 + Math.random() / 2), busyLimitMs - lastedMs);
 
 /**
  * What to do about an attempt that has failed. Without a reason, no answer came.

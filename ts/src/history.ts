@@ -42,6 +42,8 @@ export interface StatementEntry extends Omit<Entry, "kind">, Flagged {
   kind: Entry["kind"] | "raised" | "lowered";
   /** The transition that records it. An advice that still waits has none. */
   number?: bigint;
+  /** It is from before the wallet was recovered, and its `number` is 0. Whoever has an earlier key can hide or falsify such an entry. */
+  earlierKey?: true;
   /** Of a payment, as `pay` returned it. */
   noteID?: string;
   /** How much of an earlier release's payment has come back. Any other has a "refunded" entry with its ref. */
@@ -58,6 +60,7 @@ export interface Statement {
 
 export class History {
   readonly #reading = memoryStore(); // for its lock
+  #earlier: Entry[] | undefined;
   #known = { movements: [] as Movement[], hashes: [zeroHash], balances: new Map() as Balances };
 
   constructor(
@@ -66,6 +69,7 @@ export class History {
     private readonly chain: Chain,
     private readonly accounts: Accounts,
     private readonly recovery: LastRecovery,
+    private readonly readEarlier: () => Promise<Entry[]>,
   ) {}
 
   /** Reads the transitions after one number, up to another that the chain has reached. */
@@ -97,6 +101,7 @@ export class History {
   async #at({ head, waiting }: Look, recovered: bigint): Promise<Statement> {
     if (head.bound) return { number: head.number, entries: [] }; // a desk's own program has its statement
     const movements = await this.#reading.exclusive("", () => this.#upTo(head));
+    const earlier = await this.#reading.exclusive("", async () => (this.#earlier ??= await this.readEarlier()));
     const guesses = guessEntries(movements);
     const recorded = movements.flatMap(({ number, time, entries, payments }): StatementEntry[] => {
       const paid = [...payments];
@@ -107,13 +112,17 @@ export class History {
     // A teller uses numbers again that a recovery has lost. A chain records no ref of zeros.
     const isNews = ({ treasury, entry, ref = "" }: StatementEntry) =>
       !treasury || told.size < told.add(`${treasury} ${entry} ${noteIDOf(ref)}`).size;
-    const self = formatAddress(this.key.address);
+    const self = formatAddress(this.key.wallet);
     const named = (entry: StatementEntry) => {
       const { kind, party, ref = "", trade } = entry;
       if (trade) return { ...entry, tradeID: trade.taker ? tradeID(self, ref) : tradeID(party, trade.ref) };
       return kind === "paid" && ref ? { noteID: noteIDOf(ref), ...entry } : entry;
     };
-    const entries = [...recorded, ...vetted(this.net, this.key.address, advised)].filter(isNews);
+    const entries = [
+      ...earlier.map((entry) => ({ ...entry, number: 0n, earlierKey: true as const })),
+      ...recorded,
+      ...vetted(this.net, this.key.wallet, advised),
+    ].filter(isNews);
     return { number: head.number, entries: entries.map((entry) => ({ ...named(entry), ...flagOf(entry.time, recovered) })) };
   }
 
@@ -144,13 +153,13 @@ export class History {
       payments: change.payouts
         .filter(isPaid)
         .map(({ key, note }) => ({ noteID: bytesToHex(note), time: timeOf(note), ref: bytesToHex(refOf(this.net, this.key, key)) })),
-      ...(record && { time: record.time, entries: vetted(this.net, this.key.address, record.entries) }),
+      ...(record && { time: record.time, entries: vetted(this.net, this.key.wallet, record.entries) }),
       ...returnsIn(header.number, change.edits ?? []),
     };
   }
 }
 
-const debits: StatementEntry["kind"][] = ["paid", "taken_back", "offered", "gave", "lowered"];
+const debits: StatementEntry["kind"][] = ["paid", "taken_back", "offered", "gave", "returned", "lowered"];
 const credits: StatementEntry["kind"][] = ["received", "refunded", "swept", "released", "got", "raised"];
 
 /** Returns what an entry of this kind does to the balance: 1 if it adds its amount, -1 if it takes it, and otherwise 0. */

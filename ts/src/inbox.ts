@@ -1,7 +1,11 @@
 // Remembers the notes that wait. A page looks at its inbox and its balance every few seconds, and to fetch a large note each time would fill a slow line.
 import { bytesToHex } from "@noble/hashes/utils.js";
+import type { Chain } from "./chain.js";
 import type { Note } from "./format.js";
-import { front, type Cursor, type Page, type Sealed } from "./mailbox.js";
+import { front, pagesFrom, type Cursor, type Page, type Sealed } from "./mailbox.js";
+import type { Pool } from "./pool.js";
+import { SeenNotes } from "./seen.js";
+import type { Store } from "./store.js";
 
 /** How many sealed bytes are remembered. Of later notes only those are kept that bear on the balance. */
 const mostBytes = 4 * 2 ** 20;
@@ -14,6 +18,8 @@ export interface InboxSource {
   /** Returns the chain's last number, if no transition after this one has consumed a note. */
   idleUntil(after: bigint): Promise<bigint | undefined>;
   bearsOnBalance(note: Note): boolean;
+  /** Is told what a whole look has found. */
+  found?(number: bigint, notes: Sealed[]): void;
 }
 
 /** What the mailbox has held since a note was last consumed. All who look at once share it, so each note is fetched once. */
@@ -42,6 +48,10 @@ class Scan {
 
   get isEmpty(): boolean {
     return this.#seen.size === 0 && this.#passes.begun > 0 && !this.#pass;
+  }
+
+  get cursor(): Cursor {
+    return this.#cursor;
   }
 
   get isCrowded(): boolean {
@@ -102,8 +112,8 @@ export class Inbox {
 
   constructor(private readonly source: InboxSource) {}
 
-  /** Yields each waiting note once, a page at a time. It fetches only those that it has not seen, unless any was consumed since. */
-  async *pages(): AsyncGenerator<Sealed[]> {
+  /** Yields each waiting note once, a page at a time. It fetches only those that it has not seen, unless any was consumed since. It returns where it ended. */
+  async *pages(): AsyncGenerator<Sealed[], Cursor> {
     const scan = await this.#current();
     let shown = 0;
     for (const pages = scan.pages(); !scan.rest && !(await pages.next()).done;) {
@@ -111,10 +121,15 @@ export class Inbox {
       shown += news.length;
       if (news.length > 0) yield news;
     }
+    let end = scan.rest ?? scan.cursor;
     if (scan.front.length > shown) yield scan.front.slice(shown); // another look has fetched them
-    if (!scan.rest) return;
+    if (end !== scan.rest) return end;
     const seen = new Set(scan.front.map(({ note }) => bytesToHex(note.id)));
-    for await (const { notes } of this.source.pagesFrom(scan.number ?? 0n, scan.rest, seen)) if (notes.length > 0) yield notes;
+    for await (const { notes, cursor } of this.source.pagesFrom(scan.number ?? 0n, end, seen)) {
+      if (notes.length > 0) yield notes;
+      end = cursor;
+    }
+    return end;
   }
 
   /**
@@ -126,6 +141,7 @@ export class Inbox {
     let whole = false;
     for (const pages = scan.pages(); !whole && !(hasty && scan.isFarBehind);) whole = (await pages.next()).done === true;
     if (scan.spoilt && mayLookAgain) return this.ofBalance(hasty, false);
+    if (whole && !scan.spoilt) this.source.found?.(scan.number ?? 0n, scan.ofBalance);
     const crowded = scan.crowded || scan.isCrowded;
     return { notes: [...scan.ofBalance], number: scan.number ?? 0n, whole, crowded, recovered: scan.recovered };
   }
@@ -149,4 +165,17 @@ export class Inbox {
     }
     return (this.#scan = this.#scan && this.#scan !== kept ? this.#scan : new Scan(this.source));
   }
+}
+
+/** Returns the inbox of the pool's key. */
+export function inboxOf(pool: Pool, chain: Chain, store: Store): Inbox {
+  const kept = new SeenNotes(pool.login.network, store);
+  return new Inbox({
+    async *pagesFrom(floor, cursor, seen) {
+      yield* pagesFrom(pool, floor, cursor, seen, cursor === front ? await kept.get() : undefined);
+    },
+    found: (number, notes) => kept.keep(number, notes),
+    idleUntil: (after) => chain.idleUntil(after),
+    bearsOnBalance: ({ stamp }) => stamp !== undefined && pool.login.network.tellers.has(bytesToHex(stamp.account)),
+  });
 }

@@ -57,7 +57,7 @@ const declined = (note: Uint8Array) => ({
 /** Returns what a note says, with a verdict only if no booking could give another. */
 export function describe(net: Network, waiting: Waiting): Incoming {
   const { id, stamp, from, memoUnproved, unreadable } = waiting;
-  const memo = waiting.slip?.type === "advice" && !net.isFromHome(waiting.note) ? new Uint8Array() : waiting.memo;
+  const memo = waiting.slip?.type === "advice" && !net.isFromHome(waiting.note, waiting.wallet) ? new Uint8Array() : waiting.memo;
   const known = { noteID: bytesToHex(id), time: timeOf(id), direct: !stamp, asset: "", amount: 0n, memo };
   if (unreadable) return { ...known, from: "", discarded: unreadable };
   const { payer, ...said } = contentOf(net, waiting);
@@ -69,7 +69,7 @@ export function describe(net: Network, waiting: Waiting): Incoming {
 
 function contentOf(
   net: Network,
-  { note, plain, slip, paid }: Waiting,
+  { note, plain, slip, paid, wallet }: Waiting,
 ): Partial<Omit<Incoming, "payer">> & { payer?: Uint8Array | undefined } {
   if (plain) {
     const { asset, amount, route } = plain;
@@ -77,11 +77,11 @@ function contentOf(
     return { asset, amount, payer: route.returns ? undefined : route.for?.partition };
   }
   if (slip?.type === "declined") return paid ? {} : { asset: slip.asset, amount: slip.amount, ...declined(slip.note) };
-  if (slip?.type === "transfer" || slip?.type === "return") {
+  if (slip?.type === "transfer" || slip?.type === "return" || slip?.type === "deposit") {
     const { asset, amount, ref, payer } = slip.payment;
     return { asset, amount, ref: bytesToHex(ref), payer: slip.type === "transfer" && !paid ? payer : undefined };
   }
-  if (slip?.type !== "advice" || !slip.moved || !net.isFromHome(note)) return {};
+  if (slip?.type !== "advice" || !slip.moved || !net.isFromHome(note, wallet)) return {};
   const { asset, amount, party } = slip.moved;
   const advised = { asset, amount, ref: bytesToHex(slip.ref), treasury: bytesToHex(note.stamp.account) };
   if (slip.event === events.returned) return { ...advised, returns: noteIDOf(advised.ref) };
@@ -90,10 +90,10 @@ function contentOf(
 }
 
 /** Reports whether a note is only a teller's answer to this wallet, or tells of money that the wallet had already. Nobody is shown those. */
-export function isBookkeeping(net: Network, { note, slip }: Waiting): boolean {
+export function isBookkeeping(net: Network, { note, slip, wallet }: Waiting): boolean {
   const news: number[] = [events.credited, events.returned, events.takenBack];
   if (slip?.type === "denial" || slip?.type === "offers") return net.isFromTeller(note);
-  return slip?.type === "advice" && net.isFromHome(note) && !news.includes(slip.event);
+  return slip?.type === "advice" && net.isFromHome(note, wallet) && !news.includes(slip.event);
 }
 
 const advisedKinds = [
@@ -109,11 +109,12 @@ const advisedKinds = [
   "offered",
   "got",
   "released",
+  "settled",
 ] as const;
 
 /** Returns the changes to the wallet's account that a note tells of, if it is such an advice. One that only another device can vet names its signer. */
-export function advisedEntries(net: Network, { note, from, slip, paid, memo, memoUnproved }: Waiting): Entry[] {
-  if (slip?.type !== "advice" || paid || !slip.moved || slip.entry === 0n || !net.mayBeFromHome(note)) return [];
+export function advisedEntries(net: Network, { note, from, slip, paid, memo, memoUnproved, wallet }: Waiting): Entry[] {
+  if (slip?.type !== "advice" || paid || !slip.moved || slip.entry === 0n || !net.mayBeFromHome(note, wallet)) return [];
   const via = net.tellers.has(bytesToHex(note.stamp.account)) ? "" : formatAddress(from);
   const [kind = "uncredited", { party, asset, amount, why }] = [advisedKinds[slip.event], slip.moved];
   const said = ["paid", "refused", "received"].includes(kind) ? { memo, memoUnproved } : { memo: why.words, memoUnproved: true };
@@ -144,5 +145,5 @@ export function vetted(net: Network, wallet: Uint8Array, entries: Entry[]): Entr
 export function entryOf({ from, payer, claimedPayer, asset, amount, direct, discarded, returned, returns, ref }: Incoming): Entry {
   const kind = returned ? "sent_back" : discarded ? "uncredited" : returns ? "refunded" : "received";
   const parties = (payer ?? claimedPayer) ? { party: payer ?? "", via: from } : { party: from };
-  return { kind, ...parties, asset, amount, direct, ...present({ ref: returns && ref }) };
+  return { kind, ...parties, asset, amount, direct, ...present({ ref: direct ? undefined : ref }) };
 }

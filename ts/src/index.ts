@@ -1,17 +1,19 @@
-// The noterelay client for browsers. ts/README.md is its guide.
+// The noterelay client for browsers and Node.js. ts/README.md is its guide.
 export type { Holdings } from "./accounts.js";
 export { fromText, toText } from "./codec.js";
 export type { Collected, Received } from "./collector.js";
 export type { Cancelled, Deal, Offered, Traded } from "./deals.js";
 export { fetchDirectory, parseDirectory, type Directory } from "./directory.js";
+export { recoverWallet, recoveryAddressOf, type RecoveredWallet, type RecoveryOptions } from "./recover.js";
 export { Unanswered } from "./request.js";
 export { messageOf, Rejected, type FailureClass } from "./errors.js";
 export { bringsBack, type Fate, type Leg, type LegState } from "./fate.js";
 export type { Receipt } from "./format.js";
 export { signOf, type Movement, type Statement, type StatementEntry } from "./history.js";
+export type { Fetch } from "./http.js";
 export type { Incoming } from "./incoming.js";
 export { newID, newPayID } from "./keyed.js";
-export { formatAddress, Key, parseAddress } from "./keys.js";
+export { formatAddress, Key, parseAddress, protectionLine } from "./keys.js";
 export type { Balances } from "./ledger.js";
 export { maxKeptMemo, type Entry } from "./movements.js";
 export { Network, type Description } from "./network.js";
@@ -28,3 +30,4 @@ export { browserStore, memoryStore, type Store } from "./store.js";
 export { isRequest, isTryOf, parseRequest, requestOf, triedBy, type PaymentRequest } from "./till.js";
 export { expiryOf, holderOf } from "./token.js";
 export { Wallet, type WalletOptions } from "./wallet.js";
+export { confirmWords, newWords, parseWords } from "./words.js";

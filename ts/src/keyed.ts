@@ -8,7 +8,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { Chain } from "./chain.js";
 import { bool, bytes, decode, encode, fromText, struct, text, trailing, u64, where, type Of } from "./codec.js";
-import { check } from "./errors.js";
+import { check, unlessRejected } from "./errors.js";
 import { Address, Hash, NoteID, zeroHash, type Header } from "./format.js";
 import { Key } from "./keys.js";
 import { changeHash, signTransition, type Step } from "./ledger.js";
@@ -113,9 +113,37 @@ export async function sharesIDs(pool: Pool, chain: Chain): Promise<boolean> {
 /** Reads the last value on one of the key's side chains. */
 export async function readSide(pool: Pool, name: string): Promise<Uint8Array | undefined> {
   const { network, key } = pool.login;
-  const side = sideKey(network, key, name);
+  return (await lastOnSide(pool, sideKey(network, key, name)))?.value;
+}
+
+export async function lastOnSide(pool: Pool, side: Key): Promise<{ header: Header; value: Uint8Array } | undefined> {
   const [step] = await new Chain(pool, side).read(0n);
-  return step && openSide(network, side, step);
+  return step && { header: step.header, value: await openSide(pool.login.network, side, step) };
+}
+
+/** Returns the record of an id, which for a recovered wallet may be an earlier key's. Given `terms`, that must be of a payment with those. */
+export async function recordOf(pool: Pool, id: string, terms?: Uint8Array): Promise<IDRecord | undefined> {
+  const { network, key } = pool.login;
+  const own = await new RecordChain(pool, recordKey(network, key, id)).read();
+  // A later try with other terms must not hide that an earlier key made this payment.
+  if (own && (!terms || equalBytes(own.record.terms, terms))) return own.record;
+  // A thief can still write there. So only the first record counts, which stands.
+  for (const earlier of key.earlier()) {
+    const side = recordKey(network, earlier, id);
+    const chain = new Chain(pool, side);
+    const [last] = await chain.read(0n);
+    const [first] = last && last.header.number > 1n ? await chain.read(1n) : [last];
+    const record = first && (await unlessRejected(openRecord(network, side, first)));
+    if (record && (!terms || (record.paid && equalBytes(record.terms, terms)))) return record;
+  }
+  return own?.record;
+}
+
+/** Records an id's first use unless it has one, and returns the record that stands. */
+export async function bindID(pool: Pool, id: string, wanted: IDRecord): Promise<IDRecord> {
+  const { network, key } = pool.login;
+  const known = key.isRecovered ? await recordOf(pool, id, wanted.terms) : undefined;
+  return known ?? (await new RecordChain(pool, recordKey(network, key, id)).begin(wanted)).record;
 }
 
 export const openRecord = async (net: Network, side: Key, step: Step): Promise<IDRecord> =>
@@ -139,9 +167,9 @@ async function nextOnSide(net: Network, side: Key, after: Header | undefined, me
   return signTransition(net, side, { header, change: sealed, binding: undefined, consumed: [], sources: [], outputs: [] });
 }
 
-/** Gives a side chain a small first value, unless it has one. Low disks do not keep that out. */
-export async function beginSide(pool: Pool, side: Key, value: Uint8Array): Promise<void> {
-  await new Chain(pool, side, sideClaim).submit(await nextOnSide(pool.login.network, side, undefined, value), undefined, true);
+/** Puts a small value on a side chain, first or after a header, and reports whether none was there. Low disks do not keep that out. */
+export async function appendSide(pool: Pool, side: Key, after: Header | undefined, value: Uint8Array): Promise<boolean> {
+  return new Chain(pool, side, sideClaim).submit(await nextOnSide(pool.login.network, side, after, value), undefined, true);
 }
 
 /** A side chain's last record. `isOwn` says that the call which returns it has just written it. */

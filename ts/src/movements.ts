@@ -37,6 +37,10 @@ const kinds = [
   "released",
   "gave",
   "got",
+  "deposited",
+  "declined",
+  "settled",
+  "returned",
 ] as const;
 
 /** One payment that a transition made, one note with an amount that it consumed, or one change to an account that an advice told of. */
@@ -44,7 +48,8 @@ export interface Entry {
   /**
    * "paid" and "taken_back" take from the balance, and "received" and "refunded" add to it. "swept" is a desk's earlier debt,
    * which has moved to the account. "offered" takes what an offer reserves, and "released" adds its rest. "gave" and "got" are
-   * the legs of a trade. A maker has only "got", since what it gave left with "offered". A later release may write kinds that are "unknown" here.
+   * the legs of a trade. A maker has only "got", since what it gave left with "offered". "settled" moves nothing: a bank has paid
+   * the payout with that ref outside. Only a bank's chain has "deposited", "declined" and "returned". A later release may write kinds that are "unknown" here.
    */
   kind: (typeof kinds)[number] | "unknown";
   /** Who paid, or was paid. It is empty if nobody vouches for the payer. */
@@ -74,7 +79,7 @@ export interface Entry {
   memoUnproved?: boolean;
   /** The memo was longer than a chain keeps. */
   memoCut?: boolean;
-  /** The other leg of a trade, with the other party's ref. `taker` says that this wallet took the offer. */
+  /** The other leg of a trade, with the other party's ref. `taker` says that this wallet took the offer. A refused offer or take has one with no amount. */
   trade?: { taker: boolean; ref: string; asset: string; amount: bigint };
 }
 

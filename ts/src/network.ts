@@ -4,6 +4,7 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { decode, encode, fromText, list, struct, text, toText, u32 } from "./codec.js";
 import { check, rejectAs } from "./errors.js";
 import { Address, isOfAccount, zeroHash, type Note, type Stamp } from "./format.js";
+import { fetchText } from "./http.js";
 import { parseAddress } from "./keys.js";
 import { Handovers, Seats, type Handover } from "./seats.js";
 import { parseToken, type Token } from "./token.js";
@@ -38,9 +39,12 @@ const onLoopback = ({ hostname }: URL) => /^(localhost|127(\.\d+){3}|\[::1\])$/.
 
 /** Reports whether a URL would carry the access token to another machine in plain text. */
 function exposes(url: string): boolean {
-  if (!URL.canParse(url)) return false; // a WebSocket refuses it
-  const parsed = new URL(url);
-  return ["ws:", "http:"].includes(parsed.protocol) && !onLoopback(parsed);
+  try {
+    const parsed = new URL(url);
+    return ["ws:", "http:"].includes(parsed.protocol) && !onLoopback(parsed);
+  } catch {
+    return false; // `fetch` refuses it
+  }
 }
 
 function homeOf(wallet: Uint8Array, tellers: Uint8Array[]): Uint8Array | undefined {
@@ -105,9 +109,9 @@ export class Network {
     const source = new URL(url, page?.href);
     const believed = onLoopback(source) || source.origin === page?.origin;
     check(believed || id, "wrong_network", `give the network's id too: ${source.host} could otherwise name any operators`);
-    const response = await fetch(url, { signal: AbortSignal.timeout(10_000) });
-    check(response.ok, "bad_reply", `${String(url)} answered with status ${response.status}`);
-    const description = (await response.json()) as Description;
+    const { status, text: json } = await fetchText(url);
+    check(status === 200, "bad_reply", `${String(url)} answered with status ${status}`);
+    const description = rejectAs("bad_reply", `${String(url)} is no description of a network`, () => JSON.parse(json) as Description);
     const offered: Partial<Description> = believed ? description : {};
     const trust = { trusted_accounts: trustedAccounts ?? offered.trusted_accounts ?? [], tellers: tellers ?? offered.tellers ?? {} };
     const network = new Network({ ...description, id: id ?? description.id, ...trust });
@@ -128,15 +132,15 @@ export class Network {
     return stamp !== undefined && (this.tellers.get(bytesToHex(stamp.account)) ?? []).some((teller) => equalBytes(teller, stamp.partition));
   }
 
-  /** Reports whether that is its recipient's own teller. No other's advice means anything. */
-  isFromHome(note: Note): note is Note & { stamp: Stamp } {
-    return isHome(this.tellers, note.to, note.stamp);
+  /** Reports whether that is its recipient's own teller, or that of the `wallet` which it acts for. No other's advice means anything. */
+  isFromHome(note: Note, wallet = note.to): note is Note & { stamp: Stamp } {
+    return isHome(this.tellers, wallet, note.stamp);
   }
 
   /** The same, for all that a device can tell which does not trust that treasury. */
-  mayBeFromHome(note: Note): note is Note & { stamp: Stamp } {
+  mayBeFromHome(note: Note, wallet = note.to): note is Note & { stamp: Stamp } {
     const { stamp } = note;
-    return (stamp !== undefined && isOfAccount(stamp) && !this.tellers.has(bytesToHex(stamp.account))) || this.isFromHome(note);
+    return (stamp !== undefined && isOfAccount(stamp) && !this.tellers.has(bytesToHex(stamp.account))) || this.isFromHome(note, wallet);
   }
 
   digest(purpose: string, ...fields: Uint8Array[]): Uint8Array {

@@ -1,7 +1,7 @@
 // Opens a mailbox's notes: plain ones, slips with their enclosures, and bounces.
 import { equalBytes } from "@noble/curves/utils.js";
 import { decode, fromText } from "./codec.js";
-import { rejectAs, Rejected, unlessRejected } from "./errors.js";
+import { check, rejectAs, Rejected, unlessRejected } from "./errors.js";
 import { Note, zeroHash } from "./format.js";
 import type { Key } from "./keys.js";
 import type { Sealed } from "./mailbox.js";
@@ -15,6 +15,8 @@ import type { Unanswered } from "./request.js";
 
 /** A waiting note, and what it says. */
 export interface Waiting extends Sealed, Arrival {
+  /** The address that its recipient acts for. */
+  wallet?: Uint8Array;
   /** Out of its enclosure, if it had one. That of a return says why. */
   memo: Uint8Array;
   /** Only the member that passed it on vouches for the memo. */
@@ -52,7 +54,7 @@ export class Opener {
   }
 
   async #open(sealed: Sealed): Promise<Waiting> {
-    const blank = { ...sealed, id: sealed.note.id, stamp: sealed.note.stamp, from: zeroHash, memo: none };
+    const blank = { ...sealed, id: sealed.note.id, stamp: sealed.note.stamp, from: zeroHash, memo: none, wallet: this.key.wallet };
     try {
       return { ...blank, ...(await this.#read(sealed.note)) };
     } catch (error) {
@@ -74,12 +76,18 @@ export class Opener {
       return { from: plain.from, plain, memo: plain.memo, memoUnproved: plain.route.for !== undefined && !plain.route.returns };
     }
     const { from, slip } = await slips.slip(note);
-    return { from, slip, ...(slip.type === "advice" && !this.net.mayBeFromHome(note) ? {} : await this.#memoOf(from, slip)) };
+    // Anyone can pay the address of a recovered wallet's mailbox. But such an account is never open, and the wallet's always is.
+    check(slip.type !== "advice" || slip.open || !this.key.isRecovered, "bad_content", "it tells of another account than this wallet's");
+    return {
+      from,
+      slip,
+      ...(slip.type === "advice" && !this.net.mayBeFromHome(note, this.key.wallet) ? {} : await this.#memoOf(from, slip)),
+    };
   }
 
   /** An enclosure that does not open loses only the memo. */
   async #memoOf(from: Uint8Array, slip: Slip): Promise<Pick<Waiting, "memo" | "memoUnproved">> {
-    const [[, slips], self] = [await this.#openers(), this.key.address];
+    const [[, slips], self] = [await this.#openers(), this.key.wallet];
     const enclosed = async (opening: Promise<Uint8Array>) => ({ memo: (await unlessRejected(opening)) ?? none });
     if (slip.type === "return" || slip.type === "declined") return { memo: fromText(wordsOf(slip.why)) };
     if (slip.type === "transfer") {

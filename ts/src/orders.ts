@@ -10,7 +10,7 @@ import { clearAt, type Collector } from "./collector.js";
 import { check, Rejected } from "./errors.js";
 import { zeroHash } from "./format.js";
 import type { History } from "./history.js";
-import { isPayID, isRefusal, isUseOf, RecordChain, recordKey, reused, termsOf } from "./keyed.js";
+import { bindID, isPayID, isRefusal, isUseOf, recordOf, reused, termsOf } from "./keyed.js";
 import { formatAddress } from "./keys.js";
 import type { Head } from "./ledger.js";
 import type { Waiting } from "./opening.js";
@@ -140,16 +140,15 @@ export class Orders {
       const named = sourceOf(network, key, id, terms, network.trustedAccounts.map(hexToBytes));
       return own ? { ...named, treasury: await this.#treasuryFor(paying, head) } : named;
     }
-    const records = new RecordChain(this.pool, recordKey(network, key, id));
     const unlessBound = async (error: unknown) => {
-      if (error instanceof Rejected && (await records.read())) return zeroHash; // a repeat has its source
+      if (error instanceof Rejected && (await recordOf(this.pool, id))) return zeroHash; // a repeat has its source
       throw error;
     };
     const ref = source?.ref ?? orderRef(network, key, id);
     const treasury = source?.treasury ?? (await this.#treasuryFor(paying, head).catch(unlessBound));
     const bound = equalBytes(treasury, zeroHash) ? { note: zeroHash } : { note: hexToBytes(noteIDOf(bytesToHex(ref))), treasury };
     const wanted = { paid: true, terms, to: order.to, saved: false, ...bound };
-    const { record } = await records.begin(wanted);
+    const record = await bindID(this.pool, id, wanted);
     check(isUseOf(record, wanted), "id_reused", reused);
     const isOpen = !record.saved && !isRefusal(record, wanted);
     return { treasury: (isOpen && record.treasury) || zeroHash, ref: record.note.slice(0, 16) };
@@ -192,10 +191,10 @@ export class Orders {
   async #order({ id, order, own, keep, withheld }: Paying, source: Source, head: Head, spent: boolean, guard?: Guard): Promise<Result> {
     const { network, key } = this.pool.login;
     const { treasury, ref } = source;
-    const teller = network.homeOf(key.address, treasury);
+    const teller = network.homeOf(key.wallet, treasury);
     if (!teller) return { outcome: "in_doubt", reason: otherTreasury, obstacle: "other_treasury" };
     const terms = { payee: order.to, ref, asset: order.asset, amount: order.amount };
-    const enclosure = await enclose(network, key, { ...terms, payer: key.address }, order.memo);
+    const enclosure = await enclose(network, key, { ...terms, payer: key.wallet }, order.memo);
     let now: number;
     try {
       now = await this.pool.time();

@@ -1,5 +1,6 @@
-import { TellerSilent, Unanswered } from "./request.js";
+import { NotHeeded, TellerSilent, Unanswered } from "./request.js";
 import { Rejected, type FailureClass } from "./errors.js";
+import { reasons } from "./slips/reasons.js";
 import { Reason } from "./wire.js";
 
 /**
@@ -22,6 +23,8 @@ export type Obstacle =
   | "claimed"
   | "too_soon"
   | "frozen"
+  | "replaced_key"
+  | "other_words"
   | "over_limit"
   | "rival"
   | "interrupted"
@@ -40,6 +43,7 @@ export type Obstacle =
 export function obstacleOf(error: Unanswered | Rejected): Obstacle {
   if (error instanceof Rejected) return error.failure;
   if (error instanceof TellerSilent) return "teller_silent";
+  if (error instanceof NotHeeded) return error.reason === reasons.replacedKey ? "replaced_key" : "other_words";
   if (error.busy) return "busy";
   switch (error.problem?.reason) {
     case Reason.denied:

@@ -36,7 +36,7 @@ export async function checkDefaultSuits(pool: Pool, payee: Uint8Array): Promise<
 async function treasuriesOfPayee(pool: Pool, listed: string[], payee: Uint8Array): Promise<string[]> {
   const [{ network, key }, account] = [pool.login, bytesToHex((await standingsAt(pool)(payee)).account)];
   if (listed.includes(account)) return [account];
-  const homes = listed.map((treasury) => network.homeOf(key.address, hexToBytes(treasury)));
+  const homes = listed.map((treasury) => network.homeOf(key.wallet, hexToBytes(treasury)));
   const serves = await Promise.all(homes.map(async (home) => home && isBankAt(pool, home, payee)));
   const present = listed.filter((_, i) => serves[i]?.bank);
   return present.length > 0 ? present : listed.filter((_, i) => serves[i]?.wasBank);

@@ -1,15 +1,23 @@
 import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { Clock } from "./clock.js";
-import { Connection, type Login } from "./connection.js";
+import { Courier, type Line } from "./courier.js";
+import { Crowd } from "./crowd.js";
 import { check } from "./errors.js";
-import { noticeableMs, outdone, queued, type Class } from "./flow.js";
-import { HeadStarts } from "./headstart.js";
+import { noticeableMs, outdone, queued, room, type Class } from "./flow.js";
+import { Known } from "./known.js";
 import { ask } from "./request.js";
 import { memoryStore, type Store } from "./store.js";
+import { Rebuffed, type Login } from "./visit.js";
 import { Problem, Reason } from "./wire.js";
 
-/** A node that has been silent for longer is pinged first, so that a dead one leaves no write in doubt. */
-const freshMs = 250;
+/** With the widest window of reads, these stay within the requests that a node lets await their reply. */
+const maxChainCalls = 500;
+/** What an operator has granted is forgotten after this long without a word from it. */
+const grantLastsMs = 30_000;
+/** A request may need this many round trips: for a new connection, a card, and itself. Any timeout is taken to have room for the first 2 s of them. */
+const trips = { count: 4, includedMs: 2000 };
+/** Each pong makes it likelier that the node is only slow, so the next ping waits longer, up to this. */
+const longestPingPauseMs = 2000;
 const shunMs = 1000;
 const maxHedges = 10;
 /** The wait for a busy operator doubles within these bounds while it stays busy, unless it asks for more. */
@@ -25,75 +33,94 @@ const busyDialMs = 10_000;
 /** How an operator answers. A busy one is up. A denying one refuses the token. */
 export type OperatorState = "voting" | "catching_up" | "busy" | "denying" | "silent";
 
-/** The way to one operator, through any of its nodes. It has one socket at most. */
+/** A ping was lost on its way, and another may get through. */
+class Stalled extends Error {}
+
+/** How one operator has been doing. */
 export class Link {
+  readonly courier: Courier;
   shunnedUntil = 0;
   dialledAt = -Infinity;
-  #connection: Connection | undefined;
-  #dialled: Uint8Array | undefined; // the key of the seat's holder, when the connection was made
-  #dials = 0;
+  #ping: { pong: Promise<boolean>; quietMs: () => number } | undefined;
   #usualMs = 30;
   #servedAt = -Infinity;
   #busy: { problem: Problem; since: number; until: number; backoffMs: number } | undefined;
 
   constructor(
-    private readonly login: Login,
+    private readonly line: Line,
     readonly operator: number,
-    private readonly headStarts: HeadStarts,
-    private readonly clock: Clock,
-  ) {}
-
-  /** Returns a connection to a node that has just been heard from. */
-  async fresh(): Promise<Connection> {
-    const { key, web = [] } = this.login.network.operators[this.operator] ?? {};
-    if (key !== this.#dialled) this.#connection?.close(new Error("the operator has been replaced"));
-    if (!this.#connection || this.#connection.closed) {
-      this.#dialled = key;
-      this.dialledAt = performance.now();
-      const url = web[this.#dials++ % web.length];
-      if (url === undefined) throw new Error("the network lists no web URL for it that is wss:// or on loopback");
-      this.#connection = new Connection(this.login, this.operator, url, this.clock);
-      this.#connection.ready.then(
-        () => this.headStarts.connected(this.operator, performance.now() - this.dialledAt),
-        () => undefined, // the wait below hears of it
-      );
-    }
-    const connection = this.#connection;
-    await connection.ready;
-    if (!this.heardWithin(freshMs)) await connection.ping();
-    if (connection.closed) throw connection.closed;
-    return connection;
+  ) {
+    this.courier = new Courier(line, operator);
   }
 
-  async state(): Promise<OperatorState> {
+  ready(kind: Class): Promise<void> {
+    if (!this.connected) this.dialledAt = performance.now();
+    return this.courier.ready(kind);
+  }
+
+  /** Reports whether a request is within the node's grant. A refusal that the grant explains is no reason to be wary. */
+  hasRoom(kind: Class): boolean {
+    const { load, grant } = this.courier;
+    if (kind === "chain") return load.chain < maxChainCalls;
+    const queuedMs = grant?.queuedMs[kind] ?? 0;
+    return room(kind, grant?.windows[kind] ?? Infinity, queuedMs, load[kind], this.refused && !queued(queuedMs)) > 0;
+  }
+
+  async state(patienceMs: number, tries = 2): Promise<OperatorState> {
     if (this.pause()) return "busy";
+    let timer;
+    const late = new Promise<never>((_, reject) => (timer = setTimeout(reject, patienceMs, new Error("it does not answer"))));
     try {
-      const connection = await this.fresh();
-      return (await connection.ping()) ? "voting" : "catching_up";
+      return (await Promise.race([this.#pinged(patienceMs / 2).pong, late])) ? "voting" : "catching_up";
     } catch (error) {
+      if (error instanceof Stalled && tries > 1) return await this.state(patienceMs / 2, tries - 1);
       if (!(error instanceof Problem)) return "silent";
       if (!error.busy) return error.reason === Reason.denied ? "denying" : "silent";
       this.heed(error);
       return "busy";
+    } finally {
+      clearTimeout(timer);
     }
   }
 
+  /** Asks whether the node votes. Callers at the same time share one ping, which gives up a connection that brings nothing. */
+  #pinged(patienceMs: number) {
+    if (this.#ping) return this.#ping;
+    const began = performance.now();
+    let sending: ReturnType<Courier["send"]> | undefined;
+    const ping = async () => {
+      await this.ready("read");
+      const { reply, abandon } = (sending = this.courier.send({ type: "ping" }));
+      let stalled = false;
+      const timer = setTimeout(() => ((stalled = true), this.courier.doubt(began), abandon()), patienceMs);
+      const pong = await reply
+        .catch((error: unknown) => {
+          throw stalled || error instanceof Rebuffed ? new Stalled() : error;
+        })
+        .finally(() => clearTimeout(timer));
+      if (pong.type === "problem") throw new Problem(pong);
+      return pong.type === "pong" && pong.voting;
+    };
+    const quietMs = () => (sending ? (sending.errand.visit?.quietMs ?? 0) : performance.now() - began);
+    return (this.#ping = { pong: ping().finally(() => (this.#ping = undefined)), quietMs });
+  }
+
   heardWithin(ms: number): boolean {
-    return performance.now() - (this.#connection?.heard ?? -Infinity) < ms;
+    return performance.now() - this.courier.heard < ms;
   }
 
   /** How long an answer may take before another operator is asked too. */
   patienceMs(): number {
-    return Math.min(Math.max(3 * this.#usualMs, 100), 1000);
+    return Math.max(Math.min(3 * this.#usualMs, 1000), 3 * this.line.known.tripMs, 100);
   }
 
   get connected(): boolean {
-    return this.#connection !== undefined && !this.#connection.closed;
+    return this.courier.reached && this.heardWithin(grantLastsMs);
   }
 
   /** How long admitted work waits there, as it last said. It is undefined if it has not. */
   delayMs(): number | undefined {
-    const grant = this.connected ? this.#connection?.grant : undefined;
+    const grant = this.connected ? this.courier.grant : undefined;
     return grant && grant.diskMs + grant.peersMs;
   }
 
@@ -103,16 +130,16 @@ export class Link {
   }
 
   busy(kind: Class): boolean {
-    return this.refused || queued(this.#connection?.grant?.queuedMs[kind]);
+    return this.refused || (this.connected && queued(this.courier.grant?.queuedMs[kind]));
   }
 
   /** Pings an operator that has been quiet for half its patience, and reports whether it has failed to answer in time. */
-  silent(waitedMs: number): boolean {
-    const patienceMs = this.patienceMs();
-    if (this.heardWithin(patienceMs / 2)) return false;
-    const connection = this.#connection;
-    if (!connection || connection.heard < 0) return waitedMs >= this.headStarts.ms(this.operator);
-    return connection.probe() >= (patienceMs * 2) / 3;
+  silent(waitedMs = 0): boolean {
+    const waitedAtPongMs = waitedMs - (performance.now() - this.courier.heard);
+    if (this.heardWithin(Math.max(this.patienceMs() / 2, Math.min(2 * waitedAtPongMs, longestPingPauseMs)))) return false;
+    const { pong, quietMs } = this.#pinged(4 * this.courier.signMs);
+    pong.catch(() => undefined); // the requests that wait go by the silence
+    return quietMs() >= this.courier.signMs || !this.courier.reached;
   }
 
   /** For how long it has served nothing, of the time since a moment. */
@@ -149,10 +176,6 @@ export class Link {
   shun(): void {
     this.shunnedUntil = performance.now() + shunMs;
   }
-
-  close(): void {
-    this.#connection?.close(new Error("the wallet is closed"));
-  }
 }
 
 /** The links to all operators. It stays with the one that answered last, and dials the others only when it needs them. */
@@ -160,18 +183,27 @@ export class Pool {
   closed = false;
   readonly links: Link[];
   readonly #clock = new Clock();
+  readonly #known: Known;
+  readonly #crowd: Crowd;
   #favourite: number;
   #hedges = maxHedges;
 
   constructor(
     readonly login: Login,
-    readonly timeoutMs: number,
+    private readonly givenMs: number,
     store: Store = memoryStore(),
   ) {
-    const headStarts = new HeadStarts(store);
-    this.links = login.network.operators.map((_, operator) => new Link(login, operator, headStarts, this.#clock));
+    this.#crowd = new Crowd(login.network.operators.length - login.network.majority, givenMs);
+    this.#known = new Known(login, store);
+    const line = { login, known: this.#known, clock: this.#clock, crowd: this.#crowd, doubtedAt: -Infinity };
+    this.links = login.network.operators.map((_, operator) => new Link(line, operator));
     // As in Go, a key always begins at one operator, which then writes its chain without opening a new term.
     this.#favourite = Number(bytesToNumberLE(login.key.address.subarray(4, 6))) % this.links.length;
+  }
+
+  /** How long a request keeps trying. The time that a long line takes comes on top of what the caller gave. */
+  get timeoutMs(): number {
+    return this.givenMs + Math.max(trips.count * this.#known.tripMs - trips.includedMs, 0);
   }
 
   /** Returns the network's time, in Unix milliseconds. It asks nobody, so it may be a guess. */
@@ -229,6 +261,7 @@ export class Pool {
 
   close(): void {
     this.closed = true;
-    for (const link of this.links) link.close();
+    this.#crowd.close();
+    for (const link of this.links) link.courier.close();
   }
 }

@@ -4,7 +4,7 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { isConsumed, post } from "./direct.js";
 import { check } from "./errors.js";
 import type { History } from "./history.js";
-import { RecordChain, recordKey } from "./keyed.js";
+import { recordOf } from "./keyed.js";
 import { formatAddress, parseAddress } from "./keys.js";
 import type { Sent } from "./outbox.js";
 import { failed, saved, type Obstacle, type Verdict } from "./outcome.js";
@@ -15,7 +15,7 @@ import { sealSlip } from "./slips/sealing.js";
 import { events } from "./slips/slip.js";
 import { namesSource, otherTreasury, refIn } from "./slips/source.js";
 import { checkID } from "./spelling.js";
-import type { Tellers } from "./teller.js";
+import { checkHeeded, type Tellers } from "./teller.js";
 
 /** A payment from an account, as `pay` or `statement` gives it. */
 export type Recallable = Pick<Sent, "to" | "treasury" | "ref">;
@@ -38,9 +38,9 @@ export class Recaller {
     try {
       const { to, treasury, ref } = typeof payment === "object" && payment !== null ? payment : await this.#find(payment);
       check(/^[0-9a-f]{64}$/.test(treasury ?? "") && /^[0-9a-f]{32}$/.test(ref ?? ""), "unknown_id", notFromAccount);
-      const teller = network.homeOf(key.address, hexToBytes(treasury ?? ""));
+      const teller = network.homeOf(key.wallet, hexToBytes(treasury ?? ""));
       check(teller, "other_treasury", otherTreasury);
-      const slip = { type: "recall", payer: key.address, payee: parseAddress(to), ref: hexToBytes(ref ?? "") } as const;
+      const slip = { type: "recall", payer: key.wallet, payee: parseAddress(to), ref: hexToBytes(ref ?? "") } as const;
       // A recovery may have lost an earlier return, so the teller is asked again.
       const isBack = async () =>
         (await this.history.statement()).entries.some(
@@ -72,14 +72,13 @@ export class Recaller {
 
   /** A drawn id has the payment's ref, and any other has a record. */
   async #find(id: string): Promise<Recallable> {
-    const { network, key } = this.pool.login;
     checkID(id);
     if (namesSource(id)) {
       const paid = (await this.history.statement()).entries.find(({ kind, ref }) => kind === "paid" && ref === refIn(id));
       check(paid, "unknown_id", notFromAccount);
       return { ...paid, to: paid.party };
     }
-    const record = (await new RecordChain(this.pool, recordKey(network, key, id)).read())?.record;
+    const record = await recordOf(this.pool, id);
     check(record?.treasury, "unknown_id", notFromAccount);
     const ref = bytesToHex(record.note.subarray(0, 16));
     const isDeal = (await this.history.statement()).entries.some((entry) => entry.ref === ref && ["offered", "gave"].includes(entry.kind));
@@ -87,13 +86,18 @@ export class Recaller {
     return { to: formatAddress(record.to), treasury: bytesToHex(record.treasury), ref };
   }
 
-  /** Returns the reasons of the waiting advices that deny this recall, by their notes' ids. */
+  /** Returns the reasons of the waiting advices that deny this recall, by their notes' ids. It throws if the key was replaced. */
   async #denials(ref: Uint8Array): Promise<Map<string, number>> {
     const { notes } = await this.tellers.waiting();
+    for (const { note, slip } of notes) {
+      if (this.pool.login.network.isFromHome(note, this.pool.login.key.wallet)) checkHeeded(slip, ref, true);
+    }
     return new Map(
-      notes.flatMap(({ note, slip }) => {
+      notes.flatMap(({ note, slip, wallet }) => {
         const denies = slip?.type === "advice" && slip.event === events.notRecalled && equalBytes(slip.ref, ref);
-        return denies && slip.moved && this.pool.login.network.isFromHome(note) ? [[bytesToHex(note.id), slip.moved.why.reason]] : [];
+        return denies && slip.moved && this.pool.login.network.isFromHome(note, wallet)
+          ? [[bytesToHex(note.id), slip.moved.why.reason]]
+          : [];
       }),
     );
   }

@@ -55,10 +55,10 @@ export function returnSurvived(edits: Edits, { ref, payee, asset, amount }: Paym
 
 const cameBackKey = (payment: Payment) => recordName("Rp", sha256(encode(Payment, payment)).subarray(0, 16));
 
-/** Reports a return like an earlier one, if a recovery may have lost the making of either. */
+/** Reports a return like an earlier one, if a recovery may have lost the making of either. None can have come between two of the same moment. */
 export function hasComeBack(edits: Edits, payment: Payment, made: bigint, mark: bigint): boolean {
   const [first, answered] = [edits.read(cameBackKey(payment), u64), edits.read(reconciledKey, Reconciled)?.mark ?? 0n];
-  return first !== undefined && [first, made].some((time) => time < mark || time < answered);
+  return first !== undefined && first !== made && [first, made].some((time) => time < mark || time < answered);
 }
 
 export function noteComeBack(edits: Edits, payment: Payment, made: bigint): void {

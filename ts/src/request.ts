@@ -1,10 +1,12 @@
 // Carries one request from operator to operator, and keeps count of what may have been admitted.
-import { Unwelcome } from "./connection.js";
+import type { Courier } from "./courier.js";
 import { check, messageOf } from "./errors.js";
 import { afterFailure, behindPauseMs, classOf, whileUnanswered } from "./flow.js";
-import type { Note } from "./format.js";
+import { leastBytesPerMs } from "./gate.js";
 import type { Link, Pool } from "./pool.js";
-import { awaitedFlag, awaitMs, Problem, Reason, type Reply, type ReplyOf, type Request } from "./wire.js";
+import { reasonText } from "./slips/reasons.js";
+import { bulkyBytes, isHeld, Rebuffed, Unwelcome, weightOf, type Visit } from "./visit.js";
+import { awaitedFlag, awaitMs, fetchWaitMs, heldMs, Problem, Reason, type Reply, type ReplyOf, type Request } from "./wire.js";
 
 /** How long past its deadline a request waits to hear its last attempts declined. */
 const graceMs = 1000;
@@ -13,16 +15,24 @@ const maxPauseMs = 1000;
 /** These turn down a transition for what it holds. Its writer must make another. */
 const rejections: number[] = [Reason.spent, Reason.unknownNote, Reason.recipientFull];
 
-/** On a slow line, this much takes longer than an operator may stay silent. */
-const bulkyBytes = 8 * 1024;
+interface Attempt {
+  link: Link;
+  began: number;
+  sentAt?: number;
+  sending?: ReturnType<Courier["send"]>;
+  /** It has had no sign of life in time. Its connection may be dead, so its operator may be tried again. */
+  stalled?: boolean;
+}
 
-/** Reports whether a request, or its answer, may take seconds to travel. */
-function isBulky(request: Request): boolean {
-  const weight = (notes: Note[]) => notes.reduce((sum, { sealed }) => sum + sealed.length, 0);
-  if (request.type === "send") return weight(request.notes) > bulkyBytes;
-  if (request.type !== "submit") return request.type === "fetch" || request.type === "readChain";
-  const { change, consumed, outputs } = request.transition;
-  return change.length + 32 * consumed.length + weight(outputs) > bulkyBytes;
+const visitOf = ({ sending }: Attempt): Visit | undefined => sending?.errand.visit;
+
+/** For how long a large request or reply has been seen to travel. A browser shows nothing of an upload, so there a live operator must do. */
+function travelMs(attempt: Attempt): number {
+  const visit = visitOf(attempt);
+  const bytes = visit ? visit.bytes.sent + visit.bytes.received : 0;
+  if (!visit || bytes <= bulkyBytes) return 0;
+  const lastSign = visit.greeted ? visit.heardAt : attempt.link.courier.heard;
+  return Math.min(Math.max(lastSign - visit.postedAt, 0), bytes / leastBytesPerMs);
 }
 
 /** No operator gave a good answer. */
@@ -50,6 +60,13 @@ export class Unanswered extends Error {
   }
 }
 
+/** The teller does not take this key's word for the wallet, as after a recovery. An earlier try may have been paid. */
+export class NotHeeded extends Unanswered {
+  constructor(readonly reason: number) {
+    super(reasonText(reason), true);
+  }
+}
+
 /** The operators have the request, and its teller has not answered. */
 export class TellerSilent extends Unanswered {
   constructor(mailboxIsFull = false) {
@@ -60,7 +77,7 @@ export class TellerSilent extends Unanswered {
 
 /**
  * Returns what `accept` makes of the first reply of this type that it does not throw on, or rejects with an Unanswered.
- * It asks `withheld` just before each attempt leaves, and gives up if that says so.
+ * It asks `withheld` just before each attempt leaves, and gives up if that says so, or the signal does.
  * `accept` is also told of the last problem that an operator answered with, if any did.
  */
 export function ask<K extends Reply["type"], T>(
@@ -69,26 +86,35 @@ export function ask<K extends Reply["type"], T>(
   type: K,
   accept: (reply: ReplyOf<K>, setback?: Problem) => T,
   withheld = () => false,
+  signal?: AbortSignal,
 ): Promise<T> {
   const acceptAny = (reply: Reply, setback?: Problem) => {
     check(reply.type === type, "bad_reply", `unexpected reply: ${reply.type}`);
     return accept(reply as ReplyOf<K>, setback);
   };
-  return new Promise((resolve, reject) => new OpenRequest(pool, request, acceptAny, withheld, resolve, reject).advance());
+  let stop = () => {};
+  return new Promise<T>((resolve, reject) => {
+    const open = new OpenRequest(pool, request, acceptAny, withheld, resolve, reject);
+    stop = () => open.giveUp("it was called off");
+    signal?.addEventListener("abort", stop);
+    if (signal?.aborted) stop();
+    else open.advance();
+  }).finally(() => signal?.removeEventListener("abort", stop));
 }
 
 class OpenRequest<T> {
-  readonly #deadline: number;
-  readonly #trying = new Map<Link, number>(); // by when each attempt began, oldest first
+  readonly #began = performance.now();
+  readonly #trying = new Set<Attempt>(); // the one that was begun or sent last comes last
   readonly #denying = new Set<Link>();
   readonly #full = new Set<Link>();
   readonly #overloaded = new Set<Link>();
   readonly #unreached = new Set<Link>();
-  readonly #sent = new Set<Link>();
+  readonly #rebuffing = new Set<Link>();
   readonly #left: Link[] = []; // once for each time that it failed
   #stayWith: Link | undefined; // it said that it is busy, and gets the next attempt
   #undeclined = 0; // attempts that were sent, and not declined
   #failures = 0;
+  #rebuffedMs = 0; // that the first such attempt travelled
   #cause = "no operator answered";
   #problem: Problem | undefined;
   #timer: ReturnType<typeof setTimeout> | undefined;
@@ -101,17 +127,26 @@ class OpenRequest<T> {
     private readonly withheld: () => boolean,
     private readonly resolve: (value: T) => void,
     private readonly reject: (error: Unanswered) => void,
-  ) {
-    this.#deadline = performance.now() + pool.timeoutMs;
+  ) {}
+
+  /** The time in which its bytes travel does not count, nor that of a long hold. */
+  get #deadline(): number {
+    return (
+      this.#began +
+      this.pool.timeoutMs +
+      Math.max(heldMs(this.request) - awaitMs, 0) +
+      this.#rebuffedMs +
+      Math.max(0, ...[...this.#trying].map(travelMs))
+    );
   }
 
   /** Makes the next attempt, if one is due, and sets the timer that calls it again. */
   advance(): void {
     const left = this.#deadline - performance.now();
-    if (this.pool.closed) return this.#giveUp("the wallet is closed");
+    if (this.pool.closed) return this.giveUp("the wallet is closed");
     if (left <= 0) {
       const hearOut = this.#undeclined > 0 && this.#trying.size > 0 && left > -graceMs;
-      return hearOut ? this.#after(20) : this.#giveUp(this.#cause);
+      return hearOut ? this.#after(20) : this.giveUp(this.#cause);
     }
     const action = this.#decide();
     if (action === "wait") return this.#lookAgain(left);
@@ -129,68 +164,103 @@ class OpenRequest<T> {
   }
 
   #pick(): Link | undefined {
+    const openAt = (link: Link) => [...this.#trying].filter((attempt) => attempt.link === link);
     return this.pool.pick(
-      (link) => this.#trying.has(link) || this.#denying.has(link),
-      (link) => this.#left.filter((left) => left === link).length,
+      (link) => openAt(link).some(({ stalled }, i) => !stalled || i > 0) || this.#denying.has(link),
+      (link) => this.#left.filter((left) => left === link).length + openAt(link).length,
     );
   }
 
   #lookAgain(leftMs: number): void {
-    const newest = [...this.#trying.keys()].at(-1);
-    this.#after(Math.min(newest ? newest.patienceMs() / 4 : maxPauseMs, leftMs));
+    const newest = [...this.#trying].at(-1);
+    this.#after(Math.min(newest ? newest.link.patienceMs() / 4 : maxPauseMs, leftMs));
   }
 
   #decide(): "wait" | "hedge" | "leave" {
-    const [link, began] = [...this.#trying].at(-1) ?? [];
-    if (link === undefined || began === undefined) return "leave";
-    const [kind, ageMs, patienceMs] = [classOf(this.request), performance.now() - began, link.patienceMs()];
-    const silent = ageMs >= patienceMs / 2 && link.silent(ageMs);
-    // A WebSocket shows nothing of a frame until it is whole, and a pong waits behind it. Copies would only share the slow line.
-    const mayBeInTransit = silent && this.#sent.has(link) && isBulky(this.request);
-    const heldMs = this.request.type === "await" && !silent ? awaitMs : 0;
+    const attempt = [...this.#trying].at(-1);
+    if (!attempt) return "leave";
+    const { link, began, sending } = attempt;
+    const [kind, visit, patienceMs] = [classOf(this.request), visitOf(attempt), link.patienceMs()];
+    const quietMs = sending ? (visit?.quietMs ?? 0) : performance.now() - began;
+    const isBulky = weightOf(this.request) > bulkyBytes;
+    const isWatch = this.request.type === "fetch" && this.request.wait;
+    // A proxy that buffers shows nothing while a fetch is held.
+    if (isWatch && sending && quietMs < fetchWaitMs + link.courier.signMs) return "wait";
+    // Copies would only share the slow line, and a pong waits behind what travels there.
+    if (visit?.isArriving && quietMs < this.pool.timeoutMs / 2) return "wait";
+    let silent;
+    if (visit?.greeted || (!sending && link.heardWithin(quietMs))) silent = quietMs >= patienceMs / 2 && link.silent(quietMs);
+    else if (visit && isBulky && quietMs < visit.bytes.sent / leastBytesPerMs) {
+      if (link.heardWithin(this.pool.timeoutMs / 4) || !link.silent() || link.heardWithin(this.pool.timeoutMs / 2)) return "wait";
+      silent = true;
+    } else if (quietMs < link.courier.signMs) return "wait";
+    else {
+      if (!attempt.stalled) link.courier.doubt(began);
+      silent = attempt.stalled = true;
+    }
     return whileUnanswered({
       kind,
-      ageMs: ageMs - heldMs,
-      earlier: this.#trying.size - 1,
+      ageMs: quietMs - (this.request.type === "await" && !silent ? heldMs(this.request) : 0),
+      // One that is on a dead connection adds to no overload.
+      earlier: [...this.#trying].slice(0, -1).filter((other) => !(other.stalled && other.link.connected)).length,
       patienceMs,
-      silent: silent && !mayBeInTransit,
-      busy: mayBeInTransit || link.busy(kind),
+      silent,
+      busy: link.busy(kind),
       outdone: this.pool.outdone(link),
       unservedMs: link.unservedMs(began),
       timeoutMs: this.pool.timeoutMs,
-      mayHedge: this.pool.mayHedge && !isBulky(this.request),
+      mayHedge: this.pool.mayHedge && !isBulky,
     });
   }
 
   async #attempt(link: Link): Promise<void> {
-    this.#trying.set(link, performance.now());
-    try {
-      const connection = await link.fresh();
-      const kind = classOf(this.request);
-      while (!this.#over && !connection.closed && !connection.hasRoom(kind, link.refused)) {
-        await connection.news();
-      }
-      if (connection.closed) throw connection.closed;
-      const sent = performance.now();
-      if (this.#over || sent > this.#deadline) return;
-      if (this.withheld()) return this.#giveUp("it was withheld");
-      this.#sent.add(link);
+    const attempt: Attempt = { link, began: performance.now() };
+    this.#trying.add(attempt);
+    let sent: number | undefined;
+    const leaves = () => {
+      if (this.#over || performance.now() > this.#deadline) return false;
+      if (this.withheld()) return (this.giveUp("it was withheld"), false);
       this.#undeclined++;
-      const reply = await connection.request(this.request, isBulky(this.request) ? this.#deadline : undefined);
+      sent = performance.now();
+      return true;
+    };
+    try {
+      const kind = classOf(this.request);
+      await link.ready(kind);
+      while (!this.#over && !link.hasRoom(kind)) await link.courier.news();
+      if (this.#over || performance.now() > this.#deadline) return;
+      // On a long line several operators are asked for their cards. Only the first to answer gets the request.
+      if ([...this.#trying].some(({ sentAt = -Infinity, stalled }) => sentAt > attempt.began && !stalled)) return;
+      [attempt.sentAt, attempt.stalled] = [performance.now(), false];
+      this.#trying.delete(attempt);
+      this.#trying.add(attempt);
+      attempt.sending = link.courier.send(this.request, leaves);
+      const reply = await attempt.sending.reply;
       if (this.#over) return;
       if (reply.type === "problem") {
         if (reply.reason !== Reason.inDoubt) this.#undeclined--;
-        throw connection.problemOf(reply);
+        throw new Problem(reply);
       }
       this.resolve(this.accept(reply, this.#problem));
       this.#end();
-      if (this.request.type !== "await") this.pool.served(link, performance.now() - sent);
+      if (!isHeld(this.request)) this.pool.served(link, performance.now() - (sent ?? attempt.began));
     } catch (error) {
-      if (!this.#over) this.#failed(link, error);
+      if (error instanceof Unwelcome) this.#undeclined--;
+      if (this.#over) return;
+      if (error instanceof Rebuffed && !this.#rebuffing.has(link)) this.#knockAgain(attempt);
+      else this.#failed(link, error);
     } finally {
-      this.#trying.delete(link);
-      this.#sent.delete(link);
+      this.#trying.delete(attempt);
     }
+  }
+
+  /** The operator is up, and its card and its time are now known. The first attempt stays in doubt. */
+  #knockAgain(attempt: Attempt): void {
+    const tookMs = performance.now() - (visitOf(attempt)?.postedAt ?? Infinity);
+    if (this.#rebuffing.size === 0 && weightOf(this.request) > bulkyBytes) this.#rebuffedMs = Math.max(tookMs, 0);
+    this.#rebuffing.add(attempt.link);
+    this.#stayWith = attempt.link;
+    this.#after(0);
   }
 
   #failed(link: Link, error: unknown): void {
@@ -202,12 +272,12 @@ class OpenRequest<T> {
     if (denies) this.#denying.add(link);
     if (problem?.reason === Reason.overloaded) this.#overloaded.add(link);
     const action = afterFailure(problem?.reason, problem?.retryAfterMs ?? 0, link.busyForMs(), {
-      lastedMs: performance.now() - this.#deadline + this.pool.timeoutMs,
+      lastedMs: performance.now() - this.#began,
       busyElsewhere: this.request.type === "send" && this.request.flags === awaitedFlag && this.#overloaded.size > 1,
     });
     if (action === "pause" && problem?.reason === Reason.behind) {
       this.#stayWith = link;
-      return this.#after(Math.min(behindPauseMs * (1 + Math.random() / 2), this.#deadline - performance.now()));
+      return this.#after(Math.min(behindPauseMs(performance.now() - this.#began), this.#deadline - performance.now()));
     }
     if (action === "hold") {
       this.#stayWith = link;
@@ -216,12 +286,12 @@ class OpenRequest<T> {
     // A wallet believes it of a majority only, that its token or its version is no good.
     const final = denies ? this.#denying.size >= this.pool.login.network.majority : action === "stop";
     if (problem?.reason === Reason.diskFull && this.request.type === "submit") this.#full.add(link);
-    if (final || (problem && rejections.includes(problem.reason))) return this.#giveUp(this.#cause);
+    if (final || (problem && rejections.includes(problem.reason))) return this.giveUp(this.#cause);
     if (action !== "pause") {
       link.shun();
       this.#left.push(link);
     }
-    if (this.#nobodyHasRoom() && this.#problem?.reason === Reason.diskFull) return this.#giveUp(this.#cause);
+    if (this.#nobodyHasRoom() && this.#problem?.reason === Reason.diskFull) return this.giveUp(this.#cause);
     // Each operator gets one try at once. After that, tries slow down.
     this.#failures++;
     const repeats = this.#failures - (action === "pause" ? 1 : this.pool.links.length);
@@ -235,8 +305,7 @@ class OpenRequest<T> {
   }
 
   #lost(link: Link): boolean {
-    const began = this.#trying.get(link);
-    return this.#unreached.has(link) || (began !== undefined && performance.now() - began >= lostMs);
+    return this.#unreached.has(link) || [...this.#trying].some((each) => each.link === link && performance.now() - each.began >= lostMs);
   }
 
   /** Keeps the best explanation so far. An operator's own answer says more than a failure to reach the next one. */
@@ -252,15 +321,16 @@ class OpenRequest<T> {
     this.#timer = setTimeout(() => this.advance(), Math.max(ms, 0));
   }
 
-  #giveUp(cause: string): void {
+  giveUp(cause: string): void {
     this.#end();
     const latelyMs = performance.now() - this.#deadline + graceMs; // it has pinged nobody since its deadline
-    const queuing = [...this.#trying.keys()].some((link) => link.busy(classOf(this.request)) && link.heardWithin(latelyMs));
+    const queuing = [...this.#trying].some(({ link }) => link.busy(classOf(this.request)) && link.heardWithin(latelyMs));
     this.reject(new Unanswered(cause, this.#undeclined > 0, this.#problem, queuing));
   }
 
   #end(): void {
     this.#over = true;
     clearTimeout(this.#timer);
+    for (const { sending } of this.#trying) sending?.abandon();
   }
 }

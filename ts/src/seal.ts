@@ -2,6 +2,8 @@
 import { Aes128Gcm, CipherSuite, DhkemX25519HkdfSha256, HkdfSha256 } from "@hpke/core";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToNumberBE, equalBytes, numberToBytesBE } from "@noble/curves/utils.js";
+import { expand, extract } from "@noble/hashes/hkdf.js";
+import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes } from "@noble/hashes/utils.js";
 import { bytes, decode, encode, maxU64, option, struct, text, trailing, u64, type Of } from "./codec.js";
 import { check, rejectAs, Rejected } from "./errors.js";
@@ -10,7 +12,27 @@ import { parseAddress, usable, verifySignature, type Key } from "./keys.js";
 import type { Network } from "./network.js";
 import { isPlain, noRoute, Route } from "./route.js";
 
-export const suite = new CipherSuite({ kem: new DhkemX25519HkdfSha256(), kdf: new HkdfSha256(), aead: new Aes128Gcm() });
+type Bytes = ArrayBufferLike | ArrayBufferView;
+const bytesOf = (data: Bytes) =>
+  ArrayBuffer.isView(data) ? new Uint8Array(data.buffer, data.byteOffset, data.byteLength) : new Uint8Array(data);
+
+/** Each call of the browser's own cryptography waits for another thread, and these few hashes would be most of a visit's calls. */
+class PromptHkdf extends HkdfSha256 {
+  override extract(salt: Bytes, ikm: Bytes): Promise<ArrayBuffer> {
+    return Promise.resolve(extract(sha256, bytesOf(ikm), bytesOf(salt)).slice().buffer);
+  }
+
+  override expand(prk: Bytes, info: Bytes, length: number): Promise<ArrayBuffer> {
+    return Promise.resolve(expand(sha256, bytesOf(prk), bytesOf(info), length).slice().buffer);
+  }
+
+  override async extractAndExpand(salt: Bytes, ikm: Bytes, info: Bytes, length: number): Promise<ArrayBuffer> {
+    return this.expand(await this.extract(salt, ikm), info, length);
+  }
+}
+
+/** @internal */
+export const suite = new CipherSuite({ kem: new DhkemX25519HkdfSha256(), kdf: new PromptHkdf(), aead: new Aes128Gcm() });
 
 export const maxMemo = 262144;
 const timeBytes = 6;
@@ -72,7 +94,7 @@ interface SealOptions {
 
 const outputSecret = (net: Network, from: Key, salt: Uint8Array, info: Uint8Array) => net.digest("output secret", from.seed(), salt, info);
 
-/** Without `ekm`, its keys are random. */
+/** Without `ekm`, its keys are random. @internal */
 export async function senderTo(to: Uint8Array, info: Uint8Array, ekm: Uint8Array | undefined) {
   const recipientPublicKey = await suite.kem.deserializePublicKey(ed25519.utils.toMontgomery(to));
   return suite.createSenderContext({ recipientPublicKey, info, ...(ekm ? { ekm } : {}) });

@@ -26,7 +26,7 @@ function inGroups(write: (entries: [string, unknown][]) => Promise<void>): Store
 /** It rises whenever a release stores something that the one before would misread. IndexedDB then shuts that one out. */
 const FORMAT = 2;
 
-function openFenced(database: string): Promise<IDBPDatabase> {
+function openFenced(database: string, terminated: () => void): Promise<IDBPDatabase> {
   return new Promise((resolve, reject) => {
     const opening = openDB(database, FORMAT, {
       upgrade(db, from, _, transaction) {
@@ -36,6 +36,7 @@ function openFenced(database: string): Promise<IDBPDatabase> {
       blocked: () =>
         reject(new Error("Another tab has this wallet open with an earlier release of noterelay. Close that tab, and reload this one.")),
       blocking: () => void opening.then((db) => db.close()), // for a newer release in another tab
+      terminated,
     });
     opening.then(resolve, (error: DOMException) =>
       reject(
@@ -51,12 +52,15 @@ type Values = IDBPObjectStore<unknown, ["values"], "values", "readwrite">;
 
 /** A store in IndexedDB, which an origin's tabs share safely. It asks the browser not to evict it when space runs low. */
 export async function browserStore(database = "noterelay"): Promise<Store> {
-  let db = await openFenced(database);
+  // Chrome may never end a transaction that was committing when it closed the database.
+  const underWay = new Set<(error: Error) => void>();
+  const failAll = () => underWay.forEach((fail) => fail(new DOMException("The browser has closed the wallet's database.", "AbortError")));
+  let db = await openFenced(database, failAll);
   let reopening: Promise<unknown> | undefined;
   // Some browsers ask the user, who may never answer. Workers cannot ask.
   if ("persist" in navigator.storage) void navigator.storage.persist();
   const begin = (mode: "readonly" | "readwrite") => db.transaction("values", mode, { durability: "strict" }); // the default does not sync
-  const reopen = async () => void (db = await openFenced(database).finally(() => (reopening = undefined)));
+  const reopen = async () => void (db = await openFenced(database, failAll).finally(() => (reopening = undefined)));
   // A transaction that commits by itself first waits for its tab to take the results, and a frozen tab would hold up all the others.
   async function transact<T>(mode: "readonly" | "readwrite", ask: (values: Values) => Promise<T>): Promise<T> {
     let transaction;
@@ -70,7 +74,10 @@ export async function browserStore(database = "noterelay"): Promise<Store> {
     const values = transaction.store as Values;
     const results = Promise.all([ask(values), transaction.done]);
     transaction.commit();
-    return (await results)[0];
+    return new Promise((resolve, reject) => {
+      underWay.add(reject);
+      void results.then(([result]) => resolve(result), reject).finally(() => underWay.delete(reject));
+    });
   }
   return {
     get: (name) => transact("readonly", (values) => values.get(name)),

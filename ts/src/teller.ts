@@ -3,17 +3,19 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { isConsumed, post } from "./direct.js";
 import type { Note } from "./format.js";
 import type { Glance, Inbox } from "./inbox.js";
+import type { Key } from "./keys.js";
 import { checkPage, type Sealed } from "./mailbox.js";
 import type { Opener, Waiting } from "./opening.js";
+import { Places } from "./places.js";
 import type { Pool } from "./pool.js";
-import { ask, TellerSilent, Unanswered } from "./request.js";
+import { ask, NotHeeded, TellerSilent, Unanswered } from "./request.js";
 import { timeOf } from "./seal.js";
 import { mayBeLost } from "./slips/book.js";
 import { reasons } from "./slips/reasons.js";
 import { sealSlip } from "./slips/sealing.js";
 import type { Slip } from "./slips/slip.js";
 import { newRef } from "./slips/source.js";
-import { standingFlags } from "./wire.js";
+import { awaitMs, fetchWaitMs, maxAwaiting, standingFlags } from "./wire.js";
 
 export interface Errand {
   teller: Uint8Array;
@@ -21,6 +23,8 @@ export interface Errand {
   /** The ref that the answer will have. */
   ref: Uint8Array;
   isAnswer: (slip: Slip) => boolean;
+  /** The pool's key, as it is to name its recovery key. */
+  as?: Key;
   patienceMs?: number;
   withheld?: () => boolean;
 }
@@ -37,7 +41,18 @@ export const earlyMs = 5000;
 /** These get a verdict. Every try of one has the same ref, so a verdict that waits in the mailbox may be an earlier try's. */
 const orders: Slip["type"][] = ["order", "offer", "take"];
 
+/**
+ * Throws on a teller's word that this key does not act for its wallet. One that lacks the wallet's words may take them later,
+ * and every try of an order has one ref, so there that word may be an old one.
+ */
+export function checkHeeded(slip: Slip | undefined, ref: Uint8Array, isOrder: boolean): void {
+  const unheeded = [reasons.replacedKey, reasons.otherWords, ...(isOrder ? [] : [reasons.noWords])];
+  if (slip?.type === "denial" && equalBytes(slip.ref, ref) && unheeded.includes(slip.reason)) throw new NotHeeded(slip.reason);
+}
+
 export class Tellers {
+  /** It leaves a few of the operator's places for the wallet's other devices. */
+  readonly #places = new Places((maxAwaiting * 7) / 8);
   #early: { answer: Waiting; at: number }[] = [];
 
   constructor(
@@ -47,16 +62,30 @@ export class Tellers {
   ) {}
 
   /** Returns the teller's answer, or throws an Unanswered, which says whether the slip may have reached it. */
-  async ask({ teller, slip, ref, isAnswer, patienceMs = this.pool.timeoutMs, withheld }: Errand): Promise<Waiting> {
-    const { network, key } = this.pool.login;
-    const deadline = performance.now() + patienceMs;
+  async ask(errand: Errand): Promise<Waiting> {
+    // It gives up while there is still time for a verdict, so that a burst ends busy, and not in doubt.
+    const { timeoutMs } = this.pool;
+    const leave = await this.#places.take(Math.max(timeoutMs / 2, timeoutMs - 2 * awaitMs));
+    if (!leave) throw new Unanswered("the wallet has too many payments open", false, undefined, true);
+    return this.#ask(errand).finally(leave);
+  }
+
+  async #ask({ teller, slip, ref, isAnswer, patienceMs = this.pool.timeoutMs, withheld, as }: Errand): Promise<Waiting> {
+    const { network, key } = { ...this.pool.login, ...(as && { key: as }) };
+    const began = performance.now();
+    const deadline = began + patienceMs;
     const ticket = network.digest("ticket", key.address, ref).slice(0, 4);
     const mayAnswer = (note: Note) =>
       network.isFromTeller(note) && equalBytes(note.stamp.partition, teller) && equalBytes(note.sealed.subarray(32, 36), ticket);
-    const among = async (notes: Sealed[]) =>
-      (await this.opener.open(notes.filter(({ note }) => mayAnswer(note)))).find(({ slip }) => slip && isAnswer(slip));
+    const among = async (notes: Sealed[]) => {
+      const opened = await this.opener.open(notes.filter(({ note }) => mayAnswer(note)));
+      const answer = opened.find(({ slip }) => slip && isAnswer(slip));
+      if (!answer) for (const denial of opened) checkHeeded(denial.slip, ref, orders.includes(slip.type));
+      return answer;
+    };
     const wait = async () => {
-      const { runs } = await ask(this.pool, { type: "await", mailbox: key.address, ticket }, "page", (page) =>
+      const waitedMs = Math.round(Math.max(Math.min(performance.now() - began, deadline - performance.now(), fetchWaitMs), 0));
+      const { runs } = await ask(this.pool, { type: "await", mailbox: key.address, ticket, waitedMs }, "page", (page) =>
         checkPage(this.pool, page, 0n),
       );
       const answer = await among(runs.flatMap(({ position, notes }) => notes.map((note) => ({ position, note }))));
@@ -68,6 +97,7 @@ export class Tellers {
     const send = () => post(this.pool, note, withheld, orders.includes(slip.type));
     const [sent, awaited] = await Promise.allSettled([send(), wait()]); // in one frame
     if (awaited.status === "fulfilled" && awaited.value) return awaited.value;
+    if (awaited.status === "rejected" && awaited.reason instanceof NotHeeded) throw awaited.reason;
     if (sent.status === "rejected") throw sent.reason;
     let full = false;
     try {
@@ -85,7 +115,7 @@ export class Tellers {
         if (answer) return answer;
       }
     } catch (error) {
-      throw error instanceof Unanswered ? new Unanswered(error.message, true, error.problem) : error;
+      throw error instanceof Unanswered && !(error instanceof NotHeeded) ? new Unanswered(error.message, true, error.problem) : error;
     }
     throw new TellerSilent(full);
   }
@@ -97,7 +127,7 @@ export class Tellers {
   async question(teller: Uint8Array, payee: Uint8Array, ref: Uint8Array, paidAt?: number): Promise<number> {
     const drawnAt = timeOf(ref) > 1 ? timeOf(ref) : Infinity; // an undated ref has the time 1
     const asked = newRef(paidAt ?? Math.min(drawnAt, this.pool.now()));
-    const question = { type: "question", payer: this.pool.login.key.address, payee, ref, asked } as const;
+    const question = { type: "question", payer: this.pool.login.key.wallet, payee, ref, asked } as const;
     const isAnswer = (slip: Slip) => slip.type === "denial" && equalBytes(slip.ref, asked);
     const { slip } = await this.ask({ teller, slip: question, ref: asked, isAnswer });
     return slip?.type === "denial" ? slip.reason : reasons.none;

@@ -96,7 +96,7 @@ export function requestOf({ to, asset, amount, memo, treasury, ref }: Sent): Pay
 /** Returns the id of the first try that is not refused. Every device takes them in that order, so at most one pays. */
 export function idForRequest(network: Network, key: Key, request: PaymentRequest, refused: Set<string | undefined>, now: number): string {
   const [treasury, ref] = [hexToBytes(request.treasury), hexToBytes(request.ref)];
-  check(network.homeOf(key.address, treasury), "other_treasury", "the request is from a treasury that this wallet does not trust");
+  check(network.homeOf(key.wallet, treasury), "other_treasury", "the request is from a treasury that this wallet does not trust");
   check(madeAt(ref) <= now + maxLeadMs, "bad_payment", "the request is dated over a day ahead of the network's time");
   for (let next = 1; next <= lastTry && refused.has(bytesToHex(ref)); next++) ref[tryAt] = next;
   const order = { ...request, to: parseAddress(request.to), memo: fromText(request.reference) };

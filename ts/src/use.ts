@@ -4,7 +4,7 @@ import { ed25519, x25519 } from "@noble/curves/ed25519.js";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
 import { standingsAt } from "./heirs.js";
-import { beginSide, sideKey } from "./keyed.js";
+import { appendSide, sideKey } from "./keyed.js";
 import { Key } from "./keys.js";
 import type { Network } from "./network.js";
 import type { Verdict } from "./outcome.js";
@@ -31,7 +31,7 @@ export class Use {
    * After a failure it returns false, and the next use tries again.
    */
   async show(open: (string | undefined)[] = []): Promise<boolean> {
-    if (this.chain.hasBegun) return true;
+    if (this.chain.hasBegun || this.pool.login.key.isRecovered) return true;
     for (const treasury of open) if (treasury) this.#signs.set(treasury, Promise.resolve(true));
     for (const treasury of this.pool.login.network.trustedAccounts)
       if (!this.#signs.has(treasury)) this.#signs.set(treasury, this.#leave(treasury));
@@ -67,7 +67,7 @@ export class Use {
       if (error instanceof Unanswered && error.problem) return false;
       throw error;
     });
-    if (!isThere) await beginSide(this.pool, side, hexToBytes(treasury));
+    if (!isThere) await appendSide(this.pool, side, undefined, hexToBytes(treasury));
   }
 
   /** A chain that has begun shows the use, even if the operators turn the sign down. */

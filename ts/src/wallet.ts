@@ -2,35 +2,40 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { Accounts, type Holdings } from "./accounts.js";
 import { Chain } from "./chain.js";
 import { clearAt, Collector, type Collected, type Received } from "./collector.js";
-import type { Socket } from "./connection.js";
+import { Guardian } from "./custody.js";
 import { Deals, type Cancelled, type Deal, type Offered, type Traded } from "./deals.js";
 import { Sender } from "./direct.js";
 import { heldReturns } from "./draft.js";
-import { check } from "./errors.js";
+import { underEarlierKeys } from "./earlier_keys.js";
+import { check, Rejected, unlessRejected } from "./errors.js";
 import { isTaken, partsOf, Tracer, type Fate } from "./fate.js";
+import { paysFromOwn, withOwn } from "./first_key.js";
 import { History, type Movement, type Statement, type StatementEntry } from "./history.js";
-import { Inbox } from "./inbox.js";
+import type { Fetch } from "./http.js";
+import { inboxOf } from "./inbox.js";
 import type { Incoming } from "./incoming.js";
 import { formatAddress, Key } from "./keys.js";
-import { pagesFrom } from "./mailbox.js";
+import type { Balances } from "./ledger.js";
 import { Network } from "./network.js";
 import type { Offer, OfferLink, Take } from "./offers.js";
 import { Opener } from "./opening.js";
 import { Orders } from "./orders.js";
 import { Outbox, type From, type Sent } from "./outbox.js";
-import { saved, type Verdict } from "./outcome.js";
+import { failed, saved, type Verdict } from "./outcome.js";
 import { Payer } from "./payer.js";
 import { policyIn, policyOf } from "./policy.js";
 import { Pool, type OperatorState } from "./pool.js";
 import { Recaller, type Recallable } from "./recall.js";
 import { flagOf, LastRecovery } from "./recovery.js";
 import { Edits } from "./register.js";
+import { Unanswered } from "./request.js";
 import type { Payment } from "./seal.js";
 import { within, type Store } from "./store.js";
 import { Tellers } from "./teller.js";
 import { idForRequest, type PaymentRequest } from "./till.js";
 import { holderOf } from "./token.js";
 import { Use } from "./use.js";
+import { recoveryKeyOf } from "./words.js";
 import { Writer } from "./writer.js";
 
 export interface WalletOptions {
@@ -40,7 +45,7 @@ export interface WalletOptions {
   key: Key;
   /** Keys and networks may share one. */
   store: Store;
-  /** How long each request keeps trying. The default is 5,000. */
+  /** How long each request keeps trying. The default is 5,000. The time that a slow line takes comes on top. */
   timeoutMs?: number;
   /**
    * Whose notes to credit, besides what the desks of the network's trusted accounts pay. Each may add any amount.
@@ -51,8 +56,8 @@ export interface WalletOptions {
   keyFile?: string;
   /** Is asked just before each try of a payment leaves. If it says true, that is not sent again, though an earlier try may arrive. */
   withhold?: (sent: Sent) => boolean;
-  /** Replaces `new WebSocket(url)`. */
-  dial?: (url: string) => Socket;
+  /** Replaces the global `fetch`. */
+  fetch?: Fetch;
 }
 
 /**
@@ -69,45 +74,86 @@ export class Wallet {
   readonly #history: History;
   readonly #tracer: Tracer;
   readonly #recaller: Recaller;
+  readonly #orders: Orders;
   readonly #outbox: Outbox;
   readonly #deals: Deals;
   readonly #use: Use;
   readonly #recovery: LastRecovery;
+  readonly #guardian: Guardian;
+  /** Direct notes and the own balance of a recovered wallet stay with its first key, since only that has its address. */
+  readonly #first: Wallet | undefined;
 
   constructor(options: WalletOptions) {
     const { network, token, key, store, timeoutMs = 5000, creditFrom, keyFile = "" } = options;
-    const { withhold = () => false, dial = (url) => new WebSocket(url) } = options;
+    const { withhold = () => false, fetch = (url, init) => globalThis.fetch(url, init) } = options;
     check(network instanceof Network && key instanceof Key, "malformed", "a wallet needs a Network and a Key");
     check(typeof store?.exclusive === "function", "malformed", "a wallet needs a store, such as memoryStore()");
     check(typeof token === "string" && typeof keyFile === "string", "malformed", "a token and a key's file are text");
     check(timeoutMs > 0, "malformed", "timeoutMs is a number above 0");
-    this.address = formatAddress(key.address);
-    const own = within(store, `${bytesToHex(network.id)}/${this.address}/`);
+    this.address = formatAddress(key.wallet);
+    const own = within(store, `${bytesToHex(network.id)}/${formatAddress(key.address)}/`);
     const access = network.parseToken(token);
     const holder = holderOf(access) ?? this.address;
     check(holder === this.address, "wrong_holder", `the access token works only with the key of ${holder}`);
-    this.#pool = new Pool({ network, token: access, key, dial }, timeoutMs, own);
+    this.#pool = new Pool({ network, token: access, key, holder: key.first, fetch }, timeoutMs, own);
     this.#chain = new Chain(this.#pool, key);
     this.#use = new Use(this.#pool, this.#chain);
     const wishes = { policy: creditFrom === undefined ? undefined : policyOf(creditFrom), keyFile: policyIn(keyFile) };
     const writer = new Writer(this.#pool, this.#chain, own, wishes);
     this.#writer = writer;
     const [pool, chain, opener] = [this.#pool, this.#chain, new Opener(network, key)];
-    const inbox = new Inbox({
-      pagesFrom: (floor, cursor, seen) => pagesFrom(pool, floor, cursor, seen),
-      idleUntil: (after) => chain.idleUntil(after),
-      bearsOnBalance: ({ stamp }) => stamp !== undefined && network.tellers.has(bytesToHex(stamp.account)),
-    });
+    const inbox = inboxOf(pool, chain, own);
     const [tellers, payer] = [new Tellers(pool, inbox, opener), new Payer(pool, chain, writer)];
     this.#collector = new Collector(pool, chain, writer, own, inbox, opener);
     this.#accounts = new Accounts(pool, chain, writer, tellers);
     this.#recovery = new LastRecovery(pool, own);
-    this.#history = new History(network, key, chain, this.#accounts, this.#recovery);
+    this.#history = new History(network, key, chain, this.#accounts, this.#recovery, () => underEarlierKeys(pool));
     this.#tracer = new Tracer(pool, chain, writer, this.#collector, own, tellers, this.#history);
     this.#recaller = new Recaller(pool, tellers, this.#history);
     const orders = new Orders(pool, chain, payer, tellers, this.#accounts, this.#collector, this.#history, own, this.#recovery);
+    this.#orders = orders;
     this.#outbox = new Outbox(pool, new Sender(pool, chain), payer, orders, within(own, "sent/"), withhold);
     this.#deals = new Deals(pool, payer, orders, tellers, this.#collector, this.#history, within(own, "deals/"));
+    this.#guardian = new Guardian(pool, tellers);
+    this.#first = key.isRecovered ? new Wallet({ ...options, key: key.first, store: within(own, "first/") }) : undefined;
+  }
+
+  /** Asks the wallet's tellers whether any has recovery words for it. */
+  async isProtected(): Promise<boolean> {
+    await this.#orders.walletsHead();
+    return this.#guardian.isProtected();
+  }
+
+  /**
+   * Gives the wallet its recovery words, for good. It is refused if a teller has other words, or has frozen the wallet.
+   * If it is in doubt, repeat it with the same words. Add their `protectionLine` to the key's file, so that it names them to later tellers too.
+   */
+  async protect(words: string): Promise<Verdict> {
+    const recovery = recoveryKeyOf(this.#pool.login.network, words);
+    try {
+      await this.#orders.walletsHead();
+    } catch (error) {
+      if (error instanceof Unanswered) return failed(error, true);
+      throw error;
+    }
+    return this.#guardian.protect(recovery);
+  }
+
+  async #hasSent(id: string): Promise<boolean> {
+    return (await this.#outbox.list()).some((sent) => sent.id === id);
+  }
+
+  async #ownBalance(): Promise<Balances> {
+    return this.#accounts.ownAt(await this.#chain.head());
+  }
+
+  /** A thief can spoil a first key's chain, which must not hide the wallet's other notes. */
+  async *#directNotes(): AsyncGenerator<Incoming> {
+    try {
+      for await (const note of this.#collector.preview()) if (!note.treasury) yield note;
+    } catch (error) {
+      if (!(error instanceof Rejected)) throw error;
+    }
   }
 
   /** Returns the network's time in Unix milliseconds, which dates all payments. Until an operator has answered, it is the device's own. */
@@ -127,7 +173,7 @@ export class Wallet {
    * is refused in an outage. An id that you give may be in use elsewhere, so it is in doubt until the operators answer.
    */
   send(id: string | undefined, payment: Payment): Promise<Sent> {
-    return this.#use.after(this.#outbox.post(id, payment, true));
+    return this.#first?.send(id, payment) ?? this.#use.after(this.#outbox.post(id, payment, true));
   }
 
   /**
@@ -138,7 +184,8 @@ export class Wallet {
    * another store has paid from an account since: the first try throws a Rejected of class "paid_since", and a repeat is refused with that obstacle.
    * If two stores give `seen`, and neither knows of the other's order, the teller pays one and refuses the other with that obstacle.
    */
-  pay(id: string | undefined, payment: Payment & From, seen?: bigint): Promise<Sent> {
+  async pay(id: string | undefined, payment: Payment & From, seen?: bigint): Promise<Sent> {
+    if (this.#first && (await paysFromOwn(this.#pool, id, payment))) return this.#first.pay(id, { ...payment, from: "own" });
     return this.#use.after(this.#outbox.post(id, payment, false, seen));
   }
 
@@ -162,7 +209,8 @@ export class Wallet {
   }
 
   /** Repeats the `send` or `pay` with this id. */
-  retry(id: string): Promise<Sent> {
+  async retry(id: string): Promise<Sent> {
+    if (this.#first && (await this.#first.#hasSent(id))) return this.#first.retry(id);
     return this.#use.after(this.#outbox.retry(id));
   }
 
@@ -170,7 +218,8 @@ export class Wallet {
    * Ends the doubt about a `pay`, and sends nothing that could pay it. It is saved if an earlier try got there first, and otherwise
    * refused for good. Until then it is in doubt, and an earlier try may still be paid. A stored outcome is returned as it is.
    */
-  withdraw(id: string): Promise<Sent> {
+  async withdraw(id: string): Promise<Sent> {
+    if (this.#first && (await this.#first.#hasSent(id))) return this.#first.withdraw(id);
     return this.#outbox.withdraw(id);
   }
 
@@ -213,17 +262,17 @@ export class Wallet {
     const settled = await this.#outbox.settle(skip);
     await this.#deals.settle(withdraw);
     await this.#collector.settle();
-    return settled;
+    return [...settled, ...((await this.#first?.settle(skip)) ?? [])];
   }
 
   /** Lists the stored payments, with those in doubt. */
-  sent(): Promise<Sent[]> {
-    return this.#outbox.list();
+  async sent(): Promise<Sent[]> {
+    return [...(await this.#outbox.list()), ...((await this.#first?.sent()) ?? [])];
   }
 
   /** Asks where a payment is: waiting, unclaimed, arrived, consumed or returned. */
   fate(sent: Sent): Promise<Fate> {
-    return this.#tracer.fateOf(sent);
+    return this.#first && !sent.treasury ? this.#first.fate(sent) : this.#tracer.fateOf(sent);
   }
 
   /** Asks whether a payment's notes are consumed, by its recipient or by the teller that passes it on. `fate` tells these apart. */
@@ -248,6 +297,7 @@ export class Wallet {
 
   /** Yields the waiting notes, oldest first, as `collect` would book them. It consumes nothing. */
   async *inbox(): AsyncGenerator<Incoming> {
+    if (this.#first) yield* this.#first.#directNotes();
     let shown: Promise<boolean> | undefined;
     for await (const note of this.#collector.preview()) {
       await (shown ??= this.#use.show());
@@ -256,14 +306,26 @@ export class Wallet {
     await (shown ?? this.#use.show());
   }
 
+  /**
+   * Yields what `inbox` does, and then each note as it arrives, such as a teller's advice of a payment. It polls nothing, consumes nothing,
+   * and outlasts outages. It ends with the signal or the wallet, and throws an Unanswered if the token is refused.
+   * A note that another call or device collects first is left out, and is in the statement. Only `inbox` has a recovered wallet's direct notes.
+   */
+  async *watch(signal?: AbortSignal): AsyncGenerator<Incoming> {
+    yield* this.#collector.watch(() => this.#use.show(), signal);
+  }
+
   /** Consumes the waiting notes. It credits those that it trusts, and sends the other payments back. It also returns what `clear` has consumed, and opens the wallet's accounts. */
   async collect(): Promise<Collected> {
+    const direct = this.#first && (await unlessRejected(this.#first.collect())); // a thief can spoil that chain, which must not stop the rest
     let recovered = 0n;
     const { notes, ...verdict } = await this.#collector.collect(async (verdict, hasNotes) => {
       await this.#use.after(verdict);
       if (hasNotes) recovered = await (verdict.outcome === "saved" ? this.#recovery.readIfUp() : this.#recovery.lastRead());
     });
-    return { ...verdict, notes: notes.map((note) => ({ ...note, ...(note.treasury && flagOf(note.time, recovered)) })) };
+    const flagged = notes.map((note) => ({ ...note, ...(note.treasury && flagOf(note.time, recovered)) }));
+    const worse = direct && verdict.outcome === "saved" ? direct : verdict;
+    return { ...worse, notes: [...(direct?.notes ?? []), ...flagged] };
   }
 
   /** Moves the tellers' advices into the chain, if 16 or more wait, so that the mailbox stays short. `pay` does that by itself. */
@@ -283,14 +345,14 @@ export class Wallet {
    * It asks the operators when they last recovered. In an outage, or `offline`, it goes by the last answer that the store has.
    */
   async received(offline = false): Promise<Received[]> {
-    const notes = await this.#collector.received();
+    const notes = [...(await this.#collector.received()), ...((await this.#first?.received(true)) ?? [])];
     const recovered = await (offline || notes.length === 0 ? this.#recovery.lastRead() : this.#recovery.readIfUp());
     return notes.map((note) => ({ ...note, ...flagOf(note.time, recovered) }));
   }
 
   /** Reads what the wallet has, whichever client last used it. Like any use of the wallet, it claims its money, so that nobody can recall that. */
   async balance(): Promise<Holdings> {
-    const holdings = await this.#accounts.holdings();
+    const holdings = withOwn(await this.#accounts.holdings(), this.#first && (await unlessRejected(this.#first.#ownBalance())));
     const claimed = await this.#use.show(holdings.accounts.filter(({ open }) => open).map(({ treasury }) => treasury));
     return claimed ? holdings : { ...holdings, unclaimed: true };
   }
@@ -315,7 +377,7 @@ export class Wallet {
   /** Asks one operator how it is. */
   async operatorState(operator: number): Promise<OperatorState> {
     const link = this.#pool.links[operator];
-    return link && !this.#pool.closed ? link.state() : "silent";
+    return link && !this.#pool.closed ? link.state(Math.max(this.#pool.timeoutMs, 5000)) : "silent";
   }
 
   /** Reports for each operator whether it answers, and is not catching up. */
@@ -325,6 +387,7 @@ export class Wallet {
   }
 
   close(): void {
+    this.#first?.close();
     this.#pool.close();
   }
 }

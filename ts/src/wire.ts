@@ -11,8 +11,20 @@ export const Hello = struct({ version: u8, network: f.Hash, token: option(Token)
 /** The version of the clients' protocol that this library speaks. */
 export const version = 4;
 
-/** How long an operator may hold an `await`. */
+/** How long an operator may hold the first `await` for an answer. */
 export const awaitMs = 1000;
+
+/** How many of those it answers for one mailbox at once. */
+export const maxAwaiting = 128;
+
+/** How long it may hold a `fetch` that waits. */
+export const fetchWaitMs = 5000;
+
+/** Returns how long an operator may hold a request until something arrives. A late answer is awaited for longer, so that waiting costs little. */
+export function heldMs(request: Request): number {
+  if (request.type === "await") return Math.min(Math.max(request.waitedMs, awaitMs), fetchWaitMs);
+  return request.type === "fetch" && request.wait ? fetchWaitMs : 0;
+}
 
 const Cursor = struct({ session: u64, next: u64, end: u64 });
 
@@ -34,17 +46,41 @@ const StandingQuestion: Codec<{ flags: number; about?: Uint8Array }> = {
 
 const FlaggedPage = struct({ runs: list(f.Run, 4096), cursor: Cursor, flags: u8, number: u64 });
 
-/** `crowded` says that an output has lately waited for room in the mailbox. `recovered` is as in a standing. */
-const Page: Codec<Omit<Of<typeof FlaggedPage>, "flags"> & { more: boolean; crowded?: boolean; recovered?: bigint }> = {
+/**
+ * `crowded` says that an output has lately waited for room in the mailbox. `recovered` is as in a standing.
+ * `skipped` has a bit for each of the fetch's marks whose note is in the mailbox, and is left out.
+ */
+const Page: Codec<Omit<Of<typeof FlaggedPage>, "flags"> & { more: boolean; crowded?: boolean; recovered?: bigint; skipped?: bigint }> = {
   write(out, page) {
-    FlaggedPage.write(out, { ...page, flags: Number(page.more) + (page.crowded ? 2 : 0) + (page.recovered ? 4 : 0) });
+    FlaggedPage.write(out, {
+      ...page,
+      flags: Number(page.more) + (page.crowded ? 2 : 0) + (page.recovered ? 4 : 0) + (page.skipped ? 8 : 0),
+    });
     if (page.recovered) u64.write(out, page.recovered);
+    if (page.skipped) u64.write(out, page.skipped);
   },
   read(input) {
     const { flags, ...page } = FlaggedPage.read(input);
-    const recovered = flags & 4 ? u64.read(input) : undefined;
-    check(flags < 8 && recovered !== 0n, "malformed", "a page has an unknown flag, or a time of 0");
-    return { ...page, more: (flags & 1) > 0, ...((flags & 2) > 0 && { crowded: true }), ...(recovered && { recovered }) };
+    const [recovered, skipped] = [4, 8].map((flag) => (flags & flag ? u64.read(input) : undefined));
+    check(flags < 16 && recovered !== 0n && skipped !== 0n, "malformed", "a page has an unknown flag, or a number of 0");
+    const more = (flags & 1) > 0;
+    return { ...page, more, ...((flags & 2) > 0 && { crowded: true }), ...(recovered && { recovered }), ...(skipped && { skipped }) };
+  },
+};
+
+/** The most notes that a fetch can name. Each is marked by the last 8 bytes of its id. */
+export const maxSeen = 64;
+const Seen = struct({ number: u64, marks: list(fixed(8), maxSeen) });
+const FlaggedFetch = struct({ cursor: Cursor, maxBytes: u32, flags: u8 });
+const Fetch: Codec<Omit<Of<typeof FlaggedFetch>, "flags"> & { wait: boolean; seen?: Of<typeof Seen> }> = {
+  write(out, fetch) {
+    FlaggedFetch.write(out, { ...fetch, flags: Number(fetch.wait) + (fetch.seen ? 2 : 0) });
+    if (fetch.seen) Seen.write(out, fetch.seen);
+  },
+  read(input) {
+    const { flags, ...fetch } = FlaggedFetch.read(input);
+    check(flags < 4, "malformed", "a fetch has an unknown flag");
+    return { ...fetch, wait: (flags & 1) > 0, ...((flags & 2) > 0 && { seen: Seen.read(input) }) };
   },
 };
 
@@ -91,7 +127,7 @@ const Standing = mapped(
 const Request = union({
   ping: struct({}),
   send: struct({ notes: list(f.Note, 4096), flags: u8 }),
-  fetch: struct({ cursor: Cursor, maxBytes: u32, wait: bool }),
+  fetch: Fetch,
   claim: struct({ claim: f.Claim, control: bool }),
   submit: struct({ claim: f.Claim, transition: f.Transition, control: bool, heeds: bool, recovered: u64 }),
   readChain: struct({ partition: f.Address, from: u64, changes: bool }),
@@ -102,7 +138,7 @@ const Request = union({
   follow: struct({ redirects: bool }),
   askStanding: struct({ mailbox: f.Address, question: StandingQuestion }),
   search: struct({ address: f.Address, note: f.NoteID, number: u64 }),
-  await: struct({ mailbox: f.Address, ticket: fixed(4) }),
+  await: struct({ mailbox: f.Address, ticket: fixed(4), waitedMs: u16 }),
   askStamp: struct({ mailbox: f.Address, cursor: Cursor }),
 });
 /** One that needs a key is made with the wallet's own, unless it names a `signer`. */
@@ -151,8 +187,8 @@ const Reply = union({
     gatherMs: u16,
   }),
   found: struct({ consumed: bool, held: bool }),
-  challenge: struct({ challenge: f.Challenge }),
-  stamped: struct({ number: u64, cursor: Cursor, more: bool }),
+  unused: struct({}),
+  stamped: struct({ paid: list(struct({ number: u64, time: u64 }), 4096), cursor: Cursor, more: bool }),
   clock: struct({ time: u64 }),
 });
 export type Reply = Of<typeof Reply>;

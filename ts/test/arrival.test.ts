@@ -11,7 +11,7 @@ import { Operators, token } from "./operators.js";
 import { alice, bob } from "./world.js";
 
 test("one payment's arrival does not vouch for the next one's", async (t) => {
-  const pool = new Pool({ network, token: network.parseToken(token), key: alice, dial: new Operators().dial }, 60_000);
+  const pool = new Pool({ network, token: network.parseToken(token), key: alice, fetch: new Operators().fetch }, 60_000);
   t.after(() => pool.close());
   const paid = (ref: string) => ({ to: formatAddress(bob.address), treasury: bytesToHex(treasury), ref, noteID: ref }) as Sent;
   const history = { statement: () => ({ entries: ["01", "02"].map((ref) => ({ ...paid(ref), kind: "paid" })) }) };

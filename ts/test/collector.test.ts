@@ -28,7 +28,7 @@ async function collectorOf(pages: number, answers: boolean, store = memoryStore(
     const runs = notes.slice(Number(next), Number(next) + 1).map((note) => ({ position, notes: [note] }));
     return { type: "page", runs, cursor: { session: 1n, next: next + 1n, end }, more: next + 1n < end, number: 0n };
   };
-  const pool = new Pool({ network: home, token: home.parseToken(token), key: alice, dial: operators.dial }, 60_000);
+  const pool = new Pool({ network: home, token: home.parseToken(token), key: alice, fetch: operators.fetch }, 60_000);
   const policy = { anyone: false, senders: [bob.address], label: undefined };
   const writer: Pick<Writer, "inRounds" | "inTurn" | "presume" | "draft" | "submit" | "committed"> = {
     inRounds: (write) => write(true),

@@ -9,7 +9,7 @@ import { Operators, problem, token } from "./operators.js";
 import { alice, home } from "./world.js";
 
 function submit(t: TestContext, operators: Operators): Promise<unknown> {
-  const pool = new Pool({ network: home, token: home.parseToken(token), key: alice, dial: operators.dial }, 60_000);
+  const pool = new Pool({ network: home, token: home.parseToken(token), key: alice, fetch: operators.fetch }, 60_000);
   t.after(() => pool.close());
   const transition = decode(Transition, new Uint8Array(296)); // the shortest
   return ask(

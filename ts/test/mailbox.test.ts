@@ -13,7 +13,7 @@ test("a fetch that only ever starts again ends", async (t) => {
     now += 100;
     return { type: "page", runs: [], cursor: { session: ++passes, next: 1n, end: 2n }, more: passes < 1000n, number: 0n };
   };
-  const pool = new Pool({ network: home, token: home.parseToken(token), key: alice, dial: operators.dial }, 5000);
+  const pool = new Pool({ network: home, token: home.parseToken(token), key: alice, fetch: operators.fetch }, 5000);
   t.after(() => pool.close());
   await assert.rejects(waitingPages(pool, 0n).next(), { name: "Unanswered", message: /no operator gets further/ });
 });
@@ -28,7 +28,7 @@ test("a fetch that each operator breaks off gives their reason", async (t) => {
     if (++fetches % 2n === 0n) return { ...problem(notReady), detail: "cannot read that far back" };
     return { type: "page", runs: [], cursor: { session: fetches, next: 1n, end: 2n }, more: true, number: 0n };
   };
-  const pool = new Pool({ network: home, token: home.parseToken(token), key: alice, dial: operators.dial }, 5000);
+  const pool = new Pool({ network: home, token: home.parseToken(token), key: alice, fetch: operators.fetch }, 5000);
   t.after(() => pool.close());
   await assert.rejects(waitingPages(pool, 0n).next(), { name: "Unanswered", message: /that far back/, busy: false });
 });

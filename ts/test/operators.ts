@@ -2,12 +2,13 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
 import { base64urlnopad } from "@scure/base";
-import { decode, encode } from "../src/codec.js";
-import type { Socket } from "../src/connection.js";
+import { encode, type Of } from "../src/codec.js";
 import { Epochs, type Note } from "../src/format.js";
+import type { Fetch } from "../src/http.js";
 import type { Cursor } from "../src/mailbox.js";
 import { Grant, Token } from "../src/token.js";
-import { Reason, Replies, Requests, type Reply, type ReplyOf } from "../src/wire.js";
+import { Reason, Replies, type Reply, type ReplyOf, type Request, type Requests } from "../src/wire.js";
+import { Door } from "./door.js";
 import { home, keyOf } from "./world.js";
 
 const grant = { operator: 0, id: new Uint8Array(16), rate: 100 };
@@ -39,16 +40,21 @@ export const busy = (retryAfterMs: number): Reply => ({ ...problem(Reason.overlo
 export const loneKey: ReplyOf<"standing"> = { type: "standing", account: new Uint8Array(32), closed: false, leaving: undefined };
 
 export class Operators {
-  /** How many sockets were opened to them. */
-  dials = 0;
-  /** How fast a socket carries a large frame. The answers to that and to later frames wait for it. */
+  /** The visits that they have let in. */
+  readonly visits: { operator: number; passed: boolean; login: boolean }[] = [];
+  #line = Promise.resolve();
+  /** How fast the line carries a large visit. Later ones wait behind it. */
   bytesPerMs = Infinity;
   /** The notes that they were sent. */
   readonly attempts: { operator: number; noteID: string; signed: boolean; at: number }[] = [];
   /** Answers a note, given how many attempts came before. */
   answer: (note: Note, before: number) => Answer = (note) => receiptOf(note);
   /** Answers a fetch. */
-  page: (cursor: Cursor) => Answer = () => ({ type: "pong", voting: true, time: BigInt(Date.now()) });
+  page: (cursor: Cursor, request: Extract<Request, { type: "fetch" }>) => Answer = () => ({
+    type: "pong",
+    voting: true,
+    time: BigInt(Date.now()),
+  });
   /** Answers a wait for a teller's answer. */
   awaited: () => Answer = () => ({ type: "pong", voting: true, time: BigInt(Date.now()) });
   /** Answers a question about a key's standing. */
@@ -61,42 +67,48 @@ export class Operators {
   grant: (operator: number) => Reply | undefined = () => undefined;
   greet = (operator: number): Answer => ({ type: "welcome", challenge: { operator, nonce: new Uint8Array(32) }, time: BigInt(Date.now()) });
 
-  readonly dial = (url: string): Socket => {
-    const operator = parseInt(url);
-    this.dials++;
-    let line = Promise.resolve();
-    const emit = (handler: unknown, event: object) => void line.then(() => setImmediate(() => (handler as (event: object) => void)(event)));
-    const reply = (id: bigint, body: Answer) => {
-      if (body === "hang up") emit(socket.onclose, {});
-      else if (body !== "silence") emit(socket.onmessage, { data: encode(Replies, [{ id, body }]).buffer });
-    };
-    let greeted = false;
-    let greeting: Answer = "silence";
-    const send = (frame: Uint8Array) => {
-      if (frame.length > 10 * this.bytesPerMs) line = new Promise((done) => setTimeout(done, frame.length / this.bytesPerMs));
-      if (!greeted) reply(0n, greeting);
-      const dismissed = typeof greeting !== "string" && greeting.type === "problem";
-      for (const { id, key, body } of greeted && !dismissed ? decode(Requests, frame) : []) {
-        reply(0n, this.grant(operator) ?? "silence");
-        const note = body.type === "send" ? body.notes[0] : undefined;
-        if (body.type === "fetch") reply(id, this.page(body.cursor));
-        else if (body.type === "await") reply(id, this.awaited());
-        else if (body.type === "askStanding") reply(id, this.standing());
-        else if (body.type === "submit") reply(id, this.verdict(operator));
-        else if (body.type === "lookup" || body.type === "search") reply(id, this.fate());
-        else reply(id, note ? this.answer(note, this.attempts.length) : { type: "pong", voting: true, time: BigInt(Date.now()) });
-        if (note) this.attempts.push({ operator, noteID: bytesToHex(note.id), signed: key !== undefined, at: performance.now() });
+  /** Each operator's door. Put another in its place to restart the node. */
+  readonly doors = [0, 1, 2, 3, 4].map((operator) => new Door(operator));
+
+  readonly fetch: Fetch = async (url, { body, signal }) => {
+    const [operator, bytes] = [parseInt(url), body as Uint8Array];
+    if (bytes.length > 10 * this.bytesPerMs) this.#line = new Promise((done) => setTimeout(done, bytes.length / this.bytesPerMs));
+    await this.#line;
+    await new Promise(setImmediate);
+    const door = this.doors[operator] ?? new Door(operator);
+    const visit = door.letIn(bytes);
+    if (!visit) return new Response(door.shown().slice());
+    this.visits.push({ operator, passed: visit.passed, login: visit.login });
+    const greeting = this.greet(operator);
+    if (greeting === "hang up") throw new TypeError("fetch failed");
+    const dismissed = typeof greeting === "string" || greeting.type === "problem";
+    const answers = [{ id: 0n, body: greeting }, ...(dismissed ? [] : this.#answersTo(operator, visit.requests))];
+    const start = (out: ReadableStreamDefaultController<Uint8Array>) => {
+      signal?.addEventListener("abort", () => out.error(signal.reason));
+      out.enqueue(visit.greeting);
+      for (const { id, body } of answers) {
+        if (body === "hang up") return out.close();
+        if (body !== "silence") out.enqueue(visit.seal(encode(Replies, [{ id, body }])));
       }
-      greeted = true;
+      if (!answers.some(({ body }) => body === "silence")) out.close();
     };
-    const socket: Socket = { binaryType: "blob", onopen: null, onmessage: null, onclose: null, onerror: null, send, close() {} };
-    setImmediate(() => {
-      greeting = this.greet(operator);
-      emit(socket.onopen, {});
-      const own = { operator, nonce: new Uint8Array(32) };
-      if (typeof greeting !== "string" && url.endsWith("?challenge"))
-        reply(0n, { type: "challenge", challenge: greeting.type === "welcome" ? greeting.challenge : own });
-    });
-    return socket;
+    return new Response(new ReadableStream({ start }));
   };
+
+  #answersTo(operator: number, requests: Of<typeof Requests>): { id: bigint; body: Answer }[] {
+    const grant = this.grant(operator);
+    const answers = requests.map(({ id, key, body }) => {
+      if (body.type === "fetch") return { id, body: this.page(body.cursor, body) };
+      if (body.type === "await") return { id, body: this.awaited() };
+      if (body.type === "askStanding") return { id, body: this.standing() };
+      if (body.type === "submit") return { id, body: this.verdict(operator) };
+      if (body.type === "lookup" || body.type === "search") return { id, body: this.fate() };
+      const note = body.type === "send" ? body.notes[0] : undefined;
+      if (!note) return { id, body: { type: "pong", voting: true, time: BigInt(Date.now()) } as const };
+      const answer = this.answer(note, this.attempts.length);
+      this.attempts.push({ operator, noteID: bytesToHex(note.id), signed: key !== undefined, at: performance.now() });
+      return { id, body: answer };
+    });
+    return [...(grant ? [{ id: 0n, body: grant }] : []), ...answers];
+  }
 }

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { concatBytes } from "@noble/hashes/utils.js";
 import {
   formatAddress,
   Key,
@@ -15,9 +16,11 @@ import {
 } from "../src/index.js";
 import { Chain } from "../src/chain.js";
 import { encode } from "../src/codec.js";
-import type { Socket } from "../src/connection.js";
+import type { Fetch } from "../src/http.js";
 import { boundID, RecordChain, type IDRecord } from "../src/keyed.js";
-import { Reason, Replies } from "../src/wire.js";
+import { Reason, Replies, type Reply } from "../src/wire.js";
+import { Door } from "./door.js";
+import { onFakeClock } from "./time.js";
 import { busy, Operators, problem, receiptOf, token, type Answer } from "./operators.js";
 import { alice, bob, description, home } from "./world.js";
 
@@ -30,7 +33,7 @@ const briefly = 1000;
 
 function open(t: TestContext, timeoutMs = 60_000, store: Store = memoryStore()) {
   const operators = new Operators();
-  const wallet = new Wallet({ network: home, token, key: alice, store, timeoutMs, dial: operators.dial });
+  const wallet = new Wallet({ network: home, token, key: alice, store, timeoutMs, fetch: operators.fetch });
   t.after(() => wallet.close());
   return { wallet, operators, store };
 }
@@ -171,7 +174,15 @@ test("a note that is withheld between two tries is not sent again", async (t) =>
   const operators = new Operators();
   operators.answer = (note, before) => (before === 0 ? "hang up" : receiptOf(note));
   const withhold = () => operators.attempts.length > 0;
-  const wallet = new Wallet({ network: home, token, key: alice, store: memoryStore(), timeoutMs: 60_000, withhold, dial: operators.dial });
+  const wallet = new Wallet({
+    network: home,
+    token,
+    key: alice,
+    store: memoryStore(),
+    timeoutMs: 60_000,
+    withhold,
+    fetch: operators.fetch,
+  });
   t.after(() => wallet.close());
   assert.deepEqual([(await wallet.send(id, payment)).outcome, operators.attempts.length], ["in_doubt", 1]);
 });
@@ -206,10 +217,9 @@ test("a drawn id serves only send, or only pay, in any store", async (t) => {
   assert.deepEqual([await wallet.sent(), operators.attempts], [[], []]);
 });
 
-test("nothing goes to a node that greets in another operator's name", async (t) => {
+test("nothing goes to a node that shows another operator's card", async (t) => {
   const { wallet, operators } = open(t, briefly);
-  const { greet } = operators;
-  operators.greet = (operator) => greet((operator + 1) % 5);
+  operators.doors.push(...operators.doors.splice(0, 1));
   assert.equal((await wallet.send(undefined, payment)).outcome, "refused");
   assert.deepEqual(operators.attempts, []);
 });
@@ -220,27 +230,18 @@ for (const [name, answers, outcome] of [
   ["welcomed and then dismissed", [new Operators().greet(0), problem(Reason.denied)], "in_doubt"],
 ] as const) {
   test(`a note goes behind the hello, and is ${outcome} if the wallet is ${name}`, async (t) => {
-    const dial = (url: string): Socket => {
-      const emit = (handler: unknown, event = {}) => (handler as (event: object) => void)(event);
-      const tell = (body: Answer) => {
-        if (typeof body !== "string") emit(socket.onmessage, { data: encode(Replies, [{ id: 0n, body }]).buffer });
-      };
-      let frames = 0;
-      const send = () => {
-        if (++frames !== 3) return; // the hello is answered only once the follow and the note have come
-        setImmediate(() => {
-          answers.forEach(tell);
-          emit(socket.onclose);
-        });
-      };
-      const socket: Socket = { binaryType: "blob", onopen: null, onmessage: null, onclose: null, onerror: null, send, close() {} };
-      setImmediate(() => {
-        emit(socket.onopen);
-        tell({ type: "challenge", challenge: { operator: parseInt(url), nonce: new Uint8Array(32) } });
-      });
-      return socket;
+    const doors = [0, 1, 2, 3, 4].map((operator) => new Door(operator));
+    const fetch: Fetch = (url, { body }) => {
+      const door = doors[parseInt(url)] ?? new Door(0);
+      const visit = door.letIn(body as Uint8Array);
+      const welcomed = (body: Reply) =>
+        body.type === "welcome" ? { ...body, challenge: { ...body.challenge, operator: parseInt(url) } } : body;
+      const replies = answers.map((body) => ({ id: 0n, body: welcomed(body as Reply) }));
+      return Promise.resolve(
+        new Response(visit ? concatBytes(visit.greeting, visit.seal(encode(Replies, replies))).slice() : door.shown().slice()),
+      );
     };
-    const wallet = new Wallet({ network: home, token, key: alice, store: memoryStore(), timeoutMs: briefly, dial });
+    const wallet = new Wallet({ network: home, token, key: alice, store: memoryStore(), timeoutMs: briefly, fetch });
     t.after(() => wallet.close());
     assert.equal((await wallet.send(undefined, payment)).outcome, outcome);
   });
@@ -309,22 +310,11 @@ test("a busy operator keeps its client, which waits as long as it asks", async (
   assert(times.length >= 2 && times.slice(1).every((at, i) => at - (times[i] ?? 0) >= 200), `attempts at ${times.join()}`);
 });
 
-/** Sends a note on a clock that stands still until the first attempt, and then runs as fast as the test can. */
 async function sendOnFakeClock(t: TestContext, script: (operators: Operators) => void, memo = new Uint8Array()) {
-  t.mock.timers.enable({ apis: ["setTimeout"] });
-  let now = 0;
-  t.mock.method(performance, "now", () => now);
+  const run = onFakeClock(t);
   const { wallet, operators } = open(t, 5000);
   script(operators);
-  let sent: Sent | undefined;
-  void wallet.send(undefined, { ...payment, memo }).then((result) => (sent = result));
-  while (!sent) {
-    for (let turn = 0; turn < 20; turn++) await new Promise(setImmediate);
-    if (operators.attempts.length === 0) continue; // it is still sealing
-    now += 10;
-    t.mock.timers.tick(10);
-  }
-  return { sent, operators };
+  return { sent: await run(wallet.send(undefined, { ...payment, memo })), operators };
 }
 
 test("a large note crosses a slow line once", async (t) => {
@@ -332,16 +322,16 @@ test("a large note crosses a slow line once", async (t) => {
   assert.deepEqual([sent.outcome, operators.attempts.length], ["saved", 1]);
 });
 
-test("a network that stays busy is no outage, and gets few attempts on one socket", async (t) => {
+test("a network that stays busy is no outage, and gets few attempts at one operator", async (t) => {
   const { sent, operators } = await sendOnFakeClock(t, (operators) => (operators.answer = () => busy(0)));
-  assert.deepEqual([sent.outcome, sent.obstacle, operators.dials], ["refused", "busy", 1]);
+  assert.deepEqual([sent.outcome, sent.obstacle, new Set(operators.visits.map(({ operator }) => operator)).size], ["refused", "busy", 1]);
   assert(operators.attempts.length <= 9, `${operators.attempts.length} attempts`);
 });
 
 test("an operator that is too busy to greet counts as up, and is not dialled again at once", async (t) => {
   const { wallet, operators } = open(t);
   operators.greet = () => busy(60_000);
-  assert.deepEqual([await wallet.operatorState(0), await wallet.operatorState(0), operators.dials], ["busy", "busy", 1]);
+  assert.deepEqual([await wallet.operatorState(0), await wallet.operatorState(0), operators.visits.length], ["busy", "busy", 1]);
   assert.deepEqual(await wallet.voting(), [true, true, true, true, true]);
 });
 
@@ -356,7 +346,7 @@ test("a desk's key sends no money by a direct note", async (t) => {
     token,
     key: Key.parse(Key.parse(`# role: desk\n${alice.export()}`).export()),
     store: memoryStore(),
-    dial: new Operators().dial,
+    fetch: new Operators().fetch,
   });
   t.after(() => wallet.close());
   await assert.rejects(wallet.send(id, payment), { failure: "desk_key" });

@@ -27,3 +27,25 @@ test("bulky reads never overlap, and leave the line free", async (t) => {
   reading.poll();
   assert.equal(reads, 3);
 });
+
+test("a decision gets its figure though a write ends during the read", async () => {
+  const answers: ((figure: number) => void)[] = [];
+  const reading = new Reading(
+    () => new Promise<number>((answer) => answers.push(answer)),
+    () => undefined,
+  );
+  const figure = reading.now();
+  const later = reading.renew();
+  answers[0]?.(1);
+  assert.deepEqual([await figure, reading.sound], [1, false]);
+  answers[1]?.(2);
+  await later;
+  assert.deepEqual([await reading.now(), answers.length], [2, 2]);
+});
+
+test("a decision does not wait for a figure whose last read failed", async (t) => {
+  const read = t.mock.fn(() => Promise.reject(new Error("no answer")));
+  const reading = new Reading(read, () => undefined);
+  await reading.renew();
+  assert.deepEqual([await reading.now(), read.mock.callCount()], [undefined, 1]);
+});

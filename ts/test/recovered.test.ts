@@ -28,7 +28,7 @@ async function believed(t: TestContext, standing: Answer): Promise<number> {
   const [operators, waits] = [new Operators(), [[], [{ position, notes: [verdictAt(now)] }]]];
   operators.standing = () => standing;
   operators.awaited = () => ({ type: "page", runs: waits[0] ?? [], cursor: { session: 0n, next: 0n, end: 0n }, more: false, number: 0n });
-  const pool = new Pool({ network, token: network.parseToken(token), key: alice, dial: operators.dial }, 60_000);
+  const pool = new Pool({ network, token: network.parseToken(token), key: alice, fetch: operators.fetch }, 60_000);
   t.after(() => pool.close());
   const terms = { payee: bob.address, ref, asset: "USD", amount: 1n };
   const slip = { type: "order", ...terms, deadline: 0n, enclosure: none, answerTo: undefined } as const;

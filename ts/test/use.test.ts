@@ -13,7 +13,7 @@ async function use(chain: { hasBegun: boolean }, standing: Operators["standing"]
   const [operators, calls] = [new Operators(), new Set<string>()];
   operators.standing = () => (calls.add("askStanding"), standing());
   operators.verdict = () => (calls.add("submit"), problem(Reason.invalid));
-  const pool = new Pool({ network, token: network.parseToken(token), key: alice, dial: operators.dial }, 60_000);
+  const pool = new Pool({ network, token: network.parseToken(token), key: alice, fetch: operators.fetch }, 60_000);
   const claimed = await new Use(pool, chain).show();
   pool.close();
   return { claimed, calls: [...calls] };

@@ -21,6 +21,8 @@ import { parseDirectory } from "../src/directory.js";
 import { Network } from "../src/network.js";
 import { parseRequest } from "../src/till.js";
 import { expiryOf, holderOf } from "../src/token.js";
+import { walletKey } from "../src/custody.js";
+import { recoveryKeyOf } from "../src/words.js";
 import { alice, bob, description, home, keyOf } from "./world.js";
 
 type Fields = Record<string, string>;
@@ -37,6 +39,12 @@ function roundTrip<T>(codec: Codec<T>, input: string): void {
 const kinds: Record<string, (input: string) => Fields | void | Promise<Fields>> = {
   address: (to) => ({ key: bytesToHex(checkPayment({ to, asset: "", amount: 0n })) }),
   key: (input) => ({ address: formatAddress(Key.parse(input).address) }),
+  words(input) {
+    const recovery = recoveryKeyOf(home, input);
+    const key = walletKey(home, alice, recovery, 3).export();
+    const earlier = Key.parse(key).earlier();
+    return { recovery: formatAddress(recovery.address), key, earlier: earlier.map(({ address }) => formatAddress(address)).join(" ") };
+  },
   token(input) {
     const token = home.parseToken(input);
     const { operator, rate, limits } = token.grant;

@@ -31,6 +31,15 @@ type State struct {
 	Unclaimed bool `json:"unclaimed,omitempty"`
 }
 
+// InAccounts returns the Balances less the key's own.
+func (s *State) InAccounts() ledger.Balances {
+	rest := slices.Clone(s.Balances)
+	for i, b := range rest {
+		rest[i].Amount = b.Amount.SubWrap(s.Own.Of(b.Asset))
+	}
+	return rest
+}
+
 // A Holding is a wallet's account in one treasury.
 type Holding struct {
 	Treasury format.Hash     `json:"treasury"`

@@ -29,6 +29,8 @@ func DescribeBounced(n *Incoming, s slip.Slip) {
 	switch s := s.(type) {
 	case *slip.Transfer:
 		n.describePayment(KindReturn, s.Payment, n.Returns.Partition)
+	case *slip.Deposit:
+		n.Kind, n.Ref, n.Payee, n.Asset, n.Amount = KindDeclined, s.Ref, s.Payee, s.Asset, s.Amount
 	case *slip.Return:
 		n.describePayment(KindReturn, s.Payment, s.By)
 		n.Memo, n.Returns = []byte(reasonReturnCameBack), nil

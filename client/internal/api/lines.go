@@ -14,7 +14,7 @@ type NoteOpener struct {
 	Opener *seal.Opener
 	Sealer *seal.Sealer
 
-	known map[format.NoteMark]Gist // notes from tellers, which a wallet does not open twice
+	known map[format.NoteMark]CachedAdvice // notes from tellers, which a wallet does not open twice
 }
 
 // LazyOpener is cheap to make, because most polls find nothing.
@@ -23,7 +23,7 @@ func LazyOpener(net *format.Network, key format.Key) *NoteOpener {
 }
 
 // Knowing returns an opener that shares o's lines.
-func (o NoteOpener) Knowing(known map[format.NoteMark]Gist) *NoteOpener {
+func (o NoteOpener) Knowing(known map[format.NoteMark]CachedAdvice) *NoteOpener {
 	o.known = known
 	return &o
 }

@@ -14,14 +14,22 @@ func (n *Incoming) Movement(trusted ...format.Hash) movement.Movement {
 	if n.Advice != nil {
 		return AdvisedMovement(n)
 	}
-	m := movement.Movement{Kind: movement.Uncredited, Party: n.Payer(trusted...), Asset: n.Asset, Amount: n.Amount, Direct: n.Direct()}
+	m := movement.Movement{Kind: movement.Uncredited, Party: n.Payer(trusted...), Asset: n.Asset, Amount: n.Amount}
+	m.Direct = n.DebitedNobody()
 	if m.Party != n.From {
 		m.Via = n.From
 	}
 	if n.Kind == KindReturn || n.Kind == KindTransfer || n.Trade != nil { // by which its payer can rebook it
 		m.Ref, m.Trade = n.Ref, n.Trade
 	}
+	if n.Kind == KindDeposit {
+		m.Ref = n.Ref
+	}
 	switch {
+	case n.Settles():
+		m.Kind, m.Ref = movement.Settled, n.Ref
+	case n.DeclinesDeposit():
+		m.Kind, m.Ref, m.Reason = movement.Declined, n.Ref, n.Reason
 	case n.PassedOn() && n.For != nil: // it came back, and goes to the wallet that paid it
 		m.Kind, m.Payee = movement.PassedOn, n.For.Partition
 	case n.PassedOn() && n.PassTo != nil:
@@ -46,6 +54,7 @@ var advisedKinds = map[slip.Event]movement.Kind{
 	slip.Paid: movement.Paid, slip.Refused: movement.Refused, slip.Credited: movement.Received,
 	slip.Returned: movement.Refunded, slip.TakenBack: movement.TakenBack, slip.Swept: movement.Swept,
 	slip.Traded: movement.Gave, slip.Offered: movement.Offered, slip.Sold: movement.Got, slip.Released: movement.Released,
+	slip.Settled: movement.Settled,
 }
 
 func AdvisedMovement(n *Incoming) movement.Movement {

@@ -61,8 +61,8 @@ func CheckID(id string) error {
 	if len(id) > MaxID {
 		return Invalid(fmt.Errorf("the idempotency key has %d bytes, over the limit of %d", len(id), MaxID))
 	}
-	if strings.HasPrefix(id, CarryIDPrefix) {
-		return Invalid(fmt.Errorf("idempotency keys that begin with %q are kept for balances that are carried over", CarryIDPrefix))
+	if strings.HasPrefix(id, money.CarryIDPrefix) {
+		return Invalid(fmt.Errorf("idempotency keys that begin with %q are kept for balances that are carried over", money.CarryIDPrefix))
 	}
 	return nil
 }
@@ -208,29 +208,36 @@ func OpaqueAt(network *format.Network, to format.Address, created time.Time, sta
 	return note
 }
 
-// Notes are opened in chunks, whose signatures are checked together. A larger chunk is cheaper, and a smaller is done sooner.
-const minOpenChunk, maxOpenChunk = 32, 128
+// Notes are opened in chunks, whose signatures are checked together. A larger chunk would be a little cheaper,
+// but whatever else Go has queued on its core waits for it, and this one takes up to 2.5 ms.
+const openChunk = 32
 
 // openers has a place for each chunk that the process may be opening. It leaves a third of the cores free:
 // Go looks at its sockets only every 10 ms while all are busy, so a backlog would slow every payment.
 // It is no channel, since one that is first used under testing/synctest would crash the next test.
-var openers = sync.OnceValues(func() (*semaphore.Weighted, int) {
+var openers = sync.OnceValue(func() *semaphore.Weighted {
 	cores := runtime.GOMAXPROCS(0)
-	count := cores - cores/3
-	return semaphore.NewWeighted(int64(count)), count
+	return semaphore.NewWeighted(int64(cores - cores/3))
 })
 
-// OpenAll opens notes on most of the cores.
-func OpenAll(o *NoteOpener, notes []*format.Note) []Incoming {
+// OpenAll opens notes on most of the cores, and gives way to the process's other work.
+func OpenAll(o *NoteOpener, notes []*format.Note) []Incoming { return o.openAll(notes, true) }
+
+// OpenAwaited is OpenAll for notes that customers wait for, so it does not give way.
+// In a busy process, each time that it did would take far longer than the opening.
+func OpenAwaited(o *NoteOpener, notes []*format.Note) []Incoming { return o.openAll(notes, false) }
+
+func (o *NoteOpener) openAll(notes []*format.Note, givesWay bool) []Incoming {
 	if len(o.known) > 0 {
-		return o.openUnknown(notes)
+		return o.openUnknown(notes, givesWay)
 	}
 	incoming := make([]Incoming, len(notes))
-	places, count := openers()
-	InParallel(len(notes), min(max(len(notes)/count, minOpenChunk), maxOpenChunk), func(from, to int) {
-		if len(notes) > minOpenChunk { // or thousands of wallets' single notes would queue with a teller's chunks, and each wait for the other
-			_ = places.Acquire(context.Background(), 1) // fails only if its context ends
-			defer places.Release(1)
+	InParallel(len(notes), openChunk, func(from, to int) {
+		// Or thousands of wallets' single notes would queue with a backlog's chunks, and each wait for the other.
+		if givesWay && len(notes) > openChunk {
+			_ = openers().Acquire(context.Background(), 1) // fails only if its context ends
+			defer openers().Release(1)
+			runtime.Gosched() // Go runs the next opener ahead of all that waits on the last one's core
 		}
 		opened := money.Open(o.net, o.Opener, notes[from:to])
 		for i := range opened {

@@ -33,12 +33,14 @@ type Survivor struct {
 	Parcel *money.Parcel `json:"parcel,omitempty"`
 	// Paid is nil unless the payer's own state folder has the payment.
 	Paid *Outgoing `json:"-"`
+	// Kept says of a lone key's return that its chain has since credited that payment.
+	Kept bool `json:"-"`
 }
 
 // ForRules returns a row as the rules take it.
 func ForRules(row *Survivor) money.Survivor {
 	payment := slip.Payment{Payer: row.Payer, Payee: row.Payee, Ref: row.Ref, Asset: row.Asset, Amount: row.Amount}
-	return money.Survivor{Payment: payment, Mailbox: row.To, Return: row.Return, Trade: row.Trade}
+	return money.Survivor{Payment: payment, Mailbox: row.To, Return: row.Return, Trade: row.Trade, Kept: row.Kept}
 }
 
 // A RowName tells a payer's survivors apart.

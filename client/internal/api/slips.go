@@ -36,6 +36,11 @@ const (
 	KindOffers               // the answer to a look or a cancel
 	KindFill                 // what a desk gets by a trade. Its Ref is that of the desk's own offer or take, and its Payer the other party.
 	KindRelease              // what was left of a desk's offer at one teller, and the Reason why that ended
+	KindReport               // the answer to a control with a staff key
+	KindMandate              // a wallet's slip that names its recovery key
+
+	KindDeposit    // money that a bank brings in from its chain
+	KindSettlement // a bank's word that it has paid a payout outside
 )
 
 // Silent reports a teller's answer that tells of no movement. It matters only to the call that asked.
@@ -60,8 +65,8 @@ func IncomingOf(net *format.Network, key format.Key, sealed *format.Note, opened
 	case opened.Plain != nil:
 		note.describePlain(opened.Plain)
 	case opened.Slip != nil:
-		Describe(&note, opened.Slip, key.Address())
-		note.vetAdvice(net, key.Address())
+		Describe(&note, opened.Slip, key.Wallet())
+		note.vetAdvice(net, key)
 	default:
 		note.Discarded = slip.Unreadable.String()
 	}
@@ -82,6 +87,13 @@ func Describe(n *Incoming, s slip.Slip, to format.Address) {
 	case *slip.Transfer:
 		n.describePayment(KindTransfer, s.Payment, n.From)
 		n.Memo, n.MemoUnproved = s.Memo, n.For != nil && len(s.Memo) > 0
+	case *slip.Deposit:
+		n.Kind, n.Ref, n.Payee, n.Asset, n.Amount, n.Memo = KindDeposit, s.Ref, s.Payee, s.Asset, s.Amount, s.Memo
+	case *slip.Settlement:
+		n.Kind, n.Ref, n.Payee, n.Asset, n.Amount = KindSettlement, s.Ref, s.Payee, s.Asset, s.Amount
+		n.Discarded = reasonSaysSettled
+	case *slip.Allowance:
+		n.Kind, n.Ref = KindControl, s.Ref
 	case *slip.Return:
 		if s.Trade.Filled() || s.Trade.Releases() {
 			n.describeLeg(s)
@@ -111,12 +123,23 @@ func Describe(n *Incoming, s slip.Slip, to format.Address) {
 		n.Kind, n.Ref, n.Payee = KindRecall, s.Ref, s.Payee
 	case *slip.Control:
 		n.Kind, n.Ref = KindControl, s.Ref
+	case *slip.StaffControl:
+		n.Kind, n.Ref = KindControl, s.Ref
+	case *slip.Report:
+		n.Kind, n.Ref = KindReport, s.Ref
+	case *slip.Check:
+		n.Kind, n.Ref = KindInquiry, s.Ref
+	case *slip.Mandate:
+		n.Kind = KindMandate
 	case *slip.Question:
 		n.Kind, n.Ref, n.Payee = KindQuestion, s.Ref, s.Payee
 	case *slip.Denial:
 		n.Kind, n.Ref, n.Payee, n.Reason, n.Discarded = KindDenial, s.Ref, s.Payee, s.Reason, s.Reason.String()
 	case *slip.Declined:
 		n.Kind, n.Asset, n.Amount, n.Returns = KindDeclined, s.Asset, s.Amount, &seal.Origin{Partition: to, Note: s.Note}
+		if StandsIn(s.Note) {
+			n.Ref = slip.Ref(s.Note[:])
+		}
 		n.describeWhy(s.Why)
 	case *slip.Sweep:
 		n.Kind = KindSweep
@@ -161,15 +184,15 @@ func (n *Incoming) describeAdvice(a *slip.Advice, wallet format.Address) {
 }
 
 // vetAdvice believes an advice only from the wallet's home, in a treasury that it trusts.
-func (n *Incoming) vetAdvice(net *format.Network, wallet format.Address) {
+func (n *Incoming) vetAdvice(net *format.Network, key format.Key) {
 	advice, is := n.inner.Opened.Slip.(*slip.Advice)
 	if !is {
 		return
 	}
 	n.Advice = new(*advice)
 	n.Advice.Enclosure = nil
-	if facts := (money.Facts{Self: wallet, Trusted: TrustedTellers(net)}); !facts.Counts(n.Stamp) {
-		if ByDesk(n) && !slices.Contains(net.Trusted, n.Stamp.Account) {
+	if facts := money.ForKey(key, TrustedTellers(net)); !facts.Believes(n.Stamp, advice) {
+		if facts.MayBeOwn(advice) && ByDesk(n) && !slices.Contains(net.Trusted, n.Stamp.Account) {
 			n.inner.Unvetted = new(*n)
 		}
 		n.Advice, n.Trade, n.Route, n.Memo, n.MemoUnproved, n.Discarded = nil, nil, seal.Route{}, nil, false, slip.Untrusted.String()
@@ -180,7 +203,7 @@ func (n *Incoming) vetAdvice(net *format.Network, wallet format.Address) {
 func (o *NoteOpener) openMemos(notes []Incoming) {
 	var enclosed []seal.Enclosed
 	var holders []*Incoming
-	self := o.key.Address()
+	self := o.key.Wallet()
 	for i := range notes {
 		note := Claimed(&notes[i])
 		switch s := note.inner.Opened.Slip.(type) {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,6 +23,10 @@ type Leg struct {
 	BackIn uint64 // the transition that consumed its return, if Trace has found one
 	// BeforeRecovery says that the Fate of an order is Unknown, since a recovery of the operators has come after its verdict.
 	BeforeRecovery bool
+	// Take says that it is a desk's take. That is Saved once it is sent, and only its Fate tells the verdict.
+	Take bool
+	// Deposit says that it is a bank's, which is Returned if it is declined.
+	Deposit bool
 
 	inner Trail
 }
@@ -40,7 +45,12 @@ func TrailOf(v *Leg) *Trail { return &v.inner }
 
 // Leg returns the one leg of a note that goes straight to its recipient.
 func (s Sent) Leg() Leg {
-	return Leg{Part: Part{Via: s.To, NoteID: s.NoteID, Amount: s.inner.Place.Amount}, To: s.To, Asset: s.inner.Place.Asset, Ref: s.Ref, Saved: s.Outcome == Saved, Number: s.inner.Place.Number, Index: s.inner.Place.Index, inner: Trail{Treasury: s.inner.Place.Treasury, Later: s.inner.Place.Later, Unlisted: s.inner.Place.Unlisted}}
+	at := s.inner.Place
+	return Leg{
+		Part: Part{Via: cmp.Or(at.Via, s.To), NoteID: s.NoteID, Amount: at.Amount}, To: s.To, Asset: at.Asset,
+		Ref: s.Ref, Saved: s.Outcome == Saved, Number: at.Number, Index: at.Index, Deposit: at.Deposit,
+		inner: Trail{Treasury: at.Treasury, Later: at.Later, Unlisted: at.Unlisted},
+	}
 }
 
 // Direct reports whether the leg is a direct note, and no payment.
@@ -51,7 +61,8 @@ func (leg *Leg) Direct() bool {
 // FateOf sums up a payment's legs: it is that of the leg which has come least far, unless some were returned.
 func FateOf(legs []Leg) Fate {
 	some := func(fate Fate) bool { return slices.ContainsFunc(legs, func(l Leg) bool { return l.Fate == fate }) }
-	for _, fate := range []Fate{PartlyReturned, Unknown, Waiting, Unclaimed, Arrived, Consumed} {
+	leastFirst := []Fate{PartlyReturned, Unknown, Waiting, Unclaimed, Arrived, Consumed, Settled, Made, Ended, Filled}
+	for _, fate := range leastFirst {
 		switch {
 		case some(fate) && some(Returned):
 			return PartlyReturned

@@ -1,6 +1,10 @@
 package api
 
 import (
+	"math"
+
+	"lukechampine.com/uint128"
+
 	"noterelay.example/noterelay/internal/books"
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
@@ -43,3 +47,19 @@ func SaveProof[P Proof](path string, proof P) error { return files.WriteProof(pa
 
 // LoadProof fills proof from a file that SaveProof wrote. Call its Verify method next.
 func LoadProof[P Proof](path string, proof P) error { return files.ReadProof(path, proof) }
+
+// AccountID returns the id of an account, or zero for a lone key, whose account is nil.
+func AccountID(net *format.Network, account *format.Account) format.Hash {
+	if account == nil {
+		return format.Hash{}
+	}
+	return account.ID(net)
+}
+
+// UpTo64Bits returns as much of an amount as one payment holds.
+func UpTo64Bits(amount uint128.Uint128) uint64 {
+	if amount.Hi > 0 {
+		return math.MaxUint64
+	}
+	return amount.Lo
+}

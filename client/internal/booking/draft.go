@@ -8,7 +8,6 @@ import (
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/history"
 	"noterelay.example/noterelay/client/internal/remote"
-	"noterelay.example/noterelay/client/internal/upgrade"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
@@ -52,8 +51,16 @@ type Terms struct {
 	Teller    bool
 	Opaque    bool
 	LowDisks  bool
-	Earlier   upgrade.Chain
+	Earlier   Earlier
 	Answers   api.Answers // for payments and duties
+}
+
+// Earlier books what depends on the records of earlier releases.
+type Earlier interface {
+	// BookNote books a note in place of the ordinary rules, if those records concern it.
+	BookNote(*Draft, *money.Note) (_ money.Verdict, concerned bool)
+	// BookPayment comes before the ordinary rules book a payment. Its error refuses that.
+	BookPayment(*Draft, api.Outgoing) error
 }
 
 // ReadFunc makes a function a money.Register.
@@ -152,11 +159,23 @@ func (d *Draft) Consume(note *api.Incoming) money.Verdict {
 		note.Advice, api.BookingOf(note).Unvetted, note.Discarded = nil, nil, api.ReasonAdvice
 	}
 	conclude(note, verdict, passedOn)
+	concludeAsBank(note, verdict)
 	d.recordFate(note, verdict)
-	trades := note.Kind == api.KindList || note.Kind == api.KindTake && verdict.Outcome != money.SentBack
-	d.ListOutputs(d.Teller && (trades || note.Kind == api.KindOrder || note.Kind == api.KindRecall || note.Stamp.IsBounce() && note.Amount == 0))
+	d.ListOutputs(d.Teller && debitsAccounts(note, verdict))
 	d.list(note)
 	return verdict
+}
+
+// debitsAccounts reports a note whose outputs are paid out of a teller's accounts.
+func debitsAccounts(note *api.Incoming, verdict money.Verdict) bool {
+	kind := note.Kind
+	if mandate, is := api.BookingOf(note).Opened.Slip.(*slip.Mandate); is { // a recovered wallet wraps all its slips
+		var wrapped api.Incoming
+		api.Describe(&wrapped, mandate.Slip, mandate.Wallet)
+		kind = wrapped.Kind
+	}
+	trades := kind == api.KindList || kind == api.KindTake && verdict.Outcome != money.SentBack
+	return trades || kind == api.KindOrder || kind == api.KindRecall || note.Stamp.IsBounce() && note.Amount == 0
 }
 
 // consumeOpaque credits whatever amount Accept has given a note.
@@ -197,6 +216,8 @@ func ClipReason(words string) string {
 func (d *Draft) recordFate(note *api.Incoming, verdict money.Verdict) {
 	switch cameBack := verdict.Outcome == money.Credited || verdict.Outcome == money.Suspended; {
 	case d.Teller || note.Returns == nil || note.Returns.Partition != d.Key.Address():
+	case note.DeclinesDeposit():
+		d.Set(ledger.CameBackKey(note.Ref), codec.Encode(new(ledger.CameBack).With(note.Asset, note.Amount)))
 	case note.Declines() && !note.Stamp.IsBounce():
 		d.Set(ledger.DeclinedKey(note.From, note.Returns.Note), []byte{1})
 	case cameBack && note.Kind == api.KindReturn:
@@ -227,4 +248,18 @@ func conclude(n *api.Incoming, verdict money.Verdict, passedOn bool) {
 	case n.Kind == api.KindOrder && n.Discarded == "":
 		n.Discarded = api.ReasonRepeat
 	}
+}
+
+// book applies the rules to one note.
+func (d *Draft) book(note *money.Note) money.Verdict {
+	if verdict, concerned := d.Earlier.BookNote(d, note); concerned {
+		return verdict
+	}
+	if d.isCollected(note) {
+		d.PaidAsWallet = true
+		return money.Verdict{Why: slip.Why{Reason: slip.AtHome, Words: "it was paid to this desk's account at a teller, and will come as a payment from there"}}
+	}
+	verdict := d.Book(note)
+	d.PaidAsWallet = d.PaidAsWallet || !d.Teller && d.noteAccount(note, verdict)
+	return verdict
 }

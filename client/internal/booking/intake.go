@@ -44,6 +44,7 @@ type Intake struct {
 	Retry       *time.Timer // ends it
 
 	passing passing
+	pages   uint64 // sifted so far
 }
 
 type SpentIDs struct {
@@ -54,11 +55,23 @@ type SpentIDs struct {
 // Arrivals are one page's new notes.
 type Arrivals struct {
 	Sealed []*format.Note
-	places []format.Position
+	places []place
 	sizes  []int // each note's bytes, with a share of those in its run that are not new
 	Opened []api.Incoming
 	Last   bool // no backlog was behind them
 	Whole  bool // no old note is still to come
+}
+
+// A place is where a page showed a note. Pages show different parts of a run, so only one page's indexes compare.
+type place struct {
+	format.Position
+	page  uint64
+	index int
+}
+
+// follows reports whether p is known to come later in the same run.
+func (p place) follows(last place) bool {
+	return p.Position == last.Position && p.page == last.page && p.index > last.index
 }
 
 // Leave takes out a note, which goes on waiting in the mailbox.
@@ -118,10 +131,12 @@ func (in *Intake) sift(pass context.Context, page *wire.Page) *Arrivals {
 	for i := range page.Runs {
 		total += len(page.Runs[i].Notes)
 	}
-	a := &Arrivals{Sealed: make([]*format.Note, 0, total), places: make([]format.Position, 0, total)}
+	a := &Arrivals{Sealed: make([]*format.Note, 0, total), places: make([]place, 0, total)}
+	in.pages++
 	fresh := make([][]int, len(page.Runs))
 	mailbox.Unseen(page, in.Seen, func(run int, note *format.Note) {
-		a.Sealed, a.places = append(a.Sealed, note), append(a.places, page.Runs[run].Position)
+		a.places = append(a.places, place{page.Runs[run].Position, in.pages, len(a.Sealed)})
+		a.Sealed = append(a.Sealed, note)
 		fresh[run] = append(fresh[run], note.Size())
 	})
 	for run, sizes := range fresh {
@@ -237,6 +252,7 @@ type taking struct {
 	Sizes   []int
 	Weight  int
 	Asides  map[money.Need]*Aside
+	last    place
 }
 
 // Take offers up to limit notes to consume, in order, and removes them until one has no room.
@@ -269,10 +285,12 @@ func (in *Intake) Take(limit int, consume func(*api.Incoming) money.Verdict) (t 
 	return t
 }
 
-func (t *taking) add(place format.Position, size, weight int) {
-	if len(t.Sources) == 0 || t.Sources[len(t.Sources)-1].Position != place {
-		t.Sources = append(t.Sources, format.Source{Position: place})
+// add lists a note. A source's notes are in their run's order, so a run is named again for a note that was passed.
+func (t *taking) add(at place, size, weight int) {
+	if !at.follows(t.last) {
+		t.Sources = append(t.Sources, format.Source{Position: at.Position})
 	}
+	t.last = at
 	t.Sources[len(t.Sources)-1].Count++
 	t.Sizes, t.Weight = append(t.Sizes, size), t.Weight+weight
 }

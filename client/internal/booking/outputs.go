@@ -30,11 +30,14 @@ func (d *Draft) PayBatch(batch []api.Outgoing, informed bool) (money.Verdict, er
 	if terms := api.DealIn(&batch[0]); terms != nil {
 		return d.payDeal(batch, terms)
 	}
+	if api.IsBanks(&batch[0]) {
+		return d.payAsBank(batch)
+	}
 	refused := money.Verdict{Outcome: money.Refused}
 	if len(batch) > 1 && d.Account == nil {
 		return refused, errBatchNeedsDesk
 	}
-	if strings.HasPrefix(batch[0].ID, api.CarryIDPrefix) && !d.HasRoom() {
+	if strings.HasPrefix(batch[0].ID, money.CarryIDPrefix) && !d.HasRoom() {
 		return money.Verdict{Outcome: money.NoRoom}, nil
 	}
 	payments := make([]money.Payment, len(batch))
@@ -50,7 +53,7 @@ func (d *Draft) PayBatch(batch []api.Outgoing, informed bool) (money.Verdict, er
 		}
 		payments[i] = money.Payment{To: out.To, Ref: out.Ref, Asset: out.Asset, Amount: out.Amount, Memo: out.Memo, Refunds: refunds(out)}
 	}
-	if err := d.oweCarried(batch[0]); err != nil {
+	if err := d.Earlier.BookPayment(d, batch[0]); err != nil {
 		return refused, err
 	}
 	d.ListOutputs(false)

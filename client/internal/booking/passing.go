@@ -4,8 +4,57 @@ import (
 	"context"
 	"slices"
 
+	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/internal/format/wire"
 )
+
+// Extract takes out the opened notes that may pass the others.
+func (a *Arrivals) Extract(passes func(*api.Incoming) bool) *Arrivals {
+	count := 0
+	for i := range a.Opened {
+		if passes(&a.Opened[i]) {
+			count++
+		}
+	}
+	if count == 0 {
+		return new(Arrivals)
+	}
+	taken, left := arrivalsFor(count), arrivalsFor(len(a.Opened)-count)
+	for i := range a.Opened {
+		to := left
+		if passes(&a.Opened[i]) {
+			to = taken
+		}
+		to.append(a, i, i+1)
+	}
+	a.Sealed, a.Opened, a.places, a.sizes = left.Sealed, left.Opened, left.places, left.sizes
+	return taken
+}
+
+func arrivalsFor(notes int) *Arrivals { return &Arrivals{Opened: make([]api.Incoming, 0, notes)} }
+
+// Then joins the opened notes of the next page to these, which may be nil.
+func (a *Arrivals) Then(next *Arrivals) *Arrivals {
+	if a == nil {
+		return next
+	}
+	a.append(next, 0, len(next.Opened))
+	a.Last, a.Whole = a.Last || next.Last, a.Last && a.Whole || next.Last && next.Whole
+	return a
+}
+
+func (a *Arrivals) append(other *Arrivals, from, to int) {
+	a.Sealed, a.Opened = append(a.Sealed, other.Sealed[from:to]...), append(a.Opened, other.Opened[from:to]...)
+	a.places, a.sizes = append(a.places, other.places[from:to]...), append(a.sizes, other.sizes[from:to]...)
+}
+
+// Bytes is the size of the notes in their pages.
+func (a *Arrivals) Bytes() (bytes int) {
+	for _, size := range a.sizes {
+		bytes += size
+	}
+	return bytes
+}
 
 // passing is the intake's state while a second reader brings it notes that may pass the others.
 type passing struct {

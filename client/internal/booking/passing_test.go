@@ -72,3 +72,50 @@ func TestNotesThatPassLeaveHalfThePlaces(t *testing.T) {
 		}
 	})
 }
+
+// An operator looks for a source's notes in their run's order, and declines the transition if one is out of it.
+func TestARunIsNamedAgainForANoteThatWasPassed(t *testing.T) {
+	ctx := t.Context()
+	isOdd := func(note *api.Incoming) bool { return note.ID[0]%2 == 1 }
+	sift := func(in *Intake, ids ...byte) *Arrivals { return opened(in.Sift(ctx, pageOf(0, ids...))) }
+	for name, test := range map[string]struct {
+		fill func(*Intake)
+		want [][]byte
+	}{
+		"none passes": {func(in *Intake) { in.Push(ctx, sift(in, 1, 2, 3)) }, [][]byte{{1, 2, 3}}},
+		"within a page": {func(in *Intake) {
+			a := sift(in, 1, 2, 3, 4)
+			in.Push(ctx, a.Extract(isOdd))
+			in.Push(ctx, a)
+		}, [][]byte{{1, 3}, {2, 4}}},
+		"by the second reader": {func(in *Intake) {
+			in.BeginPassing()
+			in.PushAhead(ctx, ctx, opened(in.SiftPassing(ctx, pageOf(0, 4))))
+			in.Push(ctx, sift(in, 1, 2, 3, 4))
+		}, [][]byte{{4}, {1, 2, 3}}},
+		"by notes that waited aside": {func(in *Intake) {
+			in.Push(ctx, sift(in, 1, 2, 3, 4))
+			taken := in.Take(3, func(note *api.Incoming) money.Verdict {
+				return money.Verdict{Outcome: money.Waits, Need: money.Need{Key: string(rune(note.ID[0] % 2))}}
+			})
+			for _, key := range []string{"\x00", "\x01"} {
+				in.OfferAgain(ctx, &taken.Asides[money.Need{Key: key}].Arrivals, nil)
+			}
+		}, [][]byte{{1, 3}, {2, 4}}},
+	} {
+		in := newIntake(ctx)
+		test.fill(in)
+		var ids []byte
+		taken := in.Take(9, func(note *api.Incoming) money.Verdict {
+			ids = append(ids, note.ID[0])
+			return money.Verdict{}
+		})
+		var got [][]byte
+		for _, source := range taken.Sources {
+			got, ids = append(got, ids[:source.Count]), ids[source.Count:]
+		}
+		if !slices.EqualFunc(got, test.want, slices.Equal) {
+			t.Errorf("%s: the sources hold %v, want %v", name, got, test.want)
+		}
+	}
+}

@@ -17,7 +17,7 @@ var errBankPays = fmt.Errorf("a bank's own balance is what was paid out to it, s
 
 // LoneNeeds returns those questions about a payment, as far as they must be asked.
 func (d *Draft) LoneNeeds(out *api.Outgoing) []money.Need {
-	isLone := d.Account == nil && !d.Opaque
+	isLone := d.Account == nil && !d.Opaque && !api.IsBanks(out)
 	if !isLone || out.Amount == 0 || out.To == d.Facts.Self || d.Balances.Of(out.Asset).Cmp64(out.Amount) < 0 {
 		return nil
 	}

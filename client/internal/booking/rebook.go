@@ -4,13 +4,13 @@ import (
 	"cmp"
 
 	"noterelay.example/noterelay/client/internal/api"
-	"noterelay.example/noterelay/client/internal/upgrade"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/movement"
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/money"
+	"noterelay.example/noterelay/internal/money/suspense"
 )
 
 // RebookSurvivor books a note that has outlasted its transition, and has the chain record the debit and the id.
@@ -37,7 +37,7 @@ func (d *Draft) RebookSurvivor(r api.Rebooked) money.Verdict {
 func (d *Draft) rebookParcel(p *money.Parcel, holder format.Address) money.Verdict {
 	verdict := d.RebookParcel(p, holder)
 	if estate, is := p.Slip.(*slip.Estate); is && estate.Version == 0 && verdict.Outcome == money.Paid {
-		upgrade.DropHanded(d.Draft, estate)
+		suspense.DropHanded(d.Draft, estate)
 		d.NeedHeir()
 		d.Set(ledger.HandedKey(p.Number, p.Index), codec.Encode(&ledger.Handed{To: holder, Note: p.Note}))
 	}

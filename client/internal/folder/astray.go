@@ -145,3 +145,6 @@ func (b *Book) codeReach(c *codec.Coder) {
 	codec.Uint(c, &b.reach.Number)
 	b.reach.Hash.Code(c)
 }
+
+// WholeMark is under layout.WholeKey in a folder that is known to have all that its chain has. It rises when that check finds more.
+const WholeMark = 3

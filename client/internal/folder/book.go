@@ -172,16 +172,16 @@ func (b *Book) WriteLocked(edits []statestore.Edit) error {
 }
 
 // Inherit stores what other writers' transitions left. The register must have all before the first of those.
-func (b *Book) Inherit(l *history.Legacy) error {
+func (b *Book) Inherit(summary *history.ChainSummary) error {
 	b.Writing.Lock()
 	defer b.Writing.Unlock()
 	reach := b.PutReach()
-	return b.Register.LearnStored(l.To, l.Records, func(earlier register.Edits) error {
-		if err := Store(l, b.Store, layout.AppendRecords([]statestore.Edit{reach}, earlier), layout.PutNumber(layout.InheritedKey, l.To)); err != nil {
+	return b.Register.LearnStored(summary.To, summary.Records, func(earlier register.Edits) error {
+		if err := Store(summary, b.Store, layout.AppendRecords([]statestore.Edit{reach}, earlier), layout.PutNumber(layout.InheritedKey, summary.To)); err != nil {
 			return fmt.Errorf("write the state folder: %w", err)
 		}
-		b.Inherited = l.To
-		b.Unarchived.Add(l.Weight)
+		b.Inherited = summary.To
+		b.Unarchived.Add(summary.Weight)
 		return nil
 	})
 }

@@ -27,16 +27,16 @@ const (
 	MaxInheritSpan = AuditSpan / 4
 )
 
-// Store writes the legacy after some earlier edits. The edit that records its number vouches for the rest, and so comes last.
-func Store(l *history.Legacy, s statestore.Store, earlier []statestore.Edit, number statestore.Edit) (err error) {
-	if l.Staged == nil {
-		return s.Apply(append(append(earlier, l.Entries...), number))
+// Store writes the summary after some earlier edits. The edit that records its number vouches for the rest, and so comes last.
+func Store(summary *history.ChainSummary, s statestore.Store, earlier []statestore.Edit, number statestore.Edit) (err error) {
+	if summary.Staged == nil {
+		return s.Apply(append(append(earlier, summary.Entries...), number))
 	}
 	if len(earlier) > 0 {
 		err = s.Apply(earlier)
 	}
 	if err == nil {
-		err = l.Staged()
+		err = summary.Staged()
 	}
 	if err == nil {
 		err = s.Apply([]statestore.Edit{number})
@@ -45,9 +45,9 @@ func Store(l *history.Legacy, s statestore.Store, earlier []statestore.Edit, num
 }
 
 // Add takes in a page's transitions up to a number.
-func Add(l *history.Legacy, net *format.Network, key format.Key, page *wire.History, to uint64) error {
+func Add(summary *history.ChainSummary, net *format.Network, key format.Key, page *wire.History, to uint64) error {
 	for i := 0; i < len(page.Changes) && page.Stretch.Headers[i].Number <= to; i++ {
-		if err := l.AddChange(net, key, &page.Stretch.Headers[i], page.Changes[i]); err != nil {
+		if err := summary.AddChange(net, key, &page.Stretch.Headers[i], page.Changes[i]); err != nil {
 			return err
 		}
 	}
@@ -55,10 +55,10 @@ func Add(l *history.Legacy, net *format.Network, key format.Key, page *wire.Hist
 }
 
 // Stage does most of the work of storing the entries, and frees their memory.
-func Stage(l *history.Legacy, s statestore.Store) (err error) {
-	sort(l)
-	l.Staged, err = s.Stage(l.Entries)
-	l.Entries = nil
+func Stage(summary *history.ChainSummary, s statestore.Store) (err error) {
+	sort(summary)
+	summary.Staged, err = s.Stage(summary.Entries)
+	summary.Entries = nil
 	if err != nil {
 		return fmt.Errorf("write the state folder: %w", err)
 	}
@@ -66,43 +66,43 @@ func Stage(l *history.Legacy, s statestore.Store) (err error) {
 }
 
 // sort puts the entries in order, and keeps only the last of each key.
-func sort(l *history.Legacy) {
+func sort(summary *history.ChainSummary) {
 	type place struct {
 		start uint64 // of the key, which settles most comparisons without a cache miss
 		index int
 	}
-	order := make([]place, len(l.Entries))
+	order := make([]place, len(summary.Entries))
 	for i := range order {
 		var start [8]byte
-		copy(start[:], l.Entries[i].Key)
+		copy(start[:], summary.Entries[i].Key)
 		order[i] = place{binary.BigEndian.Uint64(start[:]), i}
 	}
 	slices.SortFunc(order, func(a, b place) int {
 		if a.start != b.start {
 			return cmp.Compare(a.start, b.start)
 		}
-		return cmp.Or(strings.Compare(l.Entries[a.index].Key, l.Entries[b.index].Key), cmp.Compare(b.index, a.index))
+		return cmp.Or(strings.Compare(summary.Entries[a.index].Key, summary.Entries[b.index].Key), cmp.Compare(b.index, a.index))
 	})
 	sorted := make([]statestore.Edit, len(order))
 	for i, from := range order {
-		sorted[i] = l.Entries[from.index]
+		sorted[i] = summary.Entries[from.index]
 	}
-	l.Entries = slices.CompactFunc(sorted, func(a, b statestore.Edit) bool { return a.Key == b.Key })
+	summary.Entries = slices.CompactFunc(sorted, func(a, b statestore.Edit) bool { return a.Key == b.Key })
 }
 
-// A Reading is a row of transitions to read, and what to do with their legacy.
+// A Reading is a row of transitions to read, and what to do with their summary.
 type Reading struct {
 	After, To   uint64
 	Readers     int
 	OnlyLasting bool
 	OnlyCrumbs  bool
 	WithSteps   bool
-	Store       func(*history.Legacy) error
+	Store       func(*history.ChainSummary) error
 	Progress    func(count uint64)
 }
 
-func (r *Reading) LegacyAfter(number uint64) *history.Legacy {
-	return &history.Legacy{To: number, OnlyLasting: r.OnlyLasting, OnlyCrumbs: r.OnlyCrumbs, WithSteps: r.WithSteps}
+func (r *Reading) SummaryAfter(number uint64) *history.ChainSummary {
+	return &history.ChainSummary{To: number, OnlyLasting: r.OnlyLasting, OnlyCrumbs: r.OnlyCrumbs, WithSteps: r.WithSteps}
 }
 
 // A Span is a part of a chain. A later edit replaces an earlier one, so it is stored only once the span before it has ended.

@@ -19,8 +19,8 @@ import (
 
 // A desk that starts from its key alone takes the live records from the last archive, and skips the transitions
 // that it covers. Its store then has a gap: it lacks their lasting records. The writer fills the gap
-// in the background, though with only crumbs of the ids: see crumbs.go. Until that is done, it looks up each such record before it relies on it: see lookup.go.
-// A teller's gap stays: see forget.go.
+// in the background, though with only crumbs of the ids: see crumbs.go. Until that is done, it looks up each such record before it relies on it: see package chainread.
+// A teller's gap stays: see Forgetting.
 
 const (
 	ArchiveReaders = 8
@@ -95,19 +95,19 @@ func (g *gap) Closed() bool {
 }
 
 // Fill stores the lasting records of the next transitions.
-func (g *gap) Fill(s statestore.Store, l *history.Legacy) error {
+func (g *gap) Fill(s statestore.Store, summary *history.ChainSummary) error {
 	g.Mu.Lock()
 	filled, end, horizon := g.filled, g.end, g.horizon
 	g.Mu.Unlock()
-	if l.To <= filled { // Prepare fills it too
+	if summary.To <= filled { // Prepare fills it too
 		return nil
 	}
-	if err := Store(l, s, nil, putGap(l.To, end, horizon)); err != nil {
+	if err := Store(summary, s, nil, putGap(summary.To, end, horizon)); err != nil {
 		return fmt.Errorf("write the state folder: %w", err)
 	}
 	g.Mu.Lock()
 	defer g.Mu.Unlock()
-	g.filled = max(g.filled, l.To)
+	g.filled = max(g.filled, summary.To)
 	if g.filled == end {
 		g.Finder = nil
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"math/big"
 	"slices"
 	"strings"
@@ -79,6 +80,13 @@ func isView(edit ledger.Edit) bool { return strings.HasPrefix(edit.Key, money.Vi
 // readAccountPast looks into the mailbox only if the chain leaves something unexplained.
 func readAccountPast(ctx context.Context, c *remote.Conn, key format.Key) (*accountPast, error) {
 	p := &accountPast{entries: map[accountEntry]toldEntry{}, views: map[string][]recordedView{}}
+	earlier, err := UnderEarlierKeys(ctx, c, key)
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range earlier {
+		p.hear(m, math.MaxUint64) // which is no transition of this chain
+	}
 	head, err := p.readChain(ctx, c, key, 0)
 	if err == nil {
 		p.recovered, err = c.LastRecovery(ctx, key.Address())
@@ -106,7 +114,7 @@ func (p *accountPast) readChain(ctx context.Context, c *remote.Conn, key format.
 		}
 		head = past.Header.Number
 		if record, err := movement.Decode(past.Movements, nil); err == nil {
-			for _, m := range api.WithoutForged(c.Net, key.Address(), record.Movements) {
+			for _, m := range api.WithoutForged(c.Net, key.Wallet(), record.Movements) {
 				p.hear(m, head)
 			}
 		}

@@ -125,7 +125,7 @@ func (s Shelf) ReadTail(ctx context.Context, last *archive.Manifest, enough uint
 			return nil, 0, err
 		}
 		for i, change := range page.Changes {
-			var l Legacy
+			var l ChainSummary
 			if err := l.AddChange(s.Client.Net, s.Key, &page.Stretch.Headers[i], change); err != nil {
 				return nil, 0, err
 			}
@@ -139,15 +139,15 @@ func (s Shelf) ReadTail(ctx context.Context, last *archive.Manifest, enough uint
 	return tail, weight, nil
 }
 
-// extend adds the legacy of one transition to a tail.
-func (s Shelf) extend(tail *archive.Tail, l *Legacy, horizon slip.Time) {
-	tail.Number = l.To
+// extend adds the summary of one transition to a tail.
+func (s Shelf) extend(tail *archive.Tail, summary *ChainSummary, horizon slip.Time) {
+	tail.Number = summary.To
 	expired := [2]string{money.VerdictTable, money.VerdictsFrom(horizon)}
-	for _, e := range l.Entries {
+	for _, e := range summary.Entries {
 		key, inRegister := strings.CutPrefix(e.Key, layout.RecordPrefix)
 		live := !lasting(e.Key)
 		if !live {
-			tail.Lasting = append(tail.Lasting, archive.Entry{Hash: s.hashOf(e.Key), Number: l.To})
+			tail.Lasting = append(tail.Lasting, archive.Entry{Hash: s.hashOf(e.Key), Number: summary.To})
 		}
 		if inRegister && money.Ages(key) {
 			tail.Horizon, tail.Expired, live = uint64(horizon), expired, money.IsVerdictFrom(key, horizon)

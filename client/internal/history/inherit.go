@@ -10,8 +10,8 @@ import (
 	"noterelay.example/noterelay/internal/format/ledger"
 )
 
-// A Legacy is the payouts and the edits of a row of transitions, as the store keeps them.
-type Legacy struct {
+// A ChainSummary is the payouts and the edits of a row of transitions, as the store keeps them.
+type ChainSummary struct {
 	OnlyLasting bool // it leaves out the live records
 	OnlyCrumbs  bool // of the payouts
 	WithSteps   bool
@@ -24,28 +24,28 @@ type Legacy struct {
 	Staged  func() error // stores the entries, if there are so many that they were staged
 }
 
-func (l *Legacy) AddChange(net *format.Network, key format.Key, h *format.Header, sealed []byte) error {
+func (summary *ChainSummary) AddChange(net *format.Network, key format.Key, h *format.Header, sealed []byte) error {
 	change, openErr := ledger.OpenChange(net, key, h, sealed)
 	payouts, payoutsErr := change.AllPayouts(h.Number)
 	if err := cmp.Or(openErr, payoutsErr); err != nil && !Spoiled(key, err) {
 		return err
 	}
 	for i := range payouts {
-		if l.OnlyCrumbs {
-			l.Entries = append(l.Entries, crumb.Leave(payouts[i].Key, payouts[i].Number))
+		if summary.OnlyCrumbs {
+			summary.Entries = append(summary.Entries, crumb.Leave(payouts[i].Key, payouts[i].Number))
 		} else {
-			l.Entries = append(l.Entries, layout.Put(layout.PayoutPrefix+string(payouts[i].Key[:]), payouts[i].Code))
+			summary.Entries = append(summary.Entries, layout.Put(layout.PayoutPrefix+string(payouts[i].Key[:]), payouts[i].Code))
 		}
 	}
 	for _, e := range change.Edits {
-		if e.Key != ledger.PayoutsKey && (!l.OnlyLasting || lastingRecord(e.Key)) {
-			l.Entries, l.Records = append(l.Entries, statestore.Edit{Key: layout.RecordPrefix + e.Key, Value: e.Value}), true
+		if e.Key != ledger.PayoutsKey && (!summary.OnlyLasting || lastingRecord(e.Key)) {
+			summary.Entries, summary.Records = append(summary.Entries, statestore.Edit{Key: layout.RecordPrefix + e.Key, Value: e.Value}), true
 		}
 	}
-	if l.WithSteps {
-		l.Steps = append(l.Steps, stepOf(net, h, change))
+	if summary.WithSteps {
+		summary.Steps = append(summary.Steps, stepOf(net, h, change))
 	}
-	l.To = h.Number
-	l.Weight += WeightOf(sealed)
+	summary.To = h.Number
+	summary.Weight += WeightOf(sealed)
 	return nil
 }

@@ -192,7 +192,7 @@ func (r *PostingReader) Read(h *format.Header, sealed []byte) (*Posting, error) 
 		posting.Incomplete = len(r.follow(h, &change, nil)) > 0 || !idle
 		return posting, nil //nolint:nilerr // a transition with no record must not hide the others
 	}
-	record.Movements = api.WithoutForged(r.Net, r.Key.Address(), record.Movements)
+	record.Movements = api.WithoutForged(r.Net, r.Key.Wallet(), record.Movements)
 	isAdvised := func(m movement.Movement) bool { return m.Treasury != format.Hash{} }
 	posting.ofAccounts = h.Account == format.Hash{} && (slices.ContainsFunc(record.Movements, isAdvised) || slices.ContainsFunc(change.Edits, isView))
 	posting.Time, posting.Movements = record.Time, record.Movements
@@ -202,8 +202,27 @@ func (r *PostingReader) Read(h *format.Header, sealed []byte) (*Posting, error) 
 			m.Note, payouts = payouts[0].Note, payouts[1:]
 		}
 	}
+	namePayouts(posting.Movements, change.Edits)
 	posting.Incomplete, posting.Adjusted = false, r.follow(h, &change, record.Movements)
 	return posting, nil
+}
+
+// namePayouts gives the payouts that a bank has credited the ids of their notes.
+func namePayouts(movements []movement.Movement, edits []ledger.Edit) {
+	notes := map[slip.Payment][]format.NoteID{}
+	for _, edit := range edits {
+		if payout, note := money.PayoutIn(edit.Key, edit.Value); payout != nil {
+			payout.Payee = format.Address{}
+			notes[payout.Payment] = append(notes[payout.Payment], note)
+		}
+	}
+	for i := 0; i < len(movements) && len(notes) > 0; i++ {
+		m := &movements[i]
+		paid := slip.Payment{Payer: m.Party, Ref: m.Ref, Asset: m.Asset, Amount: m.Amount}
+		if named := notes[paid]; m.Kind == movement.Received && len(named) > 0 {
+			m.Note, notes[paid] = named[0], named[1:]
+		}
+	}
 }
 
 // follow takes the balances past a transition, and returns what it did to them that these movements do not explain.

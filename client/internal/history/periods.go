@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/archive"
@@ -41,7 +42,7 @@ func AccountStates(ctx context.Context, c *remote.Conn, teller format.Key, walle
 			api.StoredOf(&first).Record, err = RecordAfter(ctx, c, teller, record, after)
 		}
 		if err == nil {
-			first.Balances, err = balancesIn(api.StoredOf(&first).Record)
+			first.Balances, err = balancesIn(record, api.StoredOf(&first).Record)
 		}
 		if yield(first, err) && err == nil {
 			accountEdits(ctx, c, teller, record, after, upTo)(yield)
@@ -99,7 +100,7 @@ func accountEdits(ctx context.Context, c *remote.Conn, teller format.Key, record
 				return
 			}
 			if i := slices.IndexFunc(past.Edits, func(e ledger.Edit) bool { return e.Key == record }); i >= 0 {
-				balances, err := balancesIn(past.Edits[i].Value)
+				balances, err := balancesIn(record, past.Edits[i].Value)
 				if !yield(api.WithStored(api.AccountState{Number: past.Header.Number, Time: movement.TimeOf(past.Movements), Balances: balances}, api.Stored{Record: past.Edits[i].Value}), err) || err != nil {
 					return
 				}
@@ -108,8 +109,9 @@ func accountEdits(ctx context.Context, c *remote.Conn, teller format.Key, record
 	}
 }
 
-func balancesIn(record []byte) (ledger.Balances, error) {
-	if len(record) == 0 {
+// balancesIn returns an account's. Any other record has none.
+func balancesIn(key string, record []byte) (ledger.Balances, error) {
+	if len(record) == 0 || !strings.HasPrefix(key, money.AccountTable) {
 		return nil, nil
 	}
 	var account money.Account

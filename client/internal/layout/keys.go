@@ -76,3 +76,6 @@ const (
 func Numbered(prefix string, number uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte(prefix), number))
 }
+
+// TableEnd returns a key past all those of one of the register's tables.
+func TableEnd(table string) string { return string([]byte{table[0] + 1}) }

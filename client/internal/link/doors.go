@@ -10,6 +10,7 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/door"
 	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/transport"
 )
 
 const (
@@ -31,6 +32,7 @@ type doors struct {
 	memory
 	used    uint32 // has a bit for each of the operators that this client has dialled
 	changed bool
+	open    []*transport.Datagrams
 }
 
 // A seatDoor is the door that the wallet last used at one operator.
@@ -49,6 +51,7 @@ func (s *seatDoor) Code(c *codec.Coder) {
 // memory is what is saved.
 type memory struct {
 	seats []seatDoor
+	paths paths
 	waits [2]uint32 // of the last two visits, in milliseconds. The shorter counts, so that one hiccup slows no failover.
 }
 
@@ -56,6 +59,7 @@ func (m *memory) Code(c *codec.Coder) {
 	codec.List(c, &m.seats, format.MaxOperators)
 	codec.Uint(c, &m.waits[0])
 	codec.Uint(c, &m.waits[1])
+	m.paths.Code(c)
 }
 
 // Remember has a wallet's pool begin with what is on the shelf, and leave there what it knows when it closes.
@@ -96,6 +100,9 @@ func (d *doors) load(shelf Shelf, net *format.Network, holder format.Key) *memor
 		}
 	}
 	d.waits = saved.waits
+	if d.used == 0 {
+		d.paths = saved.paths
+	}
 	return saved
 }
 
@@ -141,7 +148,37 @@ func (d *doors) at(operator int, address string) door.Known {
 func (d *doors) learn(operator int, address string, known door.Known) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.seats[operator].address, d.seats[operator].Known, d.changed = address, known, true
+	seat := &d.seats[operator]
+	seat.address, seat.Known, d.changed = address, known, true
+}
+
+func (d *doors) withPaths(use func(*paths)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	use(&d.paths)
+	d.changed = true
+}
+
+// hold has hangUp end a visit, unless letGo comes first.
+func (d *doors) hold(visit *transport.Datagrams) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.open = append(d.open, visit)
+}
+
+func (d *doors) letGo(visit *transport.Datagrams) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.open = slices.DeleteFunc(d.open, func(other *transport.Datagrams) bool { return other == visit })
+}
+
+// hangUp ends the visits over UDP before it returns. The process may exit next, and the system would tell no node.
+func (d *doors) hangUp() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, visit := range d.open {
+		_ = visit.Close()
+	}
 }
 
 // Lost implements pool.Diary.

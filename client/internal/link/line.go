@@ -23,6 +23,7 @@ type line struct {
 
 	reading, writing atomic.Bool
 	pings            atomic.Int32              // that are queued, and not written yet
+	carried          atomic.Int64              // bytes, both ways
 	pushed           atomic.Pointer[time.Time] // when a handshake, a ping, or what was ahead of that, was last given to the system
 }
 
@@ -35,6 +36,7 @@ func (l *line) Read(p []byte) (int, error) {
 	l.reading.Store(true)
 	n, err := l.Conn.Read(p)
 	l.reading.Store(false)
+	l.carried.Add(int64(n))
 	switch {
 	case n == 0 || l.watch == nil:
 	case l.reported.IsZero():
@@ -69,6 +71,7 @@ func (l *line) send(p []byte, awaited bool) (int, error) {
 	if awaited {
 		l.pushed.Store(new(time.Now()))
 	}
+	l.carried.Add(int64(len(p)))
 	l.writing.Store(true)
 	defer l.writing.Store(false)
 	return l.Conn.Write(p)

@@ -13,6 +13,7 @@ import (
 type reach struct {
 	began  atomic.Pointer[time.Time]
 	socket atomic.Pointer[syscall.RawConn]
+	asked  atomic.Pointer[transport.Datagrams]
 }
 
 // begin returns the context to dial under.
@@ -21,15 +22,23 @@ func (r *reach) begin(ctx context.Context, visit bool) context.Context {
 	return transport.WatchSocket(ctx, func(socket syscall.RawConn) {
 		if visit {
 			transport.SparePackets(socket)
+		} else {
+			transport.Persist(socket)
 		}
 		r.socket.Store(&socket)
 	})
 }
 
+// ask follows a dial's first datagram.
+func (r *reach) ask(asked *transport.Datagrams) {
+	r.began.CompareAndSwap(nil, new(time.Now()))
+	r.asked.Store(asked)
+}
+
 // held returns when this process last held the dial up.
 func (r *reach) held() time.Time {
-	began, socket := r.began.Load(), r.socket.Load()
-	if began == nil || socket != nil && isConnected(*socket) {
+	began, socket, asked := r.began.Load(), r.socket.Load(), r.asked.Load()
+	if began == nil || socket != nil && isConnected(*socket) || asked != nil && hasInput(asked) {
 		return time.Now()
 	}
 	return *began

@@ -3,6 +3,8 @@ package link
 import (
 	"sync"
 	"sync/atomic"
+
+	"noterelay.example/noterelay/internal/files"
 )
 
 // reserved is the part of a process's open files that its clients leave for all else, such as desks' state folders.
@@ -12,7 +14,7 @@ var (
 	// holders counts the pools of this process that hold a socket.
 	holders atomic.Int64
 
-	processSockets = sync.OnceValue(func() int64 { return int64(float64(fileLimit()) * (1 - reserved)) })
+	processSockets = sync.OnceValue(func() int64 { return int64(float64(files.OpenLimit()) * (1 - reserved)) })
 )
 
 // A share is one pool's equal part of the sockets that its process may open.

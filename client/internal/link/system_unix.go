@@ -3,17 +3,9 @@
 package link
 
 import (
-	"math"
 	"net"
 	"syscall"
 )
-
-// fileLimit returns how many files the process may have open.
-func fileLimit() int {
-	files := syscall.Rlimit{Cur: math.MaxInt32}
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // it fails only for an unknown resource
-	return int(min(files.Cur, math.MaxInt32))
-}
 
 // hasInput reports whether bytes have come that nobody has read.
 func hasInput(conn net.Conn) (waiting bool) {

@@ -27,20 +27,25 @@ type visit struct {
 	passed  bool        // it has shown one
 	asked   bool        // for the card, so the node has given a sign of life
 	greeted bool
+
+	datagrams *transport.Datagrams // nil over TCP
 }
 
 // knock makes the connection a sealed visit. If the wallet knows the door, it sends nothing yet.
-func (c *conn) knock(ctx context.Context, connect func(context.Context) (net.Conn, error), address string) error {
+func (c *conn) knock(ctx context.Context, address string) error {
 	p, operator := c.pool, c.state.Operator
-	raw, err := connect(ctx)
+	v := &visit{address: address, known: p.doors.at(operator, address), pass: p.passName()}
+	raw, shown, err := c.reachDoor(ctx, v)
 	if err != nil {
 		return err
 	}
-	c.holder = p.Network.Tenure(operator)
-	v := &visit{address: address, known: p.doors.at(operator, address), pass: p.passName()}
-	v.asked = !v.known.Trusted(c.holder, time.Now())
-	if v.asked {
-		err = c.askCard(ctx, raw, v)
+	raw, c.holder = c.reached(raw), p.Network.Tenure(operator)
+	if shown == nil && !v.known.Trusted(c.holder, time.Now()) {
+		shown, err = askCard(ctx, raw)
+	}
+	v.asked = shown != nil
+	if v.asked && v.known.See(shown, p.Network, operator, c.holder, time.Now()) != nil {
+		err = errNoDoor
 	}
 	if err == nil {
 		v.guest, v.passed, err = v.known.Knock(v.pass, time.Now())
@@ -52,23 +57,23 @@ func (c *conn) knock(ctx context.Context, connect func(context.Context) (net.Con
 	missed := v.known // until the greeting comes, which may be never
 	missed.Doubt()
 	p.doors.learn(operator, address, missed)
+	if v.datagrams != nil {
+		p.doors.hold(v.datagrams)
+	}
 	c.visit, c.socket = v, transport.Knock(raw, v.guest)
 	return nil
 }
 
-func (c *conn) askCard(ctx context.Context, raw net.Conn, v *visit) error {
+func askCard(ctx context.Context, raw net.Conn) (*door.Shown, error) {
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
 	shown, err := transport.AskCard(raw)
 	if !stop() {
-		return ctx.Err()
+		return nil, ctx.Err()
 	}
-	if errors.Is(err, door.ErrBusy) {
-		return err
+	if err != nil && !errors.Is(err, door.ErrBusy) {
+		return nil, errNoDoor
 	}
-	if err != nil || v.known.See(shown, c.pool.Network, c.state.Operator, c.holder, time.Now()) != nil {
-		return errNoDoor
-	}
-	return nil
+	return shown, err
 }
 
 // takeBusy follows a door's word that it has no time. If that is proved, the wallet knew the door rightly.
@@ -114,6 +119,9 @@ func (c *conn) hearGreeting() error {
 	v.greeted = true
 	v.known.Greeted(greeting, v.guest, v.pass, p.Network, c.holder, time.Now())
 	p.doors.learn(c.state.Operator, v.address, v.known)
+	if v.datagrams != nil {
+		p.carriedByUDP(c.state.Operator)
+	}
 	if !v.asked {
 		p.With(func(*pool.Pool) { c.state.Greeted() })
 	}

@@ -3,7 +3,6 @@ package partition
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -24,7 +23,7 @@ import (
 // isDeposit reports a note by which one of an account's banks brings money in. A bank's own balance
 // is what was paid out to it, so a payment from that is none, unless the bank is another treasury's desk.
 func isDeposit(n *api.Incoming, account *format.Account) bool {
-	return account.IsBank(n.From) && (n.Direct() || api.ByDesk(n))
+	return account.IsBank(n.From) && (n.DebitedNobody() || api.ByDesk(n))
 }
 
 func namesBank(n *api.Incoming, account *format.Account) bool {
@@ -34,7 +33,7 @@ func namesBank(n *api.Incoming, account *format.Account) bool {
 // meetBanks reads the roster, if a change of banks could alter the verdict on one of these notes.
 // Without an answer, those notes wait. It runs outside the loop.
 func (w *Writer) meetBanks(ctx context.Context, notes []api.Incoming, silent *remote.Silences) {
-	account := w.account.Load()
+	account := w.Account()
 	if account == nil || w.options.Opaque {
 		return
 	}
@@ -42,7 +41,7 @@ func (w *Writer) meetBanks(ctx context.Context, notes []api.Incoming, silent *re
 		return Announces(&n, account) || silent.BanksUnknown != nil && namesBank(&n, account)
 	}
 	id := account.ID(w.Client.Net)
-	if !w.isTeller() {
+	if !w.IsTeller() {
 		policy := new(ledger.Policy) // a writer that has stopped runs nothing in its loop
 		w.InLoop(func() { policy = cmp.Or(w.duties.policy, policy) })
 		unsure = func(n api.Incoming) bool { return w.dependsOnBanks(&n, id, policy) }
@@ -51,7 +50,7 @@ func (w *Writer) meetBanks(ctx context.Context, notes []api.Incoming, silent *re
 		return
 	}
 	silent.BanksUnknown = silent.Ask(w.Client.Net.ShardOf(id), func() error {
-		_, err := w.refreshAccount(ctx, account)
+		_, err := w.RefreshAccount(ctx, account)
 		return err
 	})
 	for i := range notes {
@@ -79,7 +78,7 @@ func (w *Writer) informQueued(account *format.Account) {
 	due := w.Core.Now.Add(askAgainAfter)
 	w.asking.rosterDue = due
 	go func() {
-		_, err := w.refreshAccount(w.Life, account)
+		_, err := w.RefreshAccount(w.Life, account)
 		if err != nil { // an outage is for whoever waits to report
 			pause.For(w.Life, askAgainAfter)
 		}
@@ -98,45 +97,26 @@ func (w *Writer) informQueued(account *format.Account) {
 	}()
 }
 
-const banksChanged = "the treasury's banks have changed"
+const BanksChanged = "the treasury's banks have changed"
 
 // Announces reports that note, or the recall of a desk that may just have left. The note counts whoever sent it,
 // since its sender may be too new for the teller's roster. It proves nothing, and costs one read for a whole page.
 func Announces(n *api.Incoming, account *format.Account) bool {
 	return n.Direct() && (n.Kind == api.KindPlain || n.Kind == api.KindRecall) &&
-		(string(n.Memo) == banksChanged || account.Index(n.From) >= 0 || account.Admits(n.From))
-}
-
-// announceBanks sends that note to each teller, if a change of members that is in force has altered the banks.
-func announceBanks(ctx context.Context, c *remote.Conn, key format.Key, before, after *format.Account) error {
-	if !slices.ContainsFunc(after.AllBanks(), func(bank format.Address) bool { return before.IsBank(bank) != after.IsBank(bank) }) {
-		return nil
-	}
-	var notes []format.Note
-	for _, teller := range before.Tellers.Addresses {
-		note, err := api.Seal(c.Net, remote.FirstKey(key), api.Payment{To: teller, Memo: []byte(banksChanged)})
-		if err != nil {
-			return err
-		}
-		notes = append(notes, note)
-	}
-	for _, sent := range c.SendNotes(ctx, notes...) {
-		if sent.Err != nil {
-			return fmt.Errorf("%w: the change is in force, but a teller may not have heard of it: %s", api.ErrInDoubt, sent.Err.Error())
-		}
-	}
-	return nil
+		(string(n.Memo) == BanksChanged || account.Index(n.From) >= 0 || account.Admits(n.From))
 }
 
 func (w *Writer) dependsOnBanks(note *api.Incoming, account format.Hash, policy *ledger.Policy) bool {
 	switch {
-	case note.Amount > 0 && namesBank(note, w.account.Load()): // also a return, which goes to suspense if that bank was removed
+	case note.Amount > 0 && namesBank(note, w.Account()): // also a return, which goes to suspense if that bank was removed
+		return true
+	case note.Kind == api.KindDeposit: // whose sender may have become a bank
 		return true
 	case note.Kind != api.KindPlain && note.Kind != api.KindTransfer:
 		return false
 	case note.Amount == 0 || note.Returns != nil || !note.Direct() && note.Stamp.Account == account:
 		return false
-	case note.PassTo != nil, len(w.account.Load().AllBanks()) > 0:
+	case note.PassTo != nil, len(w.Account().AllBanks()) > 0:
 		return true
 	}
 	return w.options.Accept == nil && !policy.Anyone && !isListed(policy, note.From)
@@ -144,6 +124,6 @@ func (w *Writer) dependsOnBanks(note *api.Incoming, account format.Hash, policy 
 
 // listedSenders returns the keys whose deposits this writer credits by name, in order. It runs outside the loop.
 func (w *Writer) listedSenders() (listed []format.Address) {
-	w.InLoop(func() { listed = cmp.Or(w.duties.policy, &ledger.Policy{}).Senders })
-	return slices.SortedFunc(slices.Values(slices.Concat(listed, w.account.Load().AllBanks())), format.Address.Compare)
+	w.InLoop(func() { listed = w.PolicyInForce().Senders })
+	return slices.SortedFunc(slices.Values(slices.Concat(listed, w.Account().AllBanks())), format.Address.Compare)
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 
 	"noterelay.example/noterelay/client/internal/api"
-	"noterelay.example/noterelay/client/internal/crumb"
 	"noterelay.example/noterelay/client/internal/folder"
 	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/link"
@@ -15,7 +14,6 @@ import (
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
-	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
 )
 
@@ -41,7 +39,7 @@ func (w *Writer) PayAll(ctx context.Context, id string, payments ...api.Payment)
 	}
 	settled := make(chan Settlement, 1)
 	if ctx.Err() == nil {
-		w.submit(batch, func(r api.Result) { settled <- w.withNotes(id, r) })
+		w.Submit(batch, func(r api.Result) { settled <- w.withNotes(id, r) })
 	}
 	select {
 	case s := <-settled:
@@ -75,6 +73,9 @@ func (w *Writer) checkBatch(id string, payments []api.Payment) error {
 
 // termsOf tells whether an idempotency key is repeated with the same payments.
 func termsOf(net *format.Network, batch []api.Outgoing) format.Hash {
+	if api.IsBanks(&batch[0]) {
+		return termsAsBank(net, batch[0])
+	}
 	if len(batch) == 1 {
 		p := batch[0].Payment
 		if batch[0].Kind == api.KindTake { // whose teller depends on the roster, so a repeat may have another
@@ -97,17 +98,17 @@ func (w *Writer) Lookup(id string) (Settlement, error) {
 	if !w.InLoop(func() {
 		r, found = writer.Result{Outcome: writer.InDoubt, Cause: errStillOpen}, w.Core.IsOpen(id)
 		if !found {
-			r, found = w.recall(id, nil)
+			r, found = w.StoredResult(id, nil)
 		}
 	}) {
 		return Settlement{}, link.ErrClosed
 	}
 	if _, barred := errors.AsType[barredError](r.Cause); barred || !found {
-		switch paid, err := w.findPayout(w.Life, id); {
+		switch paid, err := w.Reader.FindPayout(w.Life, id); {
 		case err != nil:
 			return Settlement{Result: api.DoubtError(format.NoteID{}, err)}, nil
 		case paid != nil:
-			r = payoutResult(id, paid, nil, folder.RefusedLongAgo)
+			r = PayoutResult(id, paid, nil, folder.RefusedLongAgo)
 		case !found && errors.Is(w.Err(), api.ErrUnreconciled):
 			return Settlement{Result: api.DoubtError(format.NoteID{}, w.Err())}, nil
 		case !found:
@@ -115,7 +116,7 @@ func (w *Writer) Lookup(id string) (Settlement, error) {
 		}
 	}
 	settled := make(chan Settlement, 1)
-	if !w.Post(func() { w.tellAgain(id, r, func(r writer.Result) { settled <- w.withNotes(id, w.resultOf(r)) }) }) {
+	if !w.Post(func() { w.tellAgain(id, r, func(r writer.Result) { settled <- w.withNotes(id, w.ResultOf(r)) }) }) {
 		return Settlement{}, link.ErrClosed
 	}
 	return w.settleUnlessLost(id, w.withForgottenNotes(w.Life, id, <-settled), nil), nil
@@ -128,7 +129,7 @@ func (w *Writer) withNotes(id string, r api.Result) Settlement {
 	if r.Outcome != api.Saved {
 		return Settlement{Result: r}
 	}
-	notes, err := w.inheritedNotes(id)
+	notes, err := w.Reader.InheritedNotes(id)
 	if err == nil && notes == nil {
 		var e folder.Entry
 		_, err = layout.Get(w.Book.Store, layout.IDPrefix+id, e.Code)
@@ -139,24 +140,8 @@ func (w *Writer) withNotes(id string, r api.Result) Settlement {
 	if err != nil {
 		return Settlement{Result: api.DoubtError(r.NoteID, err)}
 	}
-	r.Ref = remote.DeriveRef(w.Client.Net, w.refs(), id, 0)
-	return Settlement{r, notes}
-}
-
-// inheritedNotes returns the notes that the chain records for an id, as far as the writer has read it.
-func (w *Writer) inheritedNotes(id string) (notes []format.NoteID, err error) {
-	for {
-		var paid ledger.PastPayout
-		key := api.BatchKey(w.Client.Net, id, len(notes))
-		found, err := layout.Get(w.Book.Store, layout.PayoutPrefix+string(key[:]), paid.Code)
-		if err != nil {
-			return nil, err
-		} else if !found {
-			if forgotten, err := crumb.Find(w.Book.Store, key); forgotten > 0 || err != nil {
-				return nil, err
-			}
-			return notes, nil
-		}
-		notes = append(notes, paid.Note)
+	if _, ofPayout := api.PayoutIn(id); !ofPayout {
+		r.Ref = remote.DeriveRef(w.Client.Net, w.Refs(), id, 0)
 	}
+	return Settlement{r, notes}
 }

@@ -26,7 +26,7 @@ func (w *Writer) Block(mailbox format.Address, until time.Time) {
 		return
 	}
 	w.duties.blocked[mailbox] = until
-	if !w.isTeller() || w.Core.Now.Before(w.duties.lowDisksUntil) {
+	if !w.IsTeller() || w.Core.Now.Before(w.duties.lowDisksUntil) {
 		return
 	}
 	if w.duties.roomChecks == nil {

@@ -24,9 +24,10 @@ func ConsumeEvery(core *writer.Machine) time.Duration {
 // Due implements writer.Host.
 func (w host) Due() time.Duration {
 	now := w.Core.Now
-	wait := min(w.untilRelease(now), w.untilBookmark(now), w.untilStep(now), w.untilMove(now), w.untilErrand(now), w.untilBeat(now), w.untilExpiry(now))
+	wait := min(w.untilRelease(now), w.untilBookmark(now), w.Migrations.UntilStep(now), w.Migrations.UntilMove(now),
+		w.untilVacating(now), w.untilErrand(now), w.untilBeat(now), w.untilExpiry(now))
 	switch waiting, urgent := w.intake.Waiting(w.maxConsumed()); {
-	case w.mustWrite(now), waiting && w.roomForNotes() && (urgent || w.isTeller()):
+	case w.mustWrite(now), waiting && w.roomForNotes() && (urgent || w.IsTeller()):
 		return 0
 	case waiting && w.roomForNotes():
 		return min(wait, ConsumeEvery(w.Core)-now.Sub(w.lastMade))
@@ -37,9 +38,10 @@ func (w host) Due() time.Duration {
 func (w *Writer) roomForNotes() bool {
 	weight := 0
 	for _, t := range w.Core.Pipeline() {
-		weight += pendingOf(t).Weight
+		weight += PendingOf(t).Weight
 	}
-	return weight < 4*booking.IntakeWeight && !w.Core.Closing() && w.roomToKeep() && !w.duties.conversion.holdsBackNotes()
+	heldBack, _ := w.Migrations.HoldsBack()
+	return weight < 4*booking.IntakeWeight && !w.Core.Closing() && w.roomToKeep() && !heldBack
 }
 
 // A drafting is a transition that has its notes, and takes payments.
@@ -54,7 +56,7 @@ type drafting struct {
 // Draft implements writer.Host.
 func (w host) Draft() writer.Draft {
 	takesNotes := w.roomForNotes()
-	d := w.beginDraft(w.Core.Now, w.tip())
+	d := w.beginDraft(w.Core.Now, w.Tip())
 	p := &folder.Pending{Event: d.Event, Signed: new(format.Transition), LowDisks: d.LowDisks, StatesPolicy: w.duties.policyDue}
 	if d.Teller { // first, since the mark ends offers
 		w.draftAnswer(d)
@@ -63,7 +65,7 @@ func (w host) Draft() writer.Draft {
 	if takesNotes && !w.Leaving.final {
 		p.Received = slices.Grow(p.Received, expected)
 		taken := w.intake.Take(w.maxConsumed(), func(note *api.Incoming) money.Verdict {
-			w.SealAhead(d, &p.Ahead)
+			w.signer.SealAhead(d, &p.Ahead)
 			return d.Consume(note)
 		})
 		p.Signed.Sources, p.Sizes, p.Weight = taken.Sources, taken.Sizes, taken.Weight
@@ -80,17 +82,17 @@ func (w host) Draft() writer.Draft {
 // Pay implements writer.Draft.
 func (d drafting) Pay(p *writer.Payment) (fits bool, err error) {
 	batch := p.Content.([]api.Outgoing)
-	if !d.writer.mayPay(p) || d.writer.duties.conversion.shares.due {
+	if _, heldBack := d.writer.Migrations.HoldsBack(); heldBack || !d.writer.mayPay(p) {
 		return false, nil // those behind it wait too, so that payments keep their order
 	}
 	if d.holdsBack(p, batch) {
 		return false, nil
 	}
 	if d.writer.Leaving.final {
-		return true, errStandsStill
+		return true, ErrStandsStill
 	}
-	if d.writer.paysForgotten(batch) {
-		return true, errPayeeForgotten
+	if d.writer.PaysForgotten(batch) {
+		return true, ErrPayeeForgotten
 	}
 	if slices.ContainsFunc(batch, d.writer.homeIsFull) {
 		d.writer.Core.Postpone(p.To)
@@ -121,7 +123,7 @@ func (d drafting) End() (*writer.Transition, error) {
 		d.draft.RecordFlows(d.draft.Number, money.FoldEvery)
 	}
 	var snapshot uint64
-	snapshot, p.Repeated = w.draftSnapshot(d.draft, w.tip().Number+1, len(p.Received))
+	snapshot, p.Repeated = w.draftSnapshot(d.draft, w.Tip().Number+1, len(p.Received))
 	if d.draft.Spoilt() != nil {
 		return nil, d.draft.Spoilt()
 	}
@@ -130,7 +132,7 @@ func (d drafting) End() (*writer.Transition, error) {
 	w.endDraft(now, d.draft)
 	api.ExtrasOf(p.Event).Custody, p.Leaving, p.Final, p.Unlists = w.nextCustody(), w.Leaving.stated, w.Leaving.final, d.draft.Unlists
 	var carries bool
-	api.ExtrasOf(p.Event).Roster, carries = api.ExtrasOf(w.tip()).Roster.Next(w.tip().Number+1, d.draft.Account)
+	api.ExtrasOf(p.Event).Roster, carries = api.ExtrasOf(w.Tip()).Roster.Next(w.Tip().Number+1, d.draft.Account)
 	if carries {
 		p.Signed.Binding = d.draft.Account
 	}
@@ -138,7 +140,7 @@ func (d drafting) End() (*writer.Transition, error) {
 	p.StatesKeep = keep != nil
 	p.Signed.Change = format.Public{
 		Keep: keep, Junk: w.leaveOutJunk(p), Custody: api.ExtrasOf(p.Event).Custody, Roster: api.ExtrasOf(p.Event).Roster, Leaving: p.Leaving, Final: p.Final, Snapshot: snapshot,
-		Young: carries && w.tip().Number == 0,
+		Young: carries && w.Tip().Number == 0,
 	}.Bytes()
 	return &writer.Transition{Content: p, Signed: p.Signed}, nil
 }
@@ -147,11 +149,11 @@ func (d drafting) End() (*writer.Transition, error) {
 func (w host) Store(t *writer.Transition, refusals []*writer.Payment) {
 	var p *folder.Pending
 	if t != nil {
-		p = pendingOf(t)
+		p = PendingOf(t)
 		p.Payments = t.Payments
 		w.Client.Wrote.Store(true) // even if it is not sent now, the next writer with this folder sends it
 	}
-	tip, account, edits := w.tip(), w.account.Load(), w.takeUnstored(refusals)
+	tip, account, edits := w.Tip(), w.Account(), w.takeUnstored(refusals)
 	stores, before := w.mustStore(p)
 	earlier, ended := w.lastWrite, make(chan error, 1)
 	w.lastWrite = ended
@@ -175,7 +177,7 @@ func (w host) Store(t *writer.Transition, refusals []*writer.Payment) {
 // signed tells the state machine what signing has decided. t is nil for a write of refusals alone.
 func (w *Writer) signed(t *writer.Transition) {
 	if t != nil {
-		p := pendingOf(t)
+		p := PendingOf(t)
 		t.Hash = p.Hash
 		for i, batch := range folder.Batches(p.Event) {
 			t.Payments[i].NoteID = batch[0].NoteID
@@ -201,7 +203,7 @@ func (w *Writer) prepare(p *folder.Pending, tip *api.Event, account *format.Acco
 	if p == nil {
 		return nil, nil
 	}
-	if err := w.sign(p, tip, account); err != nil {
+	if err := w.signer.Sign(p, tip, account); err != nil {
 		return nil, err
 	}
 	if w.options.OnSign != nil {

@@ -3,6 +3,7 @@ package partition
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/folder"
@@ -11,6 +12,7 @@ import (
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/pause"
 )
 
 // Claim fences any earlier writer, catches up with the chain, and returns once
@@ -18,7 +20,7 @@ import (
 func (w *Writer) Claim(ctx context.Context) error {
 	w.Post(w.Core.Claim)
 	var target *uint64
-	return w.await(ctx, func() bool {
+	return w.Await(ctx, func() bool {
 		w.urgePolicy()
 		pipeline := w.Core.Pipeline()
 		_, storing := w.Core.Storing()
@@ -26,7 +28,7 @@ func (w *Writer) Claim(ctx context.Context) error {
 			return false
 		}
 		if target == nil {
-			target = &w.tip().Number
+			target = &w.Tip().Number
 		}
 		return len(pipeline) == 0 && !storing || len(pipeline) > 0 && pipeline[0].Signed.Number > *target
 	})
@@ -40,7 +42,7 @@ func (w *Writer) confirmed() bool {
 
 // MayPresume implements writer.Host. A stale policy must not be chosen from, nor a stale chain be found unfit for a desk.
 func (w host) MayPresume() bool {
-	o, head := &w.options, w.tip()
+	o, head := &w.options, w.Tip()
 	desk := o.Account != nil || o.Recovery != format.Address{} || o.KeepUnhandled || head.Account != format.Hash{}
 	dated := head.Number == 0 || w.Client.KnowsTime() // a peek tells the time, as a claim does
 	return !desk && dated && o.ChoosePolicy == nil && w.Book.Register.Known() == head.Number
@@ -66,7 +68,7 @@ func (w *Writer) peek(c *writer.CatchUp) (enough bool) {
 		return false
 	}
 	first, head := page.Stretch.Headers[0].Number, &e.Header
-	var l history.Legacy
+	var l history.ChainSummary
 	w.Book.ReachFor(w.Client.Net, head)
 	gap := w.Book.Register.SkipTo(first) < first-1 // Prepare has read a part meanwhile
 	if gap || folder.Add(&l, w.Client.Net, w.Key, page, head.Number) != nil || w.Book.Inherit(&l) != nil {
@@ -76,13 +78,13 @@ func (w *Writer) peek(c *writer.CatchUp) (enough bool) {
 	return true
 }
 
-func (w *Writer) mustBind() bool { return w.account.Load() != nil && w.tip().Number == 0 }
+func (w *Writer) mustBind() bool { return w.Account() != nil && w.Tip().Number == 0 }
 
 // Read implements writer.Host.
 func (w host) Read(c *writer.CatchUp) {
 	mark, reconciling := w.Core.Recovered(), w.reconciling
 	go func() {
-		err := w.retraced.try(func() error { return w.catchUp(c) })
+		err := w.Reader.Try(func() error { return w.catchUp(c) })
 		if err == nil && mark > 0 && !reconciling {
 			err = w.answerAlone(c, mark)
 		}
@@ -92,7 +94,7 @@ func (w host) Read(c *writer.CatchUp) {
 
 // catchUp reads what the writer does not know of its chain. It runs outside the loop.
 func (w *Writer) catchUp(c *writer.CatchUp) error {
-	if err := w.recheckFolder(w.Life); err != nil {
+	if err := w.Migrations.CheckFolder(w.Life); err != nil {
 		return err
 	}
 	if joining := w.options.Account; joining != nil && c.Head == 0 {
@@ -105,7 +107,7 @@ func (w *Writer) catchUp(c *writer.CatchUp) error {
 	} else if err := w.readForeign(c); err != nil {
 		return err
 	}
-	if err := w.planConversion(c.Account, c.Head); err != nil {
+	if err := w.Migrations.Survey(c.Account, c.Head); err != nil {
 		return err
 	}
 	return w.recallForgotten(c.Account)
@@ -147,15 +149,8 @@ func (w host) Claimed(c *writer.CatchUp, unchanged bool) {
 	w.watch() // now, because an overdraft may have the writer give the claim up again at once
 }
 
-func accountID(net *format.Network, account *format.Account) format.Hash {
-	if account == nil {
-		return format.Hash{}
-	}
-	return account.ID(net)
-}
-
 func (w *Writer) bind(bound *format.Account) {
-	wanted, tip, pipeline := w.options.Account, w.tip(), w.Core.Pipeline()
+	wanted, tip, pipeline := w.options.Account, w.Tip(), w.Core.Pipeline()
 	switch {
 	case tip.Number == 0:
 		bound = wanted
@@ -165,16 +160,36 @@ func (w *Writer) bind(bound *format.Account) {
 	for _, t := range pipeline {
 		bound = bound.Newer(t.Signed.Binding)
 	}
-	w.account.Store(bound.Newer(w.account.Load()))
+	w.account.Store(bound.Newer(w.Account()))
 	if bound != nil {
 		w.following.Do(func() { go w.followAccount() })
 	}
-	if (bound == nil || w.isTeller()) && w.options.KeepUnhandled {
+	if bound != nil && w.options.Bank {
+		w.Core.Stop(ErrNotBank)
+	} else if (bound == nil || w.IsTeller()) && w.options.KeepUnhandled && !w.options.Bank {
 		w.Core.Stop(errKeepNeedsDesk)
-	} else if w.isTeller() {
+	} else if w.IsTeller() {
 		w.keeper.TurnOff() // a thief of its key may have turned it on, and nobody moves a teller's bookmark
 	}
 	if wanted != nil && tip.Number > 0 && tip.Account != wanted.ID(w.Client.Net) {
 		w.Core.Stop(api.Invalid(fmt.Errorf("the partition's chain began outside account %q, and cannot join it: use a new key", wanted.Name)))
 	}
+}
+
+// askTimePause spaces out the tries of a writer whose question for the time fails at once.
+const askTimePause = 100 * time.Millisecond
+
+// KnowsTime implements writer.Host. A machine that has slept still holds its claim, but has the time at which it fell asleep.
+func (w host) KnowsTime() bool {
+	known := w.Client.KnowsTime()
+	if !known && !w.askingTime {
+		w.askingTime = true
+		go func() {
+			if w.Client.AwaitTime(w.Life) != nil {
+				pause.For(w.Life, askTimePause)
+			}
+			w.Later(func() { w.askingTime = false })
+		}()
+	}
+	return known
 }

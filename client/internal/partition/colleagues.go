@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
+	"noterelay.example/noterelay/client/internal/auditing"
 	"noterelay.example/noterelay/client/internal/booking"
 	"noterelay.example/noterelay/client/internal/remote"
 	"noterelay.example/noterelay/internal/format"
@@ -22,8 +24,8 @@ const (
 	rosterPatience = time.Second // at the first claim
 )
 
-// refreshAccount reads the account's amendments. It runs outside the loop.
-func (w *Writer) refreshAccount(ctx context.Context, known *format.Account) (*format.Account, error) {
+// RefreshAccount reads the account's amendments. It runs outside the loop.
+func (w *Writer) RefreshAccount(ctx context.Context, known *format.Account) (*format.Account, error) {
 	amended, err := w.Client.ReadAccount(ctx, w.Key, known, 0)
 	if remote.Denied(err) { // as for a desk that has left
 		return known, nil
@@ -31,7 +33,7 @@ func (w *Writer) refreshAccount(ctx context.Context, known *format.Account) (*fo
 	latest := known.Newer(amended)
 	if err == nil && (latest.Version() > known.Version() || !w.readRoster.Load()) {
 		w.InLoop(func() {
-			w.account.Store(latest.Newer(w.account.Load()))
+			w.LearnAccount(latest)
 			w.readRoster.Store(true)
 		})
 	}
@@ -50,12 +52,12 @@ func (w *Writer) glanceAtAccount(known *format.Account) {
 		_, _ = w.Client.Head(ctx, w.Key, w.Key.Address()) // an outage is for the claim to report
 		cancel()
 	}).Stop()
-	_, _ = w.refreshAccount(ctx, known)
+	_, _ = w.RefreshAccount(ctx, known)
 }
 
 func (w *Writer) followAccount() {
 	for closed := 0; pause.For(w.Life, rosterEvery); closed = w.closeLeavers(closed) {
-		_, _ = w.refreshAccount(w.Life, w.account.Load()) // an outage is for the writes to report
+		_, _ = w.RefreshAccount(w.Life, w.Account()) // an outage is for the writes to report
 		w.emptyOwnAccount(w.Life)
 	}
 }
@@ -63,7 +65,7 @@ func (w *Writer) followAccount() {
 // meetSenders makes sure that the writer knows each desk of its account that has paid one of these notes.
 // A stamp that the latest amendments do not explain is an operator's forgery, and its note is left out.
 func (w *Writer) meetSenders(ctx context.Context, a *booking.Arrivals) (err error) {
-	account := w.account.Load()
+	account := w.Account()
 	if account == nil {
 		return nil
 	}
@@ -74,7 +76,7 @@ func (w *Writer) meetSenders(ctx context.Context, a *booking.Arrivals) (err erro
 	if !slices.ContainsFunc(a.Sealed, unknown) {
 		return nil
 	}
-	account, err = w.refreshAccount(ctx, account)
+	account, err = w.RefreshAccount(ctx, account)
 	if err != nil {
 		return err
 	}
@@ -89,7 +91,7 @@ func (w *Writer) meetSenders(ctx context.Context, a *booking.Arrivals) (err erro
 // Owes reports whether a desk has debts of an earlier release that it has not swept,
 // or holds a return for a payer whose mailbox is full. It is as new as the last Claim or Prepare.
 func (w *Writer) Owes() (bool, error) {
-	owed, owedErr := w.hasDebts(w.Life)
+	owed, owedErr := w.HasDebts(w.Life)
 	held, heldErr := w.HoldsReturns()
 	return owed || held, errors.Join(owedErr, heldErr)
 }
@@ -98,4 +100,25 @@ func (w *Writer) Owes() (bool, error) {
 func (w *Writer) HoldsReturns() (bool, error) {
 	held, err := w.FirstKeys(1, money.HeldTable, ledger.HeldPrefix)
 	return len(held) > 0, err
+}
+
+func (w *Writer) voidDebts(ctx context.Context) (auditing.VoidDebts, error) {
+	return auditing.FindVoidDebts(ctx, w.Client, w.Key, func(prefix string) (bool, error) {
+		first, err := w.Book.Register.NextKey(prefix, ledger.OwedEnd)
+		return strings.HasPrefix(first, prefix), err
+	})
+}
+
+// HasDebts reports whether the register holds a debt that is not void.
+func (w *Writer) HasDebts(ctx context.Context) (bool, error) {
+	void, err := w.voidDebts(ctx)
+	if err != nil {
+		return false, err
+	}
+	for key, err := range w.Book.Register.Keys(ledger.OwedPrefix, ledger.OwedEnd) {
+		if err != nil || !void.Has(key) {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }

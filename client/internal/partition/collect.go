@@ -2,18 +2,67 @@ package partition
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/layout"
+	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/client/internal/wallets"
+	"noterelay.example/noterelay/internal/clientcore/pool"
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/money"
 	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/stack"
 )
+
+// A wallet consumes by itself the advices that its application has had, so that its mailbox stays short.
+
+// clear does so if there are enough. The caller holds w.wallet.reading.
+func (w *Writer) clear(ctx context.Context, fetched *wire.Page) {
+	if !w.isClearingDue() {
+		return
+	}
+	seen, taken := w.Wallet.Copy().Seen, map[format.NoteMark]bool{}
+	keep := func(n *format.Note) bool {
+		m := n.ID.Mark()
+		clears := api.IsFromTeller(w.Client.Net, n) && len(seen[m]) > 0
+		taken[m] = taken[m] || clears
+		return clears
+	}
+	if w.receiveOnly(ctx, selection{keep, fetched}) == nil { // or else they wait for the next time
+		w.Wallet.With(func(p *wallets.Purse) {
+			maps.DeleteFunc(p.Seen, func(m format.NoteMark, _ api.CachedAdvice) bool { return taken[m] })
+		})
+	}
+}
+
+func (w *Writer) isClearingDue() (due bool) {
+	w.Wallet.With(func(p *wallets.Purse) {
+		due = w.mayClear() && !p.Desk && len(p.Seen) >= wallets.ClearAt && p.Clearable() >= wallets.ClearAt
+	})
+	return due
+}
+
+func (w *Writer) mayClear() bool { return w.Err() == nil && !w.IsFollowing() }
+
+// ClearIfDue is clear for a wallet that has not looked lately. Another device may have consumed its advices, and must not be fenced for nothing.
+// One that may not clear looks now and then too, since only a look shows which advices it can forget.
+func (w *Writer) ClearIfDue(ctx context.Context) {
+	grown := false
+	w.Wallet.With(func(p *wallets.Purse) { grown = !w.mayClear() && len(p.Seen) >= 2*w.Wallet.Waited+wallets.ClearAt })
+	if !grown && !w.isClearingDue() || !w.Wallet.Reading.TryLock() {
+		return
+	}
+	defer w.Wallet.Reading.Unlock()
+	if g, err := w.Wallet.Look(ctx, 0, 0); err == nil {
+		w.clear(ctx, g.Whole)
+	}
+}
 
 // Collect reads a wallet's advices, and opens its accounts, which makes their credits final. Money can be spent without it.
 // It makes a transition only once ClearAt advices wait, and then consumes only those. Receive consumes every note at once.
@@ -45,13 +94,13 @@ func (w *Writer) Collect(ctx context.Context) (wallets.Collected, error) {
 		news[i].BeforeRecovery = money.MayBeLost(slip.At(news[i].ID.Time()), g.Recovered)
 	}
 	if len(news) > 0 {
-		w.storePurse()
+		w.StorePurse()
 	}
 	return wallets.Collected{State: state, Advices: news}, nil
 }
 
-// storePurse has the state folder know what the application is about to be given, so that a crash does not make that new again.
-func (w *Writer) storePurse() {
+// StorePurse has the state folder know what the application is about to be given, so that a crash does not make that new again.
+func (w *Writer) StorePurse() {
 	if w.options.State == "" {
 		return
 	}
@@ -71,7 +120,7 @@ func (w *Writer) storePurse() {
 // openAccounts opens those that the writer's state does not show to be open, and reports whether it had to look.
 // A failure is for the consuming that follows to report.
 func (w *Writer) openAccounts(ctx context.Context, g wallets.Glance) (looked bool) {
-	if !w.mayOrder() {
+	if !w.MayOrder() {
 		return false
 	}
 	if p, known := w.Wallet.Written(ctx, 0); known {
@@ -89,7 +138,7 @@ func (w *Writer) openAccounts(ctx context.Context, g wallets.Glance) (looked boo
 
 // keepAccountsOpen is openAccounts for as long as a wallet follows its mailbox.
 func (w *Writer) keepAccountsOpen(ctx context.Context) {
-	for wait := wallets.InquiryPatience; ctx.Err() == nil && w.mayOrder(); {
+	for wait := wallets.InquiryPatience; ctx.Err() == nil && w.MayOrder(); {
 		_, advanced := w.Book.Head()
 		if w.openAccounts(ctx, wallets.Glance{}) {
 			pause.For(ctx, wait)
@@ -100,5 +149,24 @@ func (w *Writer) keepAccountsOpen(ctx context.Context) {
 		case <-advanced:
 		case <-ctx.Done():
 		}
+	}
+}
+
+// showUseInTime is for a writer that follows its mailbox, and so may have no next use.
+func (w *Writer) showUseInTime(ctx context.Context) {
+	for w.MayOrder() && w.Client.ClaimPayments(ctx, w.Key) != nil && pause.For(ctx, wallets.InquiryPatience) {
+	}
+}
+
+// showingUse has a payment that the operators have answered show the wallet's use, before it reports.
+func (w *Writer) showingUse(done func(api.Result)) func(api.Result) {
+	asked := time.Now()
+	return func(result api.Result) {
+		if w.MayOrder() && (result.Outcome == api.Saved || result.Outcome == api.Refused && !api.Passing(result.Err) || !result.Acked.IsZero()) {
+			ctx, cancel := context.WithTimeoutCause(w.ordering.life, max(w.Client.Pool.Timeout-time.Since(asked), pool.Grace), link.ErrTimeout)
+			defer cancel()
+			w.Wallet.ShowUse(ctx, result.Outcome == api.Saved && result.Number > 0)
+		}
+		done(result)
 	}
 }

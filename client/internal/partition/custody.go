@@ -9,17 +9,17 @@ import (
 
 // mustNameRecovery reports whether the writer has a recovery key that the chain has yet to name.
 func (w *Writer) mustNameRecovery() bool {
-	return w.options.Recovery != format.Address{} && api.ExtrasOf(w.tip()).Custody == format.Custody{}
+	return w.options.Recovery != format.Address{} && api.ExtrasOf(w.Tip()).Custody == format.Custody{}
 }
 
 // checkRecovery stops a writer that would join without a recovery key, or whose recovery key the chain cannot take.
 func (w *Writer) checkRecovery() {
-	named := api.ExtrasOf(w.tip()).Custody.Recovery
+	named := api.ExtrasOf(w.Tip()).Custody.Recovery
 	switch wanted := w.options.Recovery; {
-	case wanted == format.Address{} && w.account.Load() != nil && w.tip().Number == 0:
+	case wanted == format.Address{} && w.Account() != nil && w.Tip().Number == 0:
 		w.Core.Stop(api.Invalid(errors.New("joining an account needs WriterOptions.Recovery, or a thief of the desk's key could name the recovery key")))
 	case wanted == format.Address{}:
-	case w.account.Load() == nil:
+	case w.Account() == nil:
 		w.Core.Stop(api.Invalid(errors.New("only a desk's chain can have a recovery key")))
 	case named != format.Address{} && named != wanted:
 		w.Core.Stop(api.Invalid(errors.New("the desk's chain names another recovery key, and that cannot be changed")))
@@ -31,5 +31,5 @@ func (w *Writer) nextCustody() format.Custody {
 	if w.mustNameRecovery() {
 		return format.Custody{Recovery: w.options.Recovery}
 	}
-	return api.ExtrasOf(w.tip()).Custody
+	return api.ExtrasOf(w.Tip()).Custody
 }

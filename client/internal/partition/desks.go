@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"strconv"
+	"sync"
 
+	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/remote"
 	"noterelay.example/noterelay/client/internal/wallets"
 	"noterelay.example/noterelay/internal/format"
@@ -12,18 +14,46 @@ import (
 	"noterelay.example/noterelay/internal/money"
 )
 
-// AnswerAboutDesk answers money.Elder, money.Heirs, money.Removed and money.EstateIn. It runs outside the loop.
+// bequestMayCome reports whether a closed desk's key is in this one's mailbox, or has just left it. If not, it will never come, as after
+// --abandon, and strangers must not fill the mailbox with returns that wait for it.
+func (w *Writer) bequestMayCome(ctx context.Context, desk format.Address, account format.Hash) (bool, error) {
+	if _, never := w.departures.keyless.Load(desk); never {
+		return false, nil
+	}
+	for note, err := range w.Client.Inbox(ctx, w.Key) {
+		if err != nil || note.Debts && note.Stamp.Account == account {
+			return true, err
+		}
+	}
+	came := w.ReadRecord(ledger.OutputKeyKey(desk)) != nil
+	if !came {
+		w.departures.keyless.Store(desk, true)
+	}
+	return came, nil
+}
+
+// departures is what a writer has found out about desks that have left.
+type departures struct {
+	closed  sync.Map // their standings
+	keyless sync.Map // the closed desks that named this one, and left it no key. Any goroutine may use it.
+}
+
+// AnswerAboutDesk answers money.Elder, money.Heirs, money.Removed, money.RowsIn and money.EstateIn. It runs outside the loop.
 func (w *Writer) AnswerAboutDesk(ctx context.Context, need money.Need) (answer money.Answer, err error) {
-	account := accountID(w.Client.Net, w.account.Load())
+	account := api.AccountID(w.Client.Net, w.Account())
 	switch need.Question {
 	case money.Elder:
 		answer.Yes, err = w.Client.IsElder(ctx, account, need.Desk)
 	case money.Heirs:
-		answer, err = w.standings().HeirsOf(ctx, w.Client, need.Desk)
+		answer, err = w.Standings().HeirsOf(ctx, w.Client, need.Desk)
 	case money.Remnants:
 		answer, err = wallets.FindRemnants(ctx, w.Client, w.Key, need)
 	case money.Removed:
 		answer.Yes, err = w.wasRemoved(ctx, need.Desk, need.Key)
+	case money.RowsIn:
+		if money.Unheard(w.Account(), w.ReadRecord) != nil {
+			err = remote.ErrNotYet
+		}
 	default:
 		err = w.checkEstateIn(ctx, account, need.Desk)
 	}
@@ -33,7 +63,7 @@ func (w *Writer) AnswerAboutDesk(ctx context.Context, need money.Need) (answer m
 // wasRemoved reports whether a version of the account has removed a desk.
 func (w *Writer) wasRemoved(ctx context.Context, desk format.Address, version string) (bool, error) {
 	number, _ := strconv.ParseUint(version, 10, 64) // the rules wrote it
-	amended, err := w.Client.ReadAccount(ctx, w.Key, w.account.Load(), number)
+	amended, err := w.Client.ReadAccount(ctx, w.Key, w.Account(), number)
 	if amended == nil {
 		return false, cmp.Or(err, remote.ErrNotYet)
 	}
@@ -46,7 +76,7 @@ func (w *Writer) checkEstateIn(ctx context.Context, account format.Hash, desk fo
 	if w.ReadRecord(ledger.OutputKeyKey(desk)) != nil {
 		return nil
 	}
-	waits, err := w.standings().Succeeds(ctx, w.Client, w.Key.Address(), desk)
+	waits, err := w.Standings().Succeeds(ctx, w.Client, w.Key.Address(), desk)
 	if waits {
 		waits, err = w.bequestMayCome(ctx, desk, account)
 	}
@@ -54,4 +84,8 @@ func (w *Writer) checkEstateIn(ctx context.Context, account format.Hash, desk fo
 		return remote.ErrNotYet
 	}
 	return err
+}
+
+func (w *Writer) Standings() remote.Standings {
+	return remote.Standings{Asked: map[format.Address]remote.StandingOrError{}, Closed: &w.departures.closed}
 }

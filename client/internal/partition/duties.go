@@ -18,6 +18,7 @@ import (
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/money"
+	"noterelay.example/noterelay/internal/money/suspense"
 )
 
 const (
@@ -48,7 +49,6 @@ type duties struct {
 
 	forgotten []format.Address // the senders that a recovered desk listed before
 
-	conversion conversion
 	teller     tellerDuties
 	errands    []*errand
 	answersFor uint64 // the mark of a recovery in which the writer has found nothing lost
@@ -62,8 +62,8 @@ type duties struct {
 	lowDisksUntil time.Time
 }
 
-// recorded reads the register as the pipeline leaves it.
-func (w *Writer) recorded(key string) ([]byte, error) {
+// Recorded reads the register as the pipeline leaves it.
+func (w *Writer) Recorded(key string) ([]byte, error) {
 	if value, edited := w.edited(key); edited {
 		return value, nil
 	}
@@ -73,7 +73,7 @@ func (w *Writer) recorded(key string) ([]byte, error) {
 // edited returns the pipeline's last edit of a record, if it has one.
 func (w *Writer) edited(key string) (value []byte, found bool) {
 	for _, t := range slices.Backward(w.Core.Pipeline()) {
-		if value, edited := api.ExtrasOf(pendingOf(t).Event).Edits[key]; edited {
+		if value, edited := api.ExtrasOf(PendingOf(t).Event).Edits[key]; edited {
 			return value, true
 		}
 	}
@@ -82,13 +82,14 @@ func (w *Writer) edited(key string) (value []byte, found bool) {
 
 // reviewDuties is called after a claim, and whenever transitions leave the pipeline uncommitted.
 func (w *Writer) reviewDuties() {
-	recorded, policyErr := w.readPolicy(w.recorded)
+	recorded, policyErr := w.readPolicy(w.Recorded)
 	held, heldErr := w.nextHeld(money.HeldTable)
-	if err := cmp.Or(policyErr, heldErr, w.reviewLimits(), w.reviewLeaving(), w.reviewConversion()); err != nil {
+	w.duties.teller.vacating = vacating{}
+	if err := cmp.Or(policyErr, heldErr, w.reviewLimits(), w.reviewLeaving(), w.Migrations.Review(), w.reviewOwnAccount()); err != nil {
 		w.Core.Stop(err)
 		return
 	}
-	completed := w.duties.conversion.withRemovals(recorded)
+	completed := withRemovals(recorded, w.Migrations.Removals())
 	w.choosePolicy(completed)
 	wanted := w.duties.wanted
 	if completed != recorded {
@@ -117,15 +118,15 @@ func (w *Writer) urgePolicy() {
 // mustWrite reports whether a transition is due even with no note or payment. A lone chain is not
 // begun for its policy alone, since a key whose chain has begun can never join an account.
 func (w *Writer) mustWrite(now time.Time) bool {
-	if w.untilStep(now) == 0 || w.untilBeat(now) <= 0 || w.tip().Number < w.duties.skipTo {
+	if w.Migrations.UntilStep(now) == 0 || w.untilBeat(now) <= 0 || w.Tip().Number < w.duties.skipTo {
 		return true
 	}
 	mustState := (w.duties.policyDue || w.duties.keepDue || w.duties.limitsDue) && w.duties.policyUrgent || w.mustResume()
-	return w.mustBind() || w.mustAnswer() || w.mustNameRecovery() || w.Leaving.due() || mustState && w.tip().Number > 0 && now.After(w.duties.lowDisksUntil)
+	return w.mustBind() || w.mustAnswer() || w.mustNameRecovery() || w.Leaving.due() || mustState && w.Tip().Number > 0 && now.After(w.duties.lowDisksUntil)
 }
 
-// isTeller reports whether the roster names this writer's key as a teller. It is known once the chain is claimed.
-func (w *Writer) isTeller() bool { return w.account.Load().IsTeller(w.Key.Address()) }
+// IsTeller reports whether the roster names this writer's key as a teller. It is known once the chain is claimed.
+func (w *Writer) IsTeller() bool { return w.Account().IsTeller(w.Key.Address()) }
 
 // beginDraft returns the draft of the transition after tip, with the duties that are due.
 func (w *Writer) beginDraft(now time.Time, tip *api.Event) *booking.Draft {
@@ -133,13 +134,13 @@ func (w *Writer) beginDraft(now time.Time, tip *api.Event) *booking.Draft {
 	maps.DeleteFunc(w.duties.blocked, isOver)
 	maps.DeleteFunc(w.duties.fullHomes, isOver)
 	d := &booking.Draft{Terms: booking.Terms{
-		Net: w.Client.Net, Key: w.Key, Account: w.account.Load(), AccountID: tip.Account, Number: tip.Number + 1, Marks: tip.Marks,
-		Teller: w.isTeller(), Opaque: w.options.Opaque, LowDisks: now.Before(w.duties.lowDisksUntil), Answers: w.asking.forNow,
+		Net: w.Client.Net, Key: w.Key, Account: w.Account(), AccountID: tip.Account, Number: tip.Number + 1, Marks: tip.Marks,
+		Teller: w.IsTeller(), Opaque: w.options.Opaque, LowDisks: now.Before(w.duties.lowDisksUntil), Answers: w.asking.forNow,
 	}}
 	if tip.Number == 0 {
-		d.AccountID = accountID(d.Net, d.Account)
+		d.AccountID = api.AccountID(d.Net, d.Account)
 	}
-	d.Facts, d.Earlier = w.facts(d), w.earlierChain(d.AccountID)
+	d.Facts, d.Earlier = w.facts(d), w.Migrations
 	d.Draft = money.NewDraft(d.Facts, booking.ReadFunc(func(key string) ([]byte, error) {
 		if value, edited := w.edited(key); edited {
 			return value, nil
@@ -151,12 +152,15 @@ func (w *Writer) beginDraft(now time.Time, tip *api.Event) *booking.Draft {
 	}), tip.Balances)
 	d.Event = new(api.WithExtras(api.Event{}, api.Extras{Edits: d.Edits}))
 	if w.duties.policyDue {
-		d.SetPolicy(w.duties.policy, w.duties.conversion.removals())
+		d.SetPolicy(w.duties.policy, w.Migrations.Removals())
 	}
 	w.draftLimits(d)
-	w.duties.conversion.draftStep(d)
+	if d.Number == 1 && w.ownAccount.opened.Load() {
+		d.Set(booking.AccountKey, []byte{1})
+	}
+	w.Migrations.DraftStep(d)
 	w.draftLeaving(d)
-	w.draftShares(d)
+	w.Migrations.DraftShares(d)
 	w.draftDisowning(d)
 	w.draftErrands(now, d)
 	if !w.reconciling { // a lost transition may have sent them
@@ -169,8 +173,9 @@ func (w *Writer) beginDraft(now time.Time, tip *api.Event) *booking.Draft {
 func (w *Writer) facts(d *booking.Draft) *money.Facts {
 	filled, end := w.Book.Gap.Bounds()
 	return &money.Facts{
+		Net: d.Net, Wallet: w.Key.Wallet(), Bank: d.Account == nil && (w.options.Bank || w.options.KeepPayouts),
 		Self: w.Key.Address(), OutputKey: seal.DeskOutputKey(d.Net, w.Key), Account: d.Account, Treasury: d.AccountID,
-		Policy: *cmp.Or(w.duties.policy, &ledger.Policy{}), Trusted: api.TrustedTellers(d.Net), SignerKey: seal.DeskOutputKey(d.Net, w.Key.Signer()), Limits: w.duties.limits,
+		Policy: *w.PolicyInForce(), Trusted: api.TrustedTellers(d.Net), SignerKey: seal.DeskOutputKey(d.Net, w.Key.Signer()), Limits: w.duties.limits,
 		Now: slip.At(w.Client.Now()), Mark: slip.Time(w.Core.Recovered()), LowDisks: d.LowDisks, Recovered: remote.WasRecovered(w.Key), Unread: filled < end,
 		MayReturn: func(to format.Address, known bool) bool { return spend(&d.Returns, to, known) }, Strangers: int(w.strangers().TokensAt(w.Core.Now)), Horizon: w.Book.Gap.Since(), Answers: w.asking.forever,
 		Full: func(a format.Address) bool {
@@ -183,7 +188,10 @@ func (w *Writer) facts(d *booking.Draft) *money.Facts {
 
 // homeIsFull reports a payment to a wallet whose teller's mailbox has just had no room.
 func (w *Writer) homeIsFull(out api.Outgoing) bool {
-	account := w.account.Load()
+	account := w.Account()
+	if account == nil { // only a bank names the mailbox
+		return !w.duties.fullHomes[out.Via].IsZero()
+	}
 	if len(w.duties.fullHomes) == 0 || out.Amount == 0 || account.Index(out.To) >= 0 || account.IsBank(out.To) {
 		return false
 	}
@@ -210,7 +218,7 @@ func (w *Writer) avoid(now time.Time, p *folder.Pending, rejected *wire.Problem)
 		if lowDisks || full(paid.NoteID) {
 			w.Core.Postpone(paid.To)
 		}
-		if paid.Kind == api.KindTransfer && paid.Via != paid.To && full(paid.NoteID) {
+		if (paid.Kind == api.KindTransfer || api.IsBanks(&paid)) && paid.Via != paid.To && full(paid.NoteID) {
 			w.duties.fullHomes[paid.Via] = now.Add(fullHomeFor)
 		}
 	}
@@ -228,4 +236,29 @@ func (w *Writer) recoverEdits(p *folder.Pending) error {
 		api.ExtrasOf(p.Event).Edits, api.ExtrasOf(p.Event).Registered = api.EditsOf(change), change.Registered
 	}
 	return err
+}
+
+// draftDisowning begins each draft, and ends it. Only one that consumes notes gets the lists, since low disks refuse any other with outputs.
+func (w *Writer) draftDisowning(d *booking.Draft) {
+	if d.Facts.Recovered && !d.Opaque && !w.reconciling && !w.Leaving.final {
+		d.Disown(len(d.Event.Received) > 0)
+	}
+}
+
+// draftLast comes after a draft's notes and payments, since those may make debts, end offers, or move money in suspense.
+func (w *Writer) draftLast(d *booking.Draft) {
+	if d.PaidAsWallet {
+		w.ownAccount.paidAsWallet.Store(true)
+	}
+	w.Migrations.DraftMoves(d)
+	w.draftDisowning(d)
+	w.draftExpiries(d)
+	w.draftVacating(d)
+	if d.Account != nil && !d.Opaque {
+		suspense.Summarize(d.Draft, func(key string) []byte {
+			value, err := w.Recorded(key)
+			d.Failure = cmp.Or(d.Failure, err)
+			return value
+		})
+	}
 }

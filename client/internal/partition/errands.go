@@ -13,8 +13,8 @@ import (
 	"noterelay.example/noterelay/internal/money"
 )
 
-// errandEvery spaces out the tries of an errand that waits for a fact, or for room.
-const errandEvery = 25 * time.Millisecond
+// ErrandEvery spaces out the tries of an errand that waits for a fact, or for room.
+const ErrandEvery = 25 * time.Millisecond
 
 // An errand is one step of the rules that a caller waits for.
 type errand struct {
@@ -34,7 +34,7 @@ func (w *Writer) CommitStep(ctx context.Context, rule func(*booking.Draft) money
 	defer w.Post(func() {
 		w.duties.errands = slices.DeleteFunc(w.duties.errands, func(other *errand) bool { return other == e })
 	})
-	if err := w.await(ctx, func() bool { return e.done }); err != nil {
+	if err := w.Await(ctx, func() bool { return e.done }); err != nil {
 		return money.Verdict{}, fmt.Errorf("%w: %w", api.ErrInDoubt, err)
 	}
 	return e.verdict, e.err
@@ -57,7 +57,7 @@ func (w *Writer) draftErrands(now time.Time, d *booking.Draft) {
 			continue
 		}
 		if w.Leaving.final && !w.reconciling {
-			e.verdict.Outcome, e.err = money.Refused, api.Invalid(errStandsStill)
+			e.verdict.Outcome, e.err = money.Refused, api.Invalid(ErrStandsStill)
 		} else {
 			e.verdict = d.Step(func() money.Verdict { return e.rule(d) })
 		}
@@ -67,7 +67,7 @@ func (w *Writer) draftErrands(now time.Time, d *booking.Draft) {
 		case e.verdict.Done():
 			e.in, d.Needed = d.Event, true
 		}
-		e.notBefore = now.Add(errandEvery)
+		e.notBefore = now.Add(ErrandEvery)
 	}
 }
 
@@ -80,11 +80,16 @@ func (w *Writer) settleErrands(event *api.Event, committed bool) {
 	}
 }
 
-// recallAsDesk asks a wallet's home for a payment back. The answer is a note of KindReturn or KindDenial with this Ref.
-func (w *Writer) recallAsDesk(ctx context.Context, payee format.Address, ref slip.Ref) error {
+// RecallAsDesk asks a wallet's home for a payment back. The answer is a note of KindReturn or KindDenial with this Ref.
+func (w *Writer) RecallAsDesk(ctx context.Context, payee format.Address, ref slip.Ref) error {
 	verdict, err := w.CommitStep(ctx, func(d *booking.Draft) money.Verdict { return d.Recall(payee, ref) })
 	if err == nil && verdict.Outcome == money.Refused {
 		return fmt.Errorf("%w: %w", api.ErrRefused, verdict.Reason)
 	}
+	return err
+}
+
+func (w *Writer) CommitEdit(ctx context.Context, edit func(*booking.Draft)) error {
+	_, err := w.CommitStep(ctx, func(d *booking.Draft) money.Verdict { edit(d); return money.Verdict{} })
 	return err
 }

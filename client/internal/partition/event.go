@@ -7,7 +7,9 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/folder"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/pause"
 )
 
 // State returns the last committed state that the writer knows.
@@ -95,3 +97,24 @@ func (w *Writer) Trim(number uint64) error { return w.Book.Trim(w.Client.Net, nu
 
 // Trimmed returns the number up to which events were deleted. Events(Trimmed()) yields all that are kept.
 func (w *Writer) Trimmed() uint64 { return w.Book.Trimmed.Load() }
+
+// LimitEvents deletes the oldest events whenever the stored ones pass maxBytes, until ctx ends or the writer
+// stops. It deletes none past the bookmark, so those that are not handled may pass the limit.
+// A desk keeps a few bytes of each idempotency key, by which it finds the rest in its chain.
+func (w *Writer) LimitEvents(ctx context.Context, maxBytes uint64) error {
+	sizes := &folder.EventSizes{Book: w.Book, Limit: maxBytes, Last: w.Trimmed()}
+	for {
+		err := sizes.Count(ctx)
+		if err == nil {
+			err = sizes.Trim(w.Client.Net)
+		}
+		switch {
+		case w.Err() != nil: // which has closed the store
+			return w.Err()
+		case err != nil:
+			return err
+		case !pause.For(ctx, folder.LimitEvery):
+			return context.Cause(ctx)
+		}
+	}
+}

@@ -13,7 +13,7 @@ import (
 // expiriesEvery is how often a teller looks for offers whose time is up. Their queue is in the register, so a host keeps none of its own.
 const expiriesEvery = 250 * time.Millisecond
 
-// expiring is the loop's state of that.
+// expiring is how far a teller is with releasing offers whose time is up. It is the loop's own.
 type expiring struct {
 	lookAt  time.Time
 	due     bool
@@ -22,10 +22,10 @@ type expiring struct {
 
 func (w *Writer) expiredBefore() string { return money.ExpiriesFrom(slip.At(w.Client.Now())) }
 
-// untilExpiry returns how soon that wants a draft, or another look.
+// untilExpiry returns how soon an expired offer wants a draft, or another look.
 func (w *Writer) untilExpiry(now time.Time) time.Duration {
 	e := &w.duties.teller.expiring
-	if !w.isTeller() || w.reconciling || w.Core.Closing() {
+	if !w.IsTeller() || w.reconciling || w.Core.Closing() {
 		return never
 	}
 	if !e.due && !now.Before(e.lookAt) {
@@ -70,7 +70,7 @@ func (w *Writer) draftTidying(d *booking.Draft) (done bool) {
 	}
 	if d.HasOffersToTidy() {
 		some := false
-		for key, err := range w.keysOf(money.MakerTable) {
+		for key, err := range w.KeysOf(money.MakerTable) {
 			some, d.Failure = true, cmp.Or(d.Failure, err)
 			if err != nil || !tidy(key) {
 				return false

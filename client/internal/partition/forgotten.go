@@ -16,7 +16,7 @@ import (
 // A recovery forgets whom the desk lists, since a thief may have changed that. A payment to a bank would then be a debt, which the bank
 // could spend a second time. Nor can it be a payout on the old list's word. So the desk pays nobody on that list until it has a new one.
 
-var errPayeeForgotten = errors.New("the desk listed this address before its key was replaced, so this may be a payout: first state again whom the desk credits")
+var ErrPayeeForgotten = errors.New("the desk listed this address before its key was replaced, so this may be a payout: first state again whom the desk credits")
 
 // recallForgotten reads the last list, if a recovered desk has no other. A teller never has one.
 // The first takeover leaves it on a side chain for the later ones. It runs outside the loop.
@@ -59,9 +59,9 @@ func (w *Writer) lastSenders() (senders []format.Address, _ error) {
 	return senders, nil
 }
 
-// paysForgotten reports a batch with an amount for a sender on that list.
-func (w *Writer) paysForgotten(batch []api.Outgoing) bool {
+// PaysForgotten reports a batch with an amount for a sender on that list.
+func (w *Writer) PaysForgotten(batch []api.Outgoing) bool {
 	return w.duties.policy == nil && slices.ContainsFunc(batch, func(out api.Outgoing) bool {
-		return out.Amount > 0 && slices.Contains(w.duties.forgotten, out.To) && !w.account.Load().EverBank(out.To)
+		return out.Amount > 0 && slices.Contains(w.duties.forgotten, out.To) && !w.Account().EverBank(out.To)
 	})
 }

@@ -20,7 +20,7 @@ const junkShare = 8
 
 // isJunk is for a note that has been booked. A readable direct note is a message, even if it is not credited.
 func isJunk(n *api.Incoming) bool {
-	return n.Discarded != "" && (!n.Direct() || n.From == format.Address{})
+	return n.Discarded != "" && !n.Settles() && !n.DeclinesDeposit() && (!n.Direct() || n.From == format.Address{})
 }
 
 // keptLoad returns what operators keep for the event.

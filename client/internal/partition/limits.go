@@ -30,7 +30,7 @@ func (l *limitList) Code(c *codec.Coder) { codec.List(c, (*[]slip.Limit)(l), sli
 
 // reviewLimits is a part of reviewDuties.
 func (w *Writer) reviewLimits() error {
-	value, err := w.recorded(money.LimitsKey)
+	value, err := w.Recorded(money.LimitsKey)
 	var recorded limitList
 	if codec.Decode(value, &recorded) != nil { // there is no record, or a thief's
 		recorded = nil
@@ -42,8 +42,8 @@ func (w *Writer) reviewLimits() error {
 	return err
 }
 
-// waiveRecordedLimits is for a desk that leaves, which must pay its heir all that it has.
-func (w *Writer) waiveRecordedLimits(waived bool) (err error) {
+// WaiveRecordedLimits is for a desk that leaves, which must pay its heir all that it has.
+func (w *Writer) WaiveRecordedLimits(waived bool) (err error) {
 	w.InLoop(func() { // a closed writer pays nothing
 		w.duties.limitsWaived = waived
 		if waived && !w.duties.limitsStated {

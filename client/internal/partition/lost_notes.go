@@ -13,6 +13,7 @@ import (
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/slip"
 )
 
 // tellUnlessLost passes on the result of a batch that was saved before this call asked for it.
@@ -23,7 +24,7 @@ func (w *Writer) tellUnlessLost(batch []api.Outgoing, saved api.Result, tell fun
 		if len(batch) > 1 {
 			s = w.withForgottenNotes(w.Client.Pool.Life(), id, w.withNotes(id, saved))
 		}
-		if r, rebooked := w.rebookedResult(batch); rebooked && r.Outcome != writer.Saved {
+		if r, rebooked := w.RebookedResult(batch); rebooked && r.Outcome != writer.Saved {
 			tell(api.ResultOf(r))
 		} else {
 			tell(w.settleUnlessLost(id, s, batch).Result)
@@ -37,7 +38,7 @@ func (w *Writer) tellUnlessLost(batch []api.Outgoing, saved api.Result, tell fun
 func (w *Writer) settleUnlessLost(id string, s Settlement, batch []api.Outgoing) Settlement {
 	ctx := w.Client.Pool.Life() // a writer that has stopped answers repeats too
 	if s.Outcome == api.Saved && s.Number > 0 {
-		if err := w.confirmPaid(ctx, id, s, batch); err != nil {
+		if err := w.ConfirmPaid(ctx, id, s, batch); err != nil {
 			return Settlement{Result: tracing.Doubted(s.Result, err)}
 		}
 	}
@@ -45,8 +46,8 @@ func (w *Writer) settleUnlessLost(id string, s Settlement, batch []api.Outgoing)
 	return s
 }
 
-func (w *Writer) confirmPaid(ctx context.Context, id string, s Settlement, batch []api.Outgoing) error {
-	c, account, asked := w.Client, w.account.Load(), time.Now()
+func (w *Writer) ConfirmPaid(ctx context.Context, id string, s Settlement, batch []api.Outgoing) error {
+	c, account, asked := w.Client, w.Account(), time.Now()
 	paid, err := w.paymentsOf(ctx, id, s, batch)
 	if err != nil {
 		return err
@@ -75,8 +76,9 @@ func (w *Writer) confirmPaid(ctx context.Context, id string, s Settlement, batch
 
 // paymentsOf returns the notes and the payees of a saved id, from the cheapest source that has them.
 func (w *Writer) paymentsOf(ctx context.Context, id string, s Settlement, batch []api.Outgoing) (paid []api.Outgoing, _ error) {
-	isTake := len(batch) > 0 && batch[0].Kind == api.KindTake // whose repeat may name another teller
-	if len(batch) == len(s.NoteIDs) && !isTake {
+	// The repeat of a take, or of a bank's note, may name another mailbox.
+	mayDiffer := len(batch) > 0 && (batch[0].Kind == api.KindTake || api.IsBanks(&batch[0]))
+	if len(batch) == len(s.NoteIDs) && !mayDiffer {
 		for i, note := range s.NoteIDs {
 			paid = append(paid, api.Outgoing{NoteID: note, Payment: api.Payment{To: batch[i].To}})
 		}
@@ -91,4 +93,12 @@ func (w *Writer) paymentsOf(ctx context.Context, id string, s Settlement, batch 
 		return paid, nil
 	}
 	return tracing.RecordedPayments(ctx, w.Client, w.Key, id, s.Number)
+}
+
+// withTrueRef takes the Ref out of a repeat's result, unless its payment is known to have carried that. Those from before tellers had none.
+func (w *Writer) withTrueRef(ctx context.Context, r api.Result) api.Result {
+	if r.Outcome == api.Saved && (r.Number == 0 || !w.Migrations.PaidWithRefs(ctx, r.Number)) { // only a first release's id has no number
+		r.Ref = slip.Ref{}
+	}
+	return r
 }

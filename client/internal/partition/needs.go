@@ -1,9 +1,7 @@
 package partition
 
 import (
-	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +10,7 @@ import (
 
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/booking"
+	"noterelay.example/noterelay/client/internal/chainread"
 	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/remote"
 	"noterelay.example/noterelay/internal/clientcore/writer"
@@ -23,7 +22,7 @@ import (
 // askAgainAfter spaces out the tries of a question that fails.
 const askAgainAfter = 250 * time.Millisecond
 
-// asking is the loop's state of that.
+// asking has the answers to the questions of the rules of money, and the questions that are still open. It is the loop's own.
 type asking struct {
 	forever api.Answers
 	forNow  api.Answers                   // for payments and duties, until none of those waits
@@ -54,7 +53,7 @@ func (a *asking) knows(need money.Need) bool {
 // answer finds a fact. It runs outside the loop.
 func (w *Writer) answer(ctx context.Context, need money.Need) (money.Answer, error) {
 	if need.Question == money.Archived {
-		return money.Answer{}, w.lookUp(ctx, layout.RecordPrefix+need.Key)
+		return money.Answer{}, w.Reader.LookUp(ctx, layout.RecordPrefix+need.Key)
 	}
 	if need.Question == money.UsedAsWallet {
 		used, err := w.Client.WasUsedAsWallet(ctx, w.Key, need.Desk)
@@ -70,7 +69,7 @@ func (w *Writer) answer(ctx context.Context, need money.Need) (money.Answer, err
 	if need.Question != money.Joined {
 		return w.AnswerAboutDesk(ctx, need)
 	}
-	account := w.account.Load()
+	account := w.Account()
 	joined, err := w.Client.HasJoined(ctx, account, need.Desk)
 	if joined || err != nil {
 		return money.Answer{Yes: joined}, err
@@ -170,7 +169,7 @@ func (w *Writer) askForNotes(pass context.Context, asides map[money.Need]*bookin
 	for need, all := range asides {
 		group.Go(func() error {
 			var parts sync.WaitGroup
-			for _, waiting := range w.split(pass, need, all) {
+			for _, waiting := range w.Reader.SplitByIndex(pass, need, all) {
 				parts.Go(func() { w.askForAside(pass, need, waiting) })
 			}
 			parts.Wait()
@@ -198,44 +197,9 @@ func (w *Writer) askForAside(pass context.Context, need money.Need, waiting *boo
 	})
 }
 
-// split parts the notes whose records the archive's index lacks from the others, which need old history that may be out of reach.
-func (w *Writer) split(ctx context.Context, need money.Need, all *booking.Aside) []*booking.Aside {
-	if need.Question != money.Archived || len(all.Needs) < 2 || !w.isIndexed(ctx, all.Needs...) {
-		return []*booking.Aside{all}
-	}
-	parts := map[bool]*booking.Aside{}
-	for i, need := range all.Needs {
-		indexed := w.isIndexed(ctx, need) // from the pages that were just read
-		parts[indexed] = cmp.Or(parts[indexed], new(booking.Aside))
-		parts[indexed].Add(&all.Arrivals, i, need)
-	}
-	return slices.Collect(maps.Values(parts))
-}
-
-// isIndexed reports whether the archive's index is known to have any of some records. An error is for their search to report.
-func (w *Writer) isIndexed(ctx context.Context, needs ...money.Need) bool {
-	w.Book.Forgetting.Turning.RLock()
-	defer w.Book.Forgetting.Turning.RUnlock()
-	_, end := w.Book.Gap.Bounds()
-	finder, err := w.finder(ctx, end)
-	if err != nil || finder == nil {
-		return false
-	}
-	numbers, err := finder.Find(ctx, w.shelf().HashesOf(neededKeys(needs)))
-	return err == nil && len(numbers) > 0
-}
-
-func neededKeys(needs []money.Need) []string {
-	keys := make([]string, len(needs))
-	for i, need := range needs {
-		keys[i] = layout.RecordPrefix + need.Key
-	}
-	return keys
-}
-
 func (w *Writer) answerAside(ctx context.Context, need money.Need, waiting *booking.Aside) (money.Answer, error) {
 	if need.Question != money.Archived {
 		return w.answer(ctx, need)
 	}
-	return money.Answer{}, w.lookUp(ctx, neededKeys(waiting.Needs)...) // which puts into the register what it finds
+	return money.Answer{}, w.Reader.LookUp(ctx, chainread.NeededKeys(waiting.Needs)...) // which puts into the register what it finds
 }

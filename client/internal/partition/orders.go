@@ -27,6 +27,23 @@ import (
 	"noterelay.example/noterelay/internal/stack"
 )
 
+// Tellers hand a recovered wallet's accounts to its new key. Its own balance and its messages stay with its first key's
+// chain, since only that has the wallet's address.
+
+// payByFirstKey makes such a payment. They are rare, so they take turns, and each opens a writer of its own.
+func (w *Writer) payByFirstKey(ctx context.Context, id string, p api.Payment) api.Result {
+	w.firstKey.Lock()
+	defer w.firstKey.Unlock()
+	first, err := OpenWriter(ctx, w.Opener, w.Key.First(), WriterOptions{State: w.options.State})
+	if err != nil {
+		return api.DoubtError(format.NoteID{}, err)
+	}
+	defer func() { _ = first.Close() }() // what matters was synced before Pay returned
+	p.From = api.OwnBalance
+	result, _ := first.Pay(ctx, id, p)
+	return result
+}
+
 // What a wallet's open payments may hold. Each counts for its memo and its goroutine.
 const maxOrderingBytes, orderBytes = 256 << 20, 8 << 10
 
@@ -89,9 +106,9 @@ func (o *ordering) close() {
 	o.crash(link.ErrClosed)
 }
 
-// mayOrder reports whether the key may have an account at a teller, as far as the writer knows.
-func (w *Writer) mayOrder() bool {
-	if w.options.Opaque || w.options.Account != nil || w.account.Load() != nil || len(w.Client.Treasuries()) == 0 {
+// MayOrder reports whether the key may have an account at a teller, as far as the writer knows.
+func (w *Writer) MayOrder() bool {
+	if w.options.Opaque || w.options.Account != nil || w.Account() != nil || len(w.Client.Treasuries()) == 0 {
 		return false
 	}
 	head, _ := w.Book.Head()
@@ -107,7 +124,7 @@ func (w *Writer) payAsWallet(id string, p api.Payment, done func(api.Result)) {
 			done(earlier)
 			return
 		}
-		source, err := w.sourceOf(ctx, id, &p, terms, asked)
+		source, err := w.SourceOf(ctx, id, &p, terms, asked)
 		switch {
 		case errors.Is(err, writer.ErrKeyReused), errors.Is(err, api.ErrInvalid):
 			done(api.RefusalError(format.NoteID{}, err))
@@ -121,10 +138,10 @@ func (w *Writer) payAsWallet(id string, p api.Payment, done func(api.Result)) {
 				result = w.neverLeft(id, terms, result.Err)
 			}
 			if result.Advice != nil {
-				w.storePurse()
+				w.StorePurse()
 			}
 			done(result)
-			w.clearIfDue(ctx)
+			w.ClearIfDue(ctx)
 		}
 	})
 	if err != nil && id == "" {
@@ -136,6 +153,9 @@ func (w *Writer) payAsWallet(id string, p api.Payment, done func(api.Result)) {
 
 // payFromOwn pays from the key's own balance, unless another device has bound the id to an account first.
 func (w *Writer) payFromOwn(ctx context.Context, id string, p *api.Payment) api.Result {
+	if w.Key.IsRecoveredWallet() {
+		return w.payByFirstKey(ctx, id, *p)
+	}
 	results := make(chan api.Result, 1)
 	w.Enqueue([]api.Outgoing{{ID: id, Payment: *p}}, func(r api.Result) { results <- r })
 	result := <-results
@@ -149,7 +169,7 @@ func (w *Writer) payFromOwn(ctx context.Context, id string, p *api.Payment) api.
 
 // namingOwn has a lone key's overdraft say that it is of its own balance. A desk has no other source.
 func (w *Writer) namingOwn(result api.Result) api.Result {
-	if w.account.Load() != nil {
+	if w.Account() != nil {
 		return result
 	}
 	return api.NamingSource(result, format.Hash{})
@@ -157,7 +177,7 @@ func (w *Writer) namingOwn(result api.Result) api.Result {
 
 // order has a teller pay. If no try can have left, the Result has only the cause.
 func (w *Writer) order(ctx context.Context, source keyed.Source, p *api.Payment) (result api.Result, left bool) {
-	c, self := w.Client, w.Key.Address()
+	c, self := w.Client, w.Key.Wallet()
 	order := slip.Order{Ref: source.Ref, Payee: p.To, Asset: p.Asset, Amount: p.Amount}
 	stack.Reserve()
 	order.Enclosure, result.Err = w.Wallet.Seals.Sealer.Enclose(order.Payment(self), p.Memo)
@@ -169,11 +189,11 @@ func (w *Writer) order(ctx context.Context, source keyed.Source, p *api.Payment)
 		try.Deadline = till.Deadline(order.Ref, slip.At(c.Now().Add(tracing.OrderLife)))
 		return &try
 	}
-	return w.askVerdict(ctx, source, try, func(a *slip.Advice) bool { return a.Answers(&order) })
+	return w.AskVerdict(ctx, source, try, func(a *slip.Advice) bool { return a.Answers(&order) })
 }
 
-// askVerdict sends the tries of an order or a deal, until an advice answers it.
-func (w *Writer) askVerdict(ctx context.Context, source keyed.Source, try func() slip.Slip, answers func(*slip.Advice) bool) (result api.Result, left bool) {
+// AskVerdict sends the tries of an order or a deal, until an advice answers it.
+func (w *Writer) AskVerdict(ctx context.Context, source keyed.Source, try func() slip.Slip, answers func(*slip.Advice) bool) (result api.Result, left bool) {
 	c := w.Client
 	until := time.Now().Add(c.Pool.Timeout)
 	ctx, cancel := context.WithDeadlineCause(ctx, until.Add(pool.Grace), link.ErrTimeout)
@@ -184,7 +204,7 @@ func (w *Writer) askVerdict(ctx context.Context, source keyed.Source, try func()
 	defer w.ordering.places.Release(1)
 	began := time.Now()
 	reply := w.Wallet.Ask(ctx, &wallets.Request{
-		Key: w.Key, Teller: c.HomeOf(source.Treasury, w.Key.Address()), Kind: api.KindOrder, Ref: source.Ref, Until: until,
+		Key: w.Key, Teller: c.HomeOf(source.Treasury, w.Key.Wallet()), Kind: api.KindOrder, Ref: source.Ref, Until: until,
 		Slip: try, IsDone: func(n *api.Incoming) bool { return n.Advice != nil && answers(n.Advice) },
 	})
 	switch id := api.NoteIDOf(source.Ref); {
@@ -278,4 +298,9 @@ func (w *Writer) neverLeft(id string, terms format.Hash, cause error) api.Result
 		}
 	}
 	return api.DoubtError(format.NoteID{}, remote.IDUnchecked(fmt.Errorf("%w; %w", cause, api.ErrNotOrdered)))
+}
+
+// StartOrder runs a call with no memo among the wallet's open orders, or returns why not.
+func (w *Writer) StartOrder(call func(context.Context)) error {
+	return w.ordering.start(orderBytes, call)
 }

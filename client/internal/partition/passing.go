@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/booking"
 	"noterelay.example/noterelay/client/internal/mailbox"
 	"noterelay.example/noterelay/client/internal/remote"
 	"noterelay.example/noterelay/client/internal/wallets"
@@ -15,13 +16,66 @@ import (
 	"noterelay.example/noterelay/internal/pause"
 )
 
-// A shop that follows its mailbox serves today's customers while it drains a backlog. A second reader watches the far
-// end, and takes only purchases. A teller has debited their money already, so no earlier note decides whether it is there.
-// The first reader still comes to every note, and the intake lets each through once.
+// At a shop that follows its mailbox, purchases pass other notes. A teller has debited their money already, so no
+// earlier note decides whether it is there. They pass in two places:
+//   - Judging an outsider's note takes a round trip, and most pages of a busy shop have one.
+//   - Behind a backlog, a second reader watches the far end, and takes only purchases.
+//     The first reader still comes to every note, and the intake lets each through once.
 //
-// A teller has no such reader. Any waiting note may freeze a wallet, cancel an order or fund it.
+// Nothing passes at a teller. Any waiting note may freeze a wallet, cancel an order or fund it.
 
-// A passingLane starts and stops that reader, as the first one falls behind and catches up.
+// gatherBytes is how much may gather behind the notes that are being judged, before the fetch waits.
+const gatherBytes = 1 << 20
+
+// admitPurchases takes them out of each page, and hands on the other notes in their order.
+// Those gather while the last are judged, so that they share one round trip.
+func (j *judges) admitPurchases(ctx context.Context, pages chan *booking.Arrivals) chan *booking.Arrivals {
+	others, silent := make(chan *booking.Arrivals), new(remote.Silences)
+	go func() {
+		defer close(others)
+		var gathered *booking.Arrivals
+		for pages != nil || gathered != nil {
+			in, out := pages, others
+			if gathered == nil {
+				out = nil
+			} else if gathered.Bytes() >= gatherBytes {
+				in = nil
+			}
+			select {
+			case out <- gathered:
+				gathered = nil
+			case a, more := <-in:
+				if !more {
+					pages = nil
+					continue
+				}
+				if purchases := a.Extract(j.w.purchaseTest()); len(purchases.Opened) > 0 {
+					j.admit(ctx, purchases, silent)
+				}
+				gathered = gathered.Then(a)
+			}
+		}
+	}()
+	return others
+}
+
+// purchaseTest returns what tells a payment to this desk that one of its own treasury's tellers has passed on.
+func (w *Writer) purchaseTest() func(*api.Incoming) bool {
+	byTeller := w.tellerTest()
+	return func(n *api.Incoming) bool {
+		return n.Kind == api.KindTransfer && n.Payee == w.Key.Address() && n.For != nil && byTeller(n.Stamp)
+	}
+}
+
+func (w *Writer) tellerTest() func(*format.Stamp) bool {
+	account := w.Account()
+	id := account.ID(w.Client.Net)
+	return func(s *format.Stamp) bool {
+		return s != nil && !s.IsBounce() && s.Account == id && account.IsTeller(s.Partition)
+	}
+}
+
+// A passingLane starts and stops the second reader, as the first one falls behind and catches up.
 type passingLane struct {
 	wasBehind bool
 	stop      func() // nil unless it runs
@@ -45,7 +99,7 @@ func (l *passingLane) close() {
 	}
 }
 
-func (w *Writer) isShop() bool { return w.account.Load() != nil && !w.isTeller() && !w.options.Opaque }
+func (w *Writer) isShop() bool { return w.Account() != nil && !w.IsTeller() && !w.options.Opaque }
 
 // letPurchasesPass runs the second reader. Once stop returns, all that it has sifted is in the queue, or the pass has ended.
 func (w *Writer) letPurchasesPass(ctx, pass context.Context, lookout *mailbox.Lookout) (stop func()) {
@@ -92,16 +146,14 @@ func (w *Writer) passPurchases(ctx, looking, pass context.Context, page *wire.Pa
 	w.Post(nil)
 }
 
-// purchasesIn opens the payments to this desk that its own treasury's tellers have passed on.
+// purchasesIn opens a page's purchases.
 func (w *Writer) purchasesIn(page *wire.Page) map[format.NoteID]*api.Incoming {
-	account := w.account.Load()
-	id := account.ID(w.Client.Net)
-	opened := api.OpenAll(w.Wallet.Seals, wallets.NotesOf(page, func(n *format.Note) bool {
-		return n.Stamp != nil && !n.Stamp.IsBounce() && n.Stamp.Account == id && account.IsTeller(n.Stamp.Partition)
-	}))
+	byTeller, isPurchase := w.tellerTest(), w.purchaseTest()
+	sealed := wallets.NotesOf(page, func(n *format.Note) bool { return byTeller(n.Stamp) })
+	opened := api.OpenAwaited(w.Wallet.Seals, sealed)
 	purchases := make(map[format.NoteID]*api.Incoming, len(opened))
 	for i := range opened {
-		if note := &opened[i]; note.Kind == api.KindTransfer && note.Payee == w.Key.Address() && note.For != nil {
+		if note := &opened[i]; isPurchase(note) {
 			purchases[note.ID] = note
 		}
 	}

@@ -14,11 +14,21 @@ import (
 	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/client/internal/remote"
+	"noterelay.example/noterelay/client/internal/tracing"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
 )
+
+// ResultOf is for one of the writer's own payments.
+func (w *Writer) ResultOf(r writer.Result) api.Result {
+	result := api.ResultOf(r)
+	api.SourceOf(&result).Payer = api.Payer{Chain: w.Key.Address(), Number: result.Number}
+	return result
+}
 
 // Pay debits the partition and pays a note, in a transition shared with other
 // payments. The same id, the idempotency key, pays once; "" keeps no key. The chain carries the keys that it
@@ -52,7 +62,7 @@ func (w *Writer) PayAsync(id string, p api.Payment, done func(api.Result)) {
 		return
 	}
 	p.Memo = bytes.Clone(p.Memo)
-	w.submit([]api.Outgoing{{ID: id, Payment: p}}, done)
+	w.Submit([]api.Outgoing{{ID: id, Payment: p}}, done)
 }
 
 func (w *Writer) checkPayment(p api.Payment) error {
@@ -62,8 +72,8 @@ func (w *Writer) checkPayment(p api.Payment) error {
 	return p.Check()
 }
 
-// submit gives the state machine a batch, which is most often of one payment.
-func (w *Writer) submit(batch []api.Outgoing, done func(api.Result)) {
+// Submit gives the state machine a batch, which is most often of one payment.
+func (w *Writer) Submit(batch []api.Outgoing, done func(api.Result)) {
 	if earlier, found := w.spellings[batch[0].ID]; found {
 		go w.submitAsSpelt(earlier, batch, done)
 	} else {
@@ -72,7 +82,7 @@ func (w *Writer) submit(batch []api.Outgoing, done func(api.Result)) {
 }
 
 func (w *Writer) route(batch []api.Outgoing, done func(api.Result)) {
-	mayBeOrder := w.mayOrder() || namesAccount(&batch[0].Payment)
+	mayBeOrder := w.MayOrder() || namesAccount(&batch[0].Payment)
 	switch id := batch[0].ID; {
 	case len(batch) > 1 && keyed.NamesSource(id):
 		done(api.KeyReused(id))
@@ -80,7 +90,7 @@ func (w *Writer) route(batch []api.Outgoing, done func(api.Result)) {
 		w.payAsWallet(id, batch[0].Payment, w.showingUse(done))
 	case api.IsMisspelt(id):
 		go w.submitIfUsed(batch, done)
-	case !w.options.Opaque && w.account.Load() == nil:
+	case !w.options.Opaque && w.Account() == nil:
 		w.Enqueue(batch, func(r api.Result) { done(w.namingOwn(r)) })
 	default:
 		w.Enqueue(batch, done)
@@ -100,18 +110,21 @@ func (w *Writer) Enqueue(batch []api.Outgoing, done func(api.Result)) {
 	if next.ID != "" {
 		next.Terms = termsOf(w.Client.Net, batch)
 	}
-	if !w.options.Opaque && w.account.Load() == nil && keyed.IsPayID(next.ID) { // another device may bind it to an account
+	if !w.options.Opaque && w.Account() == nil && keyed.IsPayID(next.ID) { // another device may bind it to an account
 		next.Reserved = false
 	}
 	for i := range batch {
-		batch[i].Ref = remote.DeriveRef(w.Client.Net, w.refs(), next.ID, i)
+		if answersPayout(&batch[i]) { // whose Ref it keeps
+			continue
+		}
+		batch[i].Ref = remote.DeriveRef(w.Client.Net, w.Refs(), next.ID, i)
 		if batch[i].Kind == api.KindOffer { // whose shares have one name
 			batch[i].Ref = batch[0].Ref
 		}
 	}
 	tell := func(r writer.Result) {
-		result := w.resultOf(r)
-		if !w.plainlyLacksRef(r) {
+		result := w.ResultOf(r)
+		if !w.Migrations.PlainlyLacksRef(r) {
 			result.Ref = batch[0].Ref
 		}
 		if r.Earlier {
@@ -135,8 +148,8 @@ func (w *Writer) Enqueue(batch []api.Outgoing, done func(api.Result)) {
 func NewPayment(batch []api.Outgoing) *writer.Payment {
 	first := &batch[0]
 	p := &writer.Payment{Content: batch, ID: first.ID, To: first.To, Bytes: len(first.Memo), NoteID: first.NoteID}
-	p.Reserved = p.ID == "" || keyed.IsForPayment(p.ID)
-	p.Fixed = strings.HasPrefix(p.ID, api.CarryIDPrefix)
+	p.Reserved = p.ID == "" || keyed.IsForPayment(p.ID) || answersPayout(first)
+	p.Fixed, p.Derived = strings.HasPrefix(p.ID, money.CarryIDPrefix), answersPayout(first)
 	for _, out := range batch[1:] {
 		p.AlsoTo = append(p.AlsoTo, out.To)
 		p.Bytes += len(out.Memo) + booking.OutputBytes // so that batches cannot hold more memory than lone payments
@@ -147,8 +160,8 @@ func NewPayment(batch []api.Outgoing) *writer.Payment {
 // Recall implements writer.Host.
 func (w host) Recall(p *writer.Payment) (writer.Result, bool) {
 	whole := w.Book.Gap.Closed()
-	result, known := w.recall(p.ID, &p.Terms)
-	p.Familiar = w.mayHaveForgotten(p.ID)
+	result, known := w.StoredResult(p.ID, &p.Terms)
+	p.Familiar = w.Reader.MayHaveForgotten(p.ID)
 	p.Searched = whole && !p.Familiar
 	if bar, barred := errors.AsType[barredError](result.Cause); barred {
 		p.Declined = bar.refusal.Again()
@@ -158,8 +171,8 @@ func (w host) Recall(p *writer.Payment) (writer.Result, bool) {
 	return result, known
 }
 
-// recall returns the result of an id that is not open. With nil terms, it is for whatever the id was used for.
-func (w *Writer) recall(id string, terms *format.Hash) (writer.Result, bool) {
+// StoredResult returns the result of an id that is not open. With nil terms, it is for whatever the id was used for.
+func (w *Writer) StoredResult(id string, terms *format.Hash) (writer.Result, bool) {
 	if result, known := w.inheritedResult(id, terms); known {
 		return result, true
 	}
@@ -167,16 +180,16 @@ func (w *Writer) recall(id string, terms *format.Hash) (writer.Result, bool) {
 	switch found, err := layout.Get(w.Book.Store, layout.IDPrefix+id, e.Code); {
 	case err != nil:
 		return writer.Result{Outcome: writer.InDoubt, Cause: err}, true
-	case !found, e.Number == 0 && strings.HasPrefix(id, api.CarryIDPrefix): // nothing bars a carry-over
+	case !found, e.Number == 0 && strings.HasPrefix(id, money.CarryIDPrefix): // nothing bars a carry-over
 		return writer.Result{}, false
 	case e.Number > 0:
 		payout := ledger.Payout{Terms: [16]byte(e.Fingerprint[:]), Note: e.Note}
-		result := payoutResult(id, &ledger.PastPayout{Payout: payout, Number: e.Number}, terms, "")
+		result := PayoutResult(id, &ledger.PastPayout{Payout: payout, Number: e.Number}, terms, "")
 		if payout.Refuses() && !errors.Is(result.Cause, writer.ErrKeyReused) {
 			result.Cause = e.Refusal.Again()
 		}
 		return result, true
-	case w.mayHaveForgotten(id): // another folder has used it since, which counts for more than the bar
+	case w.Reader.MayHaveForgotten(id): // another folder has used it since, which counts for more than the bar
 	case terms != nil && e.Fingerprint != *terms:
 		return writer.KeyReused(id), true
 	case w.options.PrivateIDs:
@@ -195,11 +208,8 @@ func (w *Writer) recoverPayments(p *folder.Pending) error {
 				batch[i].Memo, outputs = outputs[0].Sealed, outputs[1:]
 			}
 		}
-		if batch[0].Kind == api.KindPlain && !w.options.Opaque {
-			w.duties.conversion.leaveWithoutRef(batch[0].NoteID)
-		}
 		for i := 0; i < len(batch) && batch[i].Kind == api.KindPlain; i++ { // an earlier release made it, and it may have to be made again
-			batch[i].Ref, batch[i].Parts = remote.DeriveRef(w.Client.Net, w.refs(), batch[i].ID, i), nil
+			batch[i].Ref, batch[i].Parts = remote.DeriveRef(w.Client.Net, w.Refs(), batch[i].ID, i), nil
 		}
 		var e folder.Entry
 		if _, err := layout.Get(w.Book.Store, layout.IDPrefix+batch[0].ID, e.Code); err != nil {
@@ -210,4 +220,24 @@ func (w *Writer) recoverPayments(p *folder.Pending) error {
 		p.Payments = append(p.Payments, payment)
 	}
 	return w.recoverRefusals(p)
+}
+
+var errPayerLeft = errors.New("this desk has left its account, and never paid that id")
+
+// settleAfterLeaving ends the doubt of a writer that was denied its chain, if that has closed. The chain is then its last word on each id.
+func (w *Writer) settleAfterLeaving(ctx context.Context, id string, p api.Payment, doubt api.Result) api.Result {
+	if problem, is := errors.AsType[*wire.Problem](doubt.Err); doubt.Outcome != api.InDoubt || id == "" || !is || problem.Reason != wire.Denied {
+		return doubt
+	}
+	c, terms := w.Client, api.Fingerprint(&p, w.Client.Net)
+	if tracing.LeftWithoutPaying(ctx, c, w.Key, id) {
+		return api.RefusalError(format.NoteID{}, errPayerLeft)
+	}
+	header, paid, _, err := tracing.FindPayout(ctx, c, w.Key, id, 0)
+	if err != nil || header == nil {
+		return doubt
+	}
+	result := w.ResultOf(PayoutResult(id, &ledger.PastPayout{Payout: *paid, Number: header.Number}, &terms, folder.RefusedLongAgo))
+	result.Ref = c.RefOf(w.Key, id, 0)
+	return w.settleUnlessLost(id, Settlement{result, []format.NoteID{result.NoteID}}, []api.Outgoing{{ID: id, Payment: p}}).Result
 }

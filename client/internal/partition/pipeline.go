@@ -13,7 +13,8 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-func pendingOf(t *writer.Transition) *folder.Pending { return t.Content.(*folder.Pending) }
+// PendingOf returns what the host knows of one of the state machine's transitions.
+func PendingOf(t *writer.Transition) *folder.Pending { return t.Content.(*folder.Pending) }
 
 // recoverPipeline returns the transitions that the last process left, for the state machine.
 func (w *Writer) recoverPipeline(left []*folder.Pending) (pipeline []*writer.Transition, err error) {
@@ -21,15 +22,17 @@ func (w *Writer) recoverPipeline(left []*folder.Pending) (pipeline []*writer.Tra
 		if err := errors.Join(w.recoverPayments(p), w.recoverEdits(p)); err != nil {
 			return nil, err
 		}
-		pipeline = append(pipeline, &writer.Transition{Content: p, Signed: p.Signed, Hash: p.Hash, Payments: p.Payments})
+		pipeline = append(pipeline, &writer.Transition{
+			Content: p, Signed: p.Signed, Hash: p.Hash, Payments: p.Payments, Outdated: w.Migrations.MustNotCommit(p.Event),
+		})
 	}
 	return pipeline, nil
 }
 
-// tip returns the newest transition, committed or not.
-func (w *Writer) tip() *api.Event {
+// Tip returns the newest transition, committed or not.
+func (w *Writer) Tip() *api.Event {
 	if pipeline := w.Core.Pipeline(); len(pipeline) > 0 {
-		return pendingOf(pipeline[len(pipeline)-1]).Event
+		return PendingOf(pipeline[len(pipeline)-1]).Event
 	}
 	head, _ := w.Book.Head()
 	return head
@@ -37,7 +40,7 @@ func (w *Writer) tip() *api.Event {
 
 // anyPending reports whether a transition that is stored, or being stored, passes the test.
 func (w *Writer) anyPending(test func(*folder.Pending) bool) bool {
-	passes := func(t *writer.Transition) bool { return t != nil && test(pendingOf(t)) }
+	passes := func(t *writer.Transition) bool { return t != nil && test(PendingOf(t)) }
 	storing, _ := w.Core.Storing()
 	return passes(storing) || slices.ContainsFunc(w.Core.Pipeline(), passes)
 }
@@ -52,10 +55,10 @@ func (w host) Head() format.Leaf {
 func (w host) Committed(t *writer.Transition) {
 	w.intake.Committed(t.Signed.Number, t.Signed.Consumed)
 	w.Book.Unarchived.Add(history.WeightOf(t.Signed.Change))
-	w.noteKeepStated(pendingOf(t))
-	w.announce(pendingOf(t).Event)
-	w.settleErrands(pendingOf(t).Event, true)
-	if slices.ContainsFunc(pendingOf(t).Received, func(note api.Incoming) bool { return note.Debts }) {
+	w.noteKeepStated(PendingOf(t))
+	w.announce(PendingOf(t).Event)
+	w.settleErrands(PendingOf(t).Event, true)
+	if slices.ContainsFunc(PendingOf(t).Received, func(note api.Incoming) bool { return note.Debts }) {
 		w.RetryPostponed() // they may have waited for that estate
 	}
 	w.archiveIfDue()
@@ -76,12 +79,12 @@ func (w host) Dropped(dropped []*writer.Transition) {
 		if first.Rejected.Reason == wire.Spent {
 			w.intake.Committed(first.Signed.Number, first.Rejected.Notes)
 		}
-		w.avoid(w.Core.Now, pendingOf(first), first.Rejected)
+		w.avoid(w.Core.Now, PendingOf(first), first.Rejected)
 	}
 	notes := false
 	for _, t := range dropped {
-		w.Unstored = append(w.Unstored, folder.DeletePending(pendingOf(t))...)
-		w.settleErrands(pendingOf(t).Event, false)
+		w.Unstored = append(w.Unstored, folder.DeletePending(PendingOf(t))...)
+		w.settleErrands(PendingOf(t).Event, false)
 		notes = notes || len(t.Signed.Consumed) > 0
 	}
 	w.reviewDuties()

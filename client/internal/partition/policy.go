@@ -2,6 +2,7 @@ package partition
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,6 +14,30 @@ import (
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/slip"
 )
+
+// learnEarlyPolicy has a wallet with no policy take on the early one, if there is any. It runs outside the loop.
+func (w *Writer) learnEarlyPolicy(ctx context.Context) error {
+	lacks := w.options.Accept == nil && !w.options.Opaque && w.Account() == nil
+	if lacks {
+		w.InLoop(func() { lacks = w.duties.policy == nil })
+	}
+	if !lacks {
+		return nil
+	}
+	early, err := w.Client.EarlyPolicy(ctx, w.Key)
+	if early != nil {
+		w.InLoop(func() {
+			w.duties.early = early
+			w.reviewDuties()
+		})
+	}
+	return err
+}
+
+// fromStranger reports a note whose fate a policy could change. Most wallets never get one, and so never ask for theirs.
+func (w *Writer) fromStranger(note api.Incoming) bool {
+	return !api.ByDesk(&note) || !slices.Contains(w.Client.Net.Trusted, note.Stamp.Account)
+}
 
 // Policy returns the policy in the chain, or nil if none was ever stated.
 // It is as new as the last Claim or Prepare.
@@ -75,8 +100,8 @@ var (
 // An opaque note has no amount unless Accept gives it one.
 func (w *Writer) mayReceive() bool {
 	switch {
-	case w.duties.policy != nil || w.options.Accept != nil || w.options.Opaque || w.Leaving.stated != nil || w.isTeller():
-	case w.account.Load() != nil:
+	case w.duties.policy != nil || w.options.Accept != nil || w.options.Opaque || w.Leaving.stated != nil || w.IsTeller():
+	case w.Account() != nil:
 		w.Core.Stop(errDeskHasNoPolicy)
 	case len(w.Client.Net.Trusted) > 0:
 	case !w.confirmed(): // a later transition may state one
@@ -91,11 +116,12 @@ func (w *Writer) mayReceive() bool {
 func (w *Writer) decide(note *api.Incoming) {
 	self := w.Key.Address()
 	plain := note.Kind == api.KindPlain && note.Returns == nil && !note.Debts && (note.PassTo == nil || *note.PassTo == self)
-	if !plain && (note.Kind != api.KindTransfer || note.Payee != self) || note.Stamp.IsBounce() || w.isTeller() {
+	pays := note.Kind == api.KindTransfer || note.Kind == api.KindDeposit
+	if !plain && (!pays || note.Payee != self) || note.Stamp.IsBounce() || w.IsTeller() {
 		return
 	}
 	judged := *note
-	api.BookingOf(&judged).Listed = isDeposit(note, w.account.Load())
+	api.BookingOf(&judged).Listed = isDeposit(note, w.Account())
 	if !w.options.Accept(&judged) {
 		judged.Discarded = cmp.Or(judged.Discarded, slip.TurnedDown.String())
 	} else if err := ledger.CheckAsset(judged.Asset, judged.Amount); err != nil {
@@ -120,4 +146,14 @@ func (w *Writer) decide(note *api.Incoming) {
 func isListed(policy *ledger.Policy, sender format.Address) bool {
 	_, found := slices.BinarySearchFunc(policy.Senders, sender, format.Address.Compare)
 	return found
+}
+
+// withRemovals adds to a recorded policy the senders whose removal the chain does not record yet.
+func withRemovals(recorded *ledger.Policy, removed *ledger.Removed) *ledger.Policy {
+	if recorded == nil || removed.IsEmpty() {
+		return recorded
+	}
+	completed := *recorded
+	completed.Removed = recorded.Removed.With(removed, recorded)
+	return &completed
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"noterelay.example/noterelay/client/internal/api"
@@ -20,7 +21,7 @@ import (
 	"noterelay.example/noterelay/internal/stack"
 )
 
-// pollEvery spaces out the polls of a busy mailbox, so that pages fill.
+// pollEvery spaces out the polls of a desk's mailbox, so that pages fill.
 const pollEvery = 30 * time.Millisecond
 
 // postponeFor is how long a note that cannot be judged yet waits for its next try, which reads the mailbox from the front.
@@ -35,7 +36,7 @@ func (w *Writer) Receive(ctx context.Context) error {
 	w.Client.AwaitOwnAnswers(ctx, w.Key.Address())
 	defer w.emptyOwnAccount(ctx)
 	err := w.turns.take(ctx, func() error { return w.receive(ctx, false) })
-	if w.mayOrder() && !api.Passing(err) {
+	if w.MayOrder() && !api.Passing(err) {
 		head, _ := w.Book.Head()
 		w.Wallet.ShowUse(ctx, err == nil && head.Number > 0) // a receive ends well only at the chain's own head
 	}
@@ -43,17 +44,19 @@ func (w *Writer) Receive(ctx context.Context) error {
 }
 
 // Follow consumes notes as they arrive, through any outage, until ctx ends or the writer stops.
-// Behind a backlog, a desk takes new purchases first.
+// A desk takes new purchases ahead of a backlog, and of any note that it must ask the operators about.
 // A second Follow of one writer returns ErrInvalid at once.
-func (w *Writer) Follow(ctx context.Context) error {
+// Each of the side jobs runs in a goroutine of its own for as long.
+func (w *Writer) Follow(ctx context.Context, sideJobs ...func(context.Context, *Writer)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var opening sync.WaitGroup
 	defer opening.Wait()
 	defer cancel()
 	opening.Go(func() { w.keepAccountsOpen(ctx) })
 	opening.Go(func() { w.showUseInTime(ctx) })
-	opening.Go(func() { w.keepAnswering(ctx) })
-	opening.Go(func() { w.endDays(ctx) })
+	for _, job := range sideJobs {
+		opening.Go(func() { job(ctx, w) })
+	}
 	return w.turns.follow(ctx, func(ctx context.Context) error { return w.receive(ctx, true) })
 }
 
@@ -116,7 +119,7 @@ func (w *Writer) receivePass(ctx context.Context, follow bool, some selection) (
 		}
 	}
 	if len(w.Client.Net.Trusted) == 0 { // or it would stop for want of a policy
-		if err := w.await(ctx, w.Core.Writable); err != nil {
+		if err := w.Await(ctx, w.Core.Writable); err != nil {
 			return false, err
 		}
 		if err := w.learnEarlyPolicy(ctx); err != nil {
@@ -125,7 +128,7 @@ func (w *Writer) receivePass(ctx context.Context, follow bool, some selection) (
 	}
 	operator := make(chan int, 1)
 	var pass context.Context // which ends when the filter no longer holds
-	if err := w.await(ctx, func() bool {
+	if err := w.Await(ctx, func() bool {
 		if follow {
 			w.urgePolicy()
 		}
@@ -152,25 +155,20 @@ func (w *Writer) receivePass(ctx context.Context, follow bool, some selection) (
 		err = w.fetch(ctx, pass, box, follow, sealed)
 	}()
 	go w.unsealEach(sealed, pages)
+	judges := &judges{w: w, pass: pass, stop: cancel}
+	if follow && w.isShop() {
+		pages = judges.admitPurchases(ctx, pages)
+	}
 	silent := new(remote.Silences)
-	for a := range pages {
-		if err := w.judge(ctx, a, silent); err != nil {
-			if pass.Err() != nil {
-				err = nil
-			}
-			w.InLoop(w.restartIntake) // which lets these notes through again
-			cancel()
-			for range pages { // until the fetch has let go of the mailbox
-			}
-			return false, err
-		}
-		w.intake.Push(pass, a)
-		w.retryPostponedLater()
-		w.Post(nil)
+	for a := range pages { // until the fetch has let go of the mailbox
+		judges.admit(ctx, a, silent)
+	}
+	if judges.failed.Load() {
+		return false, judges.err
 	}
 	if err == nil {
 		w.intake.Hurry()
-		err = w.await(ctx, w.drained)
+		err = w.Await(ctx, w.drained)
 	}
 	if err == nil {
 		_, err = w.intake.Unbooked()
@@ -187,7 +185,7 @@ func (w *Writer) drained() bool {
 	waiting, _ := w.intake.Unbooked()
 	now := w.Core.Now
 	w.urgePolicy()
-	due := waiting || w.mustWrite(now) || w.untilRelease(now) <= 0 || w.duties.returns.makesUp(now) || w.movesOn(now)
+	due := waiting || w.mustWrite(now) || w.untilRelease(now) <= 0 || w.duties.returns.makesUp(now) || w.Migrations.MovesOn(now)
 	return !due && !w.anyPending(receives) && w.confirmed()
 }
 
@@ -211,14 +209,15 @@ func (w *Writer) fetch(ctx, pass context.Context, box *mailbox.Reader, follow bo
 			lane.steer(ctx, pass, w, box, page)
 		}
 		a := w.intake.Sift(pass, page)
-		if w.isTeller() {
+		if w.IsTeller() {
 			w.Post(nil) // so that it beats if these notes take long to open
 		}
 		if err := w.meetSenders(ctx, a); err != nil {
 			w.InLoop(w.restartIntake) // which lets these notes through again
 			return err
 		}
-		if len(a.Sealed) > 0 {
+		found := len(a.Sealed)
+		if found > 0 {
 			box.Found()
 		}
 		a.Last, a.Whole = !box.Behind, box.Whole
@@ -230,14 +229,43 @@ func (w *Writer) fetch(ctx, pass context.Context, box *mailbox.Reader, follow bo
 			return nil
 		}
 		if follow && !box.Behind && box.Whole {
-			pause.For(ctx, PollEvery(w.isTeller(), held(&w.intake), box.Gather())-time.Since(began))
+			pause.For(ctx, PollEvery(w.IsTeller(), found, held(&w.intake), box.Gather())-time.Since(began))
 		}
+	}
+}
+
+// judges are the goroutines that put one pass's notes in the intake.
+type judges struct {
+	w    *Writer
+	pass context.Context
+	stop func() // ends the fetch
+
+	failed atomic.Bool
+	err    error // why, unless the pass had ended
+}
+
+// admit judges some notes, and queues them. The first failure ends the pass.
+func (j *judges) admit(ctx context.Context, a *booking.Arrivals, silent *remote.Silences) {
+	if j.failed.Load() {
+		return
+	}
+	w := j.w
+	if err := w.judge(ctx, a, silent); err == nil {
+		w.intake.Push(j.pass, a)
+		w.retryPostponedLater()
+		w.Post(nil)
+	} else if j.failed.CompareAndSwap(false, true) {
+		if j.pass.Err() == nil {
+			j.err = err
+		}
+		w.InLoop(w.restartIntake) // which lets these notes through again
+		j.stop()
 	}
 }
 
 // judge finds out all that a draft must know of some unsealed notes.
 func (w *Writer) judge(ctx context.Context, a *booking.Arrivals, silent *remote.Silences) error {
-	if err := wallets.CheckNoAdvice(w.Client, a.Opened); err != nil && w.account.Load() == nil {
+	if err := wallets.CheckNoAdvice(w.Client, a.Opened); err != nil && w.Account() == nil {
 		return err
 	}
 	w.meetBanks(ctx, a.Opened, silent)
@@ -264,12 +292,15 @@ func (w *Writer) unsealEach(sealed <-chan *booking.Arrivals, unsealed chan<- *bo
 }
 
 func (w *Writer) unseal(a *booking.Arrivals, opener *api.NoteOpener) {
-	if w.options.Opaque {
+	switch {
+	case w.options.Opaque:
 		a.Opened = make([]api.Incoming, len(a.Sealed))
 		for i, note := range a.Sealed {
 			a.Opened[i] = api.Incoming{ID: note.ID, Stamp: note.Stamp, Memo: note.Sealed}
 		}
-	} else {
+	case a.Last, w.IsTeller(): // nothing passes a teller's backlog, so new orders wait for that too
+		a.Opened = api.OpenAwaited(opener, a.Sealed)
+	default:
 		a.Opened = api.OpenAll(opener, a.Sealed)
 	}
 }
@@ -302,7 +333,7 @@ func (w *Writer) interpret(ctx context.Context, a *booking.Arrivals) error {
 // complete adds to a note what only the writer's records tell of it.
 func (w *Writer) complete(sealed *format.Note, note *api.Incoming) error {
 	api.BookingOf(note).Held = len(sealed.Sealed)
-	if err := w.openEarlier(api.BookingOf(note).Opened); err != nil {
+	if err := w.Migrations.OpenNote(api.BookingOf(note).Opened); err != nil {
 		return err
 	}
 	switch {

@@ -28,7 +28,7 @@ func (e barredError) Error() string {
 // Refuse implements writer.Draft.
 func (d drafting) Refuse(p *writer.Payment) writer.Place {
 	w := d.writer
-	wouldBegin := w.tip().Number == 0 && w.account.Load() == nil && d.empty()
+	wouldBegin := w.Tip().Number == 0 && w.Account() == nil && d.empty()
 	switch {
 	case !w.mayPay(p), d.draft.Change > booking.MaxSizeForPayments, d.draft.LowDisks:
 		return writer.Nowhere
@@ -70,24 +70,14 @@ func (w *Writer) recoverRefusals(p *folder.Pending) error {
 		if _, err := layout.Get(w.Book.Store, layout.IDPrefix+id, e.Code); err != nil {
 			return err
 		}
-		p.Payments = append(p.Payments, declinedPayment(id, keyed.Refusal(e.Fingerprint), e.Refusal))
+		p.Payments = append(p.Payments, DeclinedPayment(id, keyed.Refusal(e.Fingerprint), e.Refusal))
 	}
 	return nil
 }
 
-// declinedPayment returns a payment of which nothing is left but its refusal.
-func declinedPayment(id string, terms format.Hash, cause error) *writer.Payment {
+// DeclinedPayment returns a payment of which nothing is left but its refusal.
+func DeclinedPayment(id string, terms format.Hash, cause error) *writer.Payment {
 	p := NewPayment([]api.Outgoing{{ID: id}})
 	p.Terms, p.Declined, p.Reserved = terms, cause, true
 	return p
-}
-
-// knowsIDs reports whether the store has any idempotency key, its own or inherited.
-func knowsIDs(b *folder.Book) (bool, error) {
-	for _, letter := range []string{layout.IDPrefix, layout.PayoutPrefix} {
-		if _, value, err := b.Store.Next(letter, string(letter[0]+1)); err != nil || value != nil {
-			return true, err
-		}
-	}
-	return false, nil
 }

@@ -23,7 +23,8 @@ type repeat struct {
 	read   uint64 // the number of the first that begins after it
 }
 
-// repeats is the loop's state of those. A read serves all that came before it began, and has the client's whole timeout.
+// repeats has the repeated requests that wait for a read of the chain.
+// A read serves all that came before it began, and has the client's whole timeout.
 // So one that is slow does not hold up the next, whose askers have longer to wait for a majority.
 type repeats struct {
 	waiting []repeat // oldest first
@@ -78,9 +79,9 @@ func (w *Writer) checkRepeats() {
 		pause.For(ctx, turn)
 		slow := time.AfterFunc(askAgainAfter, func() { host{w}.Later(release) })
 		defer slow.Stop()
-		err := w.checkNotAstray(ctx, 0)
+		err := w.CheckNotAstray(ctx, 0)
 		if err == nil {
-			err = w.recheckFolder(w.Life)
+			err = w.Migrations.CheckFolder(w.Life)
 		}
 		host{w}.Later(func() {
 			w.endRepeats(read, err)
@@ -102,7 +103,7 @@ func (w *Writer) endRepeats(read uint64, err error) {
 	if err != nil && errors.Is(w.Err(), writer.ErrAstray) { // which says more
 		err = w.Err()
 	}
-	if err == nil && w.recheck.End > 0 {
+	if err == nil && w.wasUnchecked {
 		w.reviseRepeats(served)
 	}
 	tellRepeats(served, err)
@@ -113,7 +114,7 @@ var errLostID = errors.New("the operators have lost the transition that this sta
 // reviseRepeats doubts the outcomes that were recalled before the folder was compared with the chain, and did not outlast that.
 func (w *Writer) reviseRepeats(repeats []repeat) {
 	for i, r := range repeats {
-		if now, known := w.recall(r.id, nil); !known || r.stored.Outcome == writer.Saved && now.NoteID != r.stored.NoteID {
+		if now, known := w.StoredResult(r.id, nil); !known || r.stored.Outcome == writer.Saved && now.NoteID != r.stored.NoteID {
 			repeats[i].stored = writer.Result{Outcome: writer.InDoubt, Cause: errLostID}
 		}
 	}

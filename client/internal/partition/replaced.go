@@ -12,7 +12,7 @@ import (
 
 // shunReplacedKeys runs outside the loop, and after Accept, which may list a sender too.
 func (w *Writer) shunReplacedKeys(ctx context.Context, notes []api.Incoming, silent *remote.Silences) error {
-	account, listed := w.account.Load(), sync.OnceValue(w.listedSenders)
+	account, listed := w.Account(), sync.OnceValue(w.listedSenders)
 	takesAny := sync.OnceValue(func() (anyone bool) {
 		w.InLoop(func() { anyone = w.duties.policy != nil && w.duties.policy.Anyone })
 		return anyone || w.options.Accept != nil

@@ -3,13 +3,42 @@ package partition
 import (
 	"cmp"
 	"errors"
+	"fmt"
 
 	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/remote"
+	"noterelay.example/noterelay/client/internal/statestore"
+	"noterelay.example/noterelay/client/internal/wallets"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/keyed"
 )
+
+// folderHasMessages reports whether the outbox beside this writer has sent a note under an id of the user's.
+// An earlier release did that with no word to the desk. An outbox that cannot be read must not stop payments, and shows none.
+func (w *Writer) folderHasMessages() bool {
+	if w.options.State == "" {
+		return false
+	}
+	store, err := statestore.OpenSnapshot(w.Life, w.Client.StorePath(w.options.State, w.Key, "outbox"))
+	if err != nil {
+		return false
+	}
+	defer func() { _ = store.Close() }() // it only reads
+	for from := layout.LetterPrefix; ; {
+		key, value, err := store.Next(from, layout.LetterEnd)
+		if err != nil || value == nil {
+			return false
+		}
+		if id := key[len(layout.LetterPrefix):]; !remote.IsSendID(id) {
+			if unsent, err := store.Get(layout.UnrecordedPrefix + id); err == nil && unsent == nil {
+				return true
+			}
+		}
+		from = key + "\x00"
+	}
+}
 
 // reserving is the loop's state of a writer's reservations.
 type reserving struct {
@@ -19,7 +48,7 @@ type reserving struct {
 
 // mayPay reports whether no Outbox can send money under a payment's key.
 func (w *Writer) mayPay(p *writer.Payment) bool {
-	return p.Reserved || w.reserving.reach == remote.EveryKey || w.account.Load() != nil && keyed.IsPayID(p.ID)
+	return p.Reserved || w.reserving.reach == remote.EveryKey || w.Account() != nil && keyed.IsPayID(p.ID)
 }
 
 // reserveQueued starts to reserve the keys of the first payments that wait for that.
@@ -29,7 +58,7 @@ func (w *Writer) reserveQueued() {
 		return
 	}
 	for _, p := range w.Core.Queued() {
-		mustAskReach := r.reach == remote.Unasked && w.account.Load() != nil
+		mustAskReach := r.reach == remote.Unasked && w.Account() != nil
 		switch {
 		case len(r.asked) >= remote.MaxReserving, mustAskReach && len(r.asked) > 0:
 			return
@@ -109,4 +138,26 @@ func (w *Writer) reserveOne(p *writer.Payment, earlier bool) (then func(), err e
 			p.Reserved = true
 		}
 	}, err
+}
+
+// checkTellersListed returns an ErrInvalid for a new id that names no source, and that the key's own balance would refuse,
+// if the network file trusts a treasury and lists no tellers at all. A newer file has another default, so the id must stay free.
+func (w *Writer) checkTellersListed(batch []api.Outgoing) error {
+	c, p := w.Client, &batch[0]
+	isLone := len(batch) == 1 && !w.options.Opaque && w.Account() == nil
+	if !isLone || p.From != (api.Funds{}) || len(c.Net.Trusted) == 0 || len(c.Treasuries()) > 0 {
+		return nil
+	}
+	own := w.State().Balances
+	if written, known := w.Wallet.Written(w.Life, 0); known {
+		own = written.Own // which leaves out what desks owe
+	}
+	if own.Of(p.Asset).Cmp64(p.Amount) >= 0 {
+		return nil
+	}
+	// Whoever hears that a paid id is bad input may pay again under another.
+	if record, err := c.FindRecord(w.Life, w.Key, p.ID); record != nil || err != nil {
+		return err
+	}
+	return fmt.Errorf("the key's own balance is too low: %w", wallets.ErrUnlisted(c.Net.Trusted[0]))
 }

@@ -29,7 +29,7 @@ const (
 	passShare   = 4                      // each kind of new return may pass the held ones with one part in so many of the returns' rate
 )
 
-// returnPace is the loop's state of that.
+// returnPace limits how fast returns leave, and says whose turn it is. It is the loop's own.
 type returnPace struct {
 	limiter  *rate.Limiter
 	passing  [booking.ReturnKinds]*rate.Limiter
@@ -88,13 +88,13 @@ func (w *Writer) releaseBy(when time.Time) {
 	}
 }
 
-// sendHeld waits until the only returns that a leaving desk holds are those for which the operators have no room.
-func (w *Writer) sendHeld(ctx context.Context) error {
+// SendHeld waits until the only returns that a leaving desk holds are those for which the operators have no room.
+func (w *Writer) SendHeld(ctx context.Context) error {
 	w.InLoop(func() {
 		clear(w.duties.blocked) // operators take a leaver's outputs for a full mailbox too
 		w.releaseBy(w.Core.Now)
 	})
-	return w.await(ctx, func() bool {
+	return w.Await(ctx, func() bool {
 		due := w.duties.returns.backlog && w.roomForNotes() || w.untilRelease(w.Core.Now) <= 0
 		return !due && !w.anyPending(func(*folder.Pending) bool { return true })
 	})
@@ -128,7 +128,7 @@ func (w *Writer) endReturns(now time.Time, d *booking.Draft) {
 		pace.limiter.ReserveN(now, len(payers))
 	}
 	if d.Returns.Paced {
-		pace.backlog, pace.lastHeld = true, w.tip().Number+1
+		pace.backlog, pace.lastHeld = true, w.Tip().Number+1
 		w.releaseBy(now.Add(returnEvery))
 	}
 	if d.Returns.Holds {

@@ -9,6 +9,7 @@ import (
 	"noterelay.example/noterelay/client/internal/booking"
 	"noterelay.example/noterelay/client/internal/folder"
 	"noterelay.example/noterelay/client/internal/layout"
+	"noterelay.example/noterelay/client/internal/signing"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 )
@@ -26,6 +27,9 @@ func (w *Writer) draftSnapshot(d *booking.Draft, number uint64, consumed int) (l
 		return 0, nil
 	}
 	d.Load(ledger.ScheduleKey, &schedule)
+	if w.options.Bank || w.Book.Gap.Opened.Load() { // with archives, a folder lacks some of what it must repeat
+		return schedule.Last, nil
+	}
 	room := schedule.Room(number, consumed)
 	if room == 0 || w.reconciling || d.LowDisks || d.Change > booking.MaxSizeForNotes-ledger.MaxSnapshot {
 		return schedule.Last, nil
@@ -64,7 +68,7 @@ func (w *Writer) snapshot(d *booking.Draft, room int) (edits []ledger.Edit, size
 		listed[key] = true
 	}
 	for _, t := range w.Core.Pipeline() {
-		for key := range api.ExtrasOf(pendingOf(t).Event).Edits {
+		for key := range api.ExtrasOf(PendingOf(t).Event).Edits {
 			add(key)
 		}
 	}
@@ -116,7 +120,7 @@ func (w *Writer) allPayouts(most int) (all ledger.PastPayouts, err error) {
 		return err
 	})
 	for _, t := range w.Core.Pipeline() {
-		for _, payout := range payouts(pendingOf(t), net) {
+		for _, payout := range signing.Payouts(PendingOf(t), net) {
 			err = errors.Join(err, add(ledger.PastPayout{Payout: payout, Number: t.Signed.Number}))
 		}
 	}

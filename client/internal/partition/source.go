@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,45 @@ import (
 	"noterelay.example/noterelay/internal/money"
 )
 
+// checkDefaultSuits returns an ErrInvalid if a payee is a desk or a bank only of other treasuries than the default.
+// The default's teller would take it for a wallet, and a payout would never reach its bank. So the caller must name the source.
+func checkDefaultSuits(ctx context.Context, c *remote.Conn, payer, payee format.Address) error {
+	if len(c.Treasuries()) < 2 {
+		return nil
+	}
+	theirs, err := treasuriesOf(ctx, c, payer, payee)
+	if err != nil || len(theirs) == 0 || theirs[0] == c.Treasuries()[0] {
+		return err
+	}
+	return api.Invalid(fmt.Errorf("the payee belongs to the treasury %v, which is not the default: name the source to pay from", theirs[0]))
+}
+
+// treasuriesOf returns the listed ones of which a payee is a desk or a bank, in the order of the network file.
+// Failing those, it returns the ones that have removed that bank, and will refuse to pay it.
+func treasuriesOf(ctx context.Context, c *remote.Conn, payer, payee format.Address) (found []format.Hash, _ error) {
+	standing, err := c.Standing(ctx, payee, true)
+	if err != nil {
+		return nil, err
+	} else if slices.Contains(c.Treasuries(), standing.Account) {
+		return []format.Hash{standing.Account}, nil
+	}
+	var former []format.Hash
+	for _, treasury := range c.Treasuries() {
+		answer, err := c.StandingWithBank(ctx, c.HomeOf(treasury, payer), payee)
+		if err != nil {
+			return nil, err
+		} else if answer.Bank {
+			found = append(found, treasury)
+		} else if answer.WasBank {
+			former = append(former, treasury)
+		}
+	}
+	if found == nil {
+		return former, nil
+	}
+	return found, nil
+}
+
 // Each of a wallet's accounts, and its own balance, pays an id once and knows nothing of the others. So an id is bound to one
 // of those sources before anything is sent. An id from NewID names its source. Any other gets one from its record.
 // The caller names a new id's source, or gets the default. So a repeat whose record a recovery has lost reaches the same teller.
@@ -28,16 +68,16 @@ import (
 // Among several treasuries with no p.From it is NewPayID, since Pay must then check that the payee takes the default's money.
 func (w *Writer) NewID(p api.Payment) string {
 	c := w.Client
-	if !w.mayOrder() || w.Wallet.IsDesk() || len(c.Treasuries()) > 1 && p.From == (api.Funds{}) {
+	if !w.MayOrder() || w.Wallet.IsDesk() || len(c.Treasuries()) > 1 && p.From == (api.Funds{}) {
 		return remote.NewPayID()
 	}
-	return keyed.NewSource(w.treasuryFor(&p), c.Now()).ID(c.Net, w.Key, api.Fingerprint(&p, c.Net))
+	return keyed.NewSource(w.TreasuryFor(&p), c.Now()).ID(c.Net, w.Key, api.Fingerprint(&p, c.Net))
 }
 
 // ChooseID is NewID that first asks the operators whether the key is a desk's, and checks the source.
 func (w *Writer) ChooseID(ctx context.Context, p api.Payment) (string, error) {
 	source, err := w.newSource(ctx, &p, time.Now())
-	if err != nil || !w.mayOrder() || w.Wallet.IsDesk() {
+	if err != nil || !w.MayOrder() || w.Wallet.IsDesk() {
 		return remote.NewPayID(), err
 	}
 	return source.ID(w.Client.Net, w.Key, api.Fingerprint(&p, w.Client.Net)), nil
@@ -63,8 +103,8 @@ type sourcing struct {
 	recordsBind atomic.Bool
 }
 
-// sourceOf returns the source that an id is bound to. If that is the key's own balance, the binding is left to reserve.go.
-func (w *Writer) sourceOf(ctx context.Context, id string, p *api.Payment, terms format.Hash, asked time.Time) (keyed.Source, error) {
+// SourceOf returns the source that an id is bound to. If that is the key's own balance, the binding is left to reserve.go.
+func (w *Writer) SourceOf(ctx context.Context, id string, p *api.Payment, terms format.Hash, asked time.Time) (keyed.Source, error) {
 	c := w.Client
 	if keyed.NamesSource(id) {
 		source, err := keyed.SourceOf(c.Net, w.Key, id, terms, c.Treasuries())
@@ -75,6 +115,13 @@ func (w *Writer) sourceOf(ctx context.Context, id string, p *api.Payment, terms 
 	}
 	if known, err := w.knows(id); known || err != nil {
 		return keyed.Source{}, err
+	}
+	if w.Key.IsRecoveredWallet() && id != "" {
+		if record, err := c.BindingOf(ctx, w.Key, id, &terms); err != nil {
+			return keyed.Source{}, err
+		} else if record != nil {
+			return recordedSource(c, id, record, terms)
+		}
 	}
 	if api.IsMisspelt(id) {
 		if used, err := w.hasUsed(id); !used {
@@ -132,8 +179,8 @@ func (w *Writer) keepRecordsBinding(ctx context.Context) error {
 	return err
 }
 
-// treasuryFor returns the one whose account a wallet's new payment comes from, or zero for its own balance.
-func (w *Writer) treasuryFor(p *api.Payment) format.Hash {
+// TreasuryFor returns the one whose account a wallet's new payment comes from, or zero for its own balance.
+func (w *Writer) TreasuryFor(p *api.Payment) format.Hash {
 	treasuries := w.Client.Treasuries()
 	switch {
 	case p.Amount == 0: // only its own chain sends a message
@@ -148,32 +195,32 @@ var errDeskHasNoAccount = api.Invalid(errors.New("a desk pays from its own balan
 
 // newSource returns the source of a payment whose id has none yet. It is ErrInvalid if the key cannot pay from there.
 func (w *Writer) newSource(ctx context.Context, p *api.Payment, asked time.Time) (keyed.Source, error) {
-	treasury := w.treasuryFor(p)
+	treasury := w.TreasuryFor(p)
 	if wallets.IsUnlisted(w.Client, treasury) {
 		return keyed.Source{}, wallets.ErrUnlisted(treasury)
 	}
-	if w.mayOrder() && p.Amount > 0 {
-		if err := w.readChainSince(ctx, asked); err != nil {
+	if w.MayOrder() && p.Amount > 0 {
+		if err := w.ReadChainSince(ctx, asked); err != nil {
 			return keyed.Source{}, err
 		}
 	}
 	var err error
-	switch isWallet := w.mayOrder() && !w.Wallet.IsDesk(); {
+	switch isWallet := w.MayOrder() && !w.Wallet.IsDesk(); {
 	case !isWallet && namesAccount(p):
 		err = errDeskHasNoAccount
 	case !isWallet:
 		treasury = format.Hash{}
 	case p.Amount > 0 && p.From == api.Funds{}:
-		err = checkDefaultSuits(ctx, w.Client, w.Key.Address(), p.To)
+		err = checkDefaultSuits(ctx, w.Client, w.Key.Wallet(), p.To)
 	}
 	return keyed.NewSource(treasury, w.Client.Now()), err
 }
 
 func namesAccount(p *api.Payment) bool { return p.Amount > 0 && p.From.Treasury() != format.Hash{} }
 
-// readChainSince learns whether the key is a desk's, and the ids that its chain has paid without a record.
+// ReadChainSince learns whether the key is a desk's, and the ids that its chain has paid without a record.
 // A chain that has begun outside any account stays there, so only an empty one is read again.
-func (w *Writer) readChainSince(ctx context.Context, asked time.Time) error {
+func (w *Writer) ReadChainSince(ctx context.Context, asked time.Time) error {
 	s := &w.sourcing
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -193,7 +240,7 @@ func (w *Writer) readChainForIDs(ctx context.Context) error {
 		return nil
 	}
 	if !w.sourcing.hasOldIDs { // once is enough: whatever the chain pays later has a record
-		if err := w.recheckFolder(ctx); err != nil {
+		if err := w.Migrations.CheckFolder(ctx); err != nil {
 			return err
 		}
 		if err := w.readRegisterUpTo(ctx, &head, public.Snapshot); err != nil {
@@ -237,8 +284,8 @@ func (w *Writer) chainKnows(ctx context.Context, id string) (bool, error) {
 // knows reports whether the writer has a result for an id from the key's own balance, or works on one.
 func (w *Writer) knows(id string) (known bool, _ error) {
 	if id != "" && !w.InLoop(func() {
-		_, stored := w.recall(id, nil)
-		known = stored || w.Core.IsOpen(id) || w.mayHaveForgotten(id)
+		_, stored := w.StoredResult(id, nil)
+		known = stored || w.Core.IsOpen(id) || w.Reader.MayHaveForgotten(id)
 	}) {
 		return false, link.ErrClosed
 	}

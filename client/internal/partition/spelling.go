@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"context"
 	"fmt"
 
 	"noterelay.example/noterelay/client/internal/api"
@@ -46,7 +45,7 @@ func (w *Writer) submitIfUsed(batch []api.Outgoing, done func(api.Result)) {
 func (w *Writer) hasUsed(id string) (bool, error) {
 	var known, caughtUp bool
 	if !w.InLoop(func() {
-		_, stored := w.recall(id, nil)
+		_, stored := w.StoredResult(id, nil)
 		known, caughtUp = stored || w.Core.IsOpen(id), w.Core.Granted() && w.Core.Writable()
 	}) {
 		return false, link.ErrClosed
@@ -54,25 +53,24 @@ func (w *Writer) hasUsed(id string) (bool, error) {
 	if known {
 		return true, nil
 	}
-	if paid, err := w.findPayout(w.Life, id); paid != nil || err != nil {
+	if paid, err := w.Reader.FindPayout(w.Life, id); paid != nil || err != nil {
 		return paid != nil, err
 	}
 	if record, err := w.Client.FindRecord(w.Life, w.Key, id); err != nil || record != nil || caughtUp {
 		return record != nil, err
 	}
-	return ChainHasID(w.Life, w.Client, w.Key, id)
+	return ChainHasID(w.Life, w.Opener, w.Key, id)
 }
 
-// ChainHasID reports whether key's chain has paid or refused an id. It reads no more than a takeover would.
-func ChainHasID(ctx context.Context, c *remote.Conn, key format.Key, id string) (bool, error) {
-	reader, err := OpenWriter(ctx, c, key, WriterOptions{})
+// submitAsSpelt repeats a batch under an earlier spelling of its id, unless that one's transition never committed. It runs outside the loop.
+func (w *Writer) submitAsSpelt(id string, batch []api.Outgoing, done func(api.Result)) {
+	used, err := w.hasUsed(id)
 	if err != nil {
-		return false, err
+		done(api.DoubtError(format.NoteID{}, remote.IDUnchecked(err)))
+		return
 	}
-	defer func() { _ = reader.Close() }() // it only reads, into memory
-	if _, err := reader.readRegister(ctx); err != nil {
-		return false, err
+	for i := 0; used && i < len(batch); i++ {
+		batch[i].ID = id
 	}
-	paid, err := reader.findPayout(ctx, id)
-	return paid != nil, err
+	w.route(batch, done)
 }

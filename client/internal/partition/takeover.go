@@ -17,26 +17,10 @@ import (
 	"noterelay.example/noterelay/internal/format/ledger"
 )
 
-// payouts returns what a transition records of its payments.
-func payouts(p *folder.Pending, net *format.Network) (payouts []ledger.Payout) {
-	for i, batch := range folder.Batches(p.Event) {
-		for j, paid := range batch {
-			if paid.ID != "" {
-				payouts = append(payouts, ledger.Payout{Key: api.BatchKey(net, paid.ID, j), Terms: [16]byte(p.Payments[i].Terms[:]), Note: paid.NoteID})
-			}
-		}
-	}
-	for _, declined := range p.Declined() {
-		terms, note := keyed.Refusal(declined.Terms), api.RefusalOf(declined.Declined).NoNote()
-		payouts = append(payouts, ledger.Payout{Key: api.PayoutKey(net, declined.ID), Terms: [16]byte(terms[:]), Note: note})
-	}
-	return payouts
-}
-
 // Prepare reads the idempotency keys and the records that other writers have put in the chain, and
 // returns the number of the last transition read. It fences nobody, and shortens a later takeover.
 func (w *Writer) Prepare(ctx context.Context) (uint64, error) {
-	head, err := w.readRegister(ctx)
+	head, err := w.ReadRegister(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -44,7 +28,7 @@ func (w *Writer) Prepare(ctx context.Context) (uint64, error) {
 		return head, err
 	}
 	filled, end := w.Book.Gap.Bounds()
-	err = w.fillDesksGap(ctx, folder.AuditReaders, w.countProgress(0, end-filled))
+	err = w.Reader.FillDesksGap(ctx, folder.AuditReaders, w.Reader.CountProgress(0, end-filled))
 	if err == nil && filled < end && w.Book.Gap.Closed() {
 		err = w.Book.Store.Merge()
 	}
@@ -53,15 +37,15 @@ func (w *Writer) Prepare(ctx context.Context) (uint64, error) {
 
 // ReadPolicy is Policy for a writer that has not claimed its chain. It fences nobody, and reads no more than a takeover would.
 func (w *Writer) ReadPolicy(ctx context.Context) (*ledger.Policy, error) {
-	if _, err := w.readRegister(ctx); err != nil {
+	if _, err := w.ReadRegister(ctx); err != nil {
 		return nil, err
 	}
 	return w.Policy()
 }
 
-// readRegister inherits up to the chain's head, and returns its number.
-func (w *Writer) readRegister(ctx context.Context) (uint64, error) {
-	if err := w.recheckFolder(ctx); err != nil {
+// ReadRegister inherits up to the chain's head, and returns its number.
+func (w *Writer) ReadRegister(ctx context.Context) (uint64, error) {
+	if err := w.Migrations.CheckFolder(ctx); err != nil {
 		return 0, err
 	}
 	head, public, err := w.Client.LastPublic(ctx, w.Key)
@@ -73,15 +57,15 @@ func (w *Writer) readRegister(ctx context.Context) (uint64, error) {
 
 // readRegisterUpTo is readRegister for a caller that has rechecked the folder, and has just read the head.
 func (w *Writer) readRegisterUpTo(ctx context.Context, head *format.Header, snapshot uint64) error {
-	err := w.checkNotAstray(ctx, head.Number)
+	err := w.CheckNotAstray(ctx, head.Number)
 	archived := new(archive.Manifest)
-	if err == nil && head.Account != (format.Hash{}) {
-		archived, err = w.archiveToSkipTo(ctx)
+	if err == nil && (head.Account != (format.Hash{}) || w.options.Bank) {
+		archived, err = w.Reader.ArchiveToSkipTo(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	return w.inherit(ctx, head, snapshot, archived)
+	return w.Reader.Inherit(ctx, head, snapshot, archived)
 }
 
 // takeOver reads all that the writer must know of a chain that ends in another writer's transition. It runs outside the loop.
@@ -90,13 +74,13 @@ func (w *Writer) takeOver(base, head uint64, account *format.Account) (*recovere
 	var first errgroup.Group
 	archived := new(archive.Manifest)
 	first.Go(func() (err error) {
-		e, err = history.Rebuild(w.Life, w.Client, w.Key, head, w.caughtUpTo)
+		e, err = history.Rebuild(w.Life, w.Client, w.Key, head, w.Reader.CaughtUpTo)
 		return err
 	})
-	first.Go(func() error { return w.checkNotAstray(w.Life, head) })
-	if account != nil {
+	first.Go(func() error { return w.CheckNotAstray(w.Life, head) })
+	if account != nil || w.options.Bank {
 		first.Go(func() (err error) {
-			archived, err = w.archiveToSkipTo(w.Life)
+			archived, err = w.Reader.ArchiveToSkipTo(w.Life)
 			return err
 		})
 	}
@@ -105,7 +89,7 @@ func (w *Writer) takeOver(base, head uint64, account *format.Account) (*recovere
 	glance.Go(func() { w.glanceAtAccount(account) })
 	defer glance.Wait()
 	if err == nil && (e.Account != (format.Hash{}) || api.ExtrasOf(e).Registered) {
-		err = w.inherit(w.Life, &e.Header, api.ExtrasOf(e).Snapshot, archived)
+		err = w.Reader.Inherit(w.Life, &e.Header, api.ExtrasOf(e).Snapshot, archived)
 	}
 	if err != nil {
 		return nil, err
@@ -117,21 +101,10 @@ func (w *Writer) takeOver(base, head uint64, account *format.Account) (*recovere
 	return found, err
 }
 
-// caughtUpTo reports a step of a catch-up, which gives those who wait for it more time.
-func (w *Writer) caughtUpTo(done, total uint64) {
-	if !w.retraced.isNew(done, total) {
-		return
-	}
-	w.Post(w.Core.Advanced)
-	if w.options.Progress != nil {
-		w.options.Progress(done, total)
-	}
-}
-
 // Inherited implements writer.Host.
 func (w host) Inherited(p *writer.Payment) (writer.Result, bool) {
 	result, known := w.inheritedResult(p.ID, &p.Terms)
-	if !known && w.mayHaveForgotten(p.ID) { // Prepare may have read and forgotten it while the payment waited
+	if !known && w.Reader.MayHaveForgotten(p.ID) { // Prepare may have read and forgotten it while the payment waited
 		p.Searched, p.Familiar = false, true
 	}
 	return result, known
@@ -146,11 +119,11 @@ func (w *Writer) inheritedResult(id string, terms *format.Hash) (writer.Result, 
 	case !found:
 		return writer.Result{}, false
 	}
-	return payoutResult(id, &paid, terms, refusedElsewhere), true
+	return PayoutResult(id, &paid, terms, refusedElsewhere), true
 }
 
-// payoutResult returns what a committed payout means to a request with these terms, which may be nil. The reason is a refusal's.
-func payoutResult(id string, paid *ledger.PastPayout, terms *format.Hash, reason string) writer.Result {
+// PayoutResult returns what a committed payout means to a request with these terms, which may be nil. The reason is a refusal's.
+func PayoutResult(id string, paid *ledger.PastPayout, terms *format.Hash, reason string) writer.Result {
 	result := writer.Result{Outcome: writer.Saved, NoteID: paid.Note, Number: paid.Number, Earlier: true}
 	if paid.Refuses() {
 		result = writer.Result{Outcome: writer.Refused, Cause: api.RefusalIn(&paid.Payout, reason).Again()}

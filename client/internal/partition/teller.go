@@ -31,21 +31,22 @@ const (
 	strangersBurst     = 2000
 )
 
-// tellerDuties is the loop's state of that.
+// tellerDuties is what only a teller's loop keeps track of.
 type tellerDuties struct {
 	strangers *rate.Limiter
 	holding   time.Time // since when it has had notes that are in no transition; or zero
 	flushDue  atomic.Bool
 	expiring  expiring
+	vacating  vacating
 }
 
-// PollEvery returns the time between the polls of a follower that has so many notes fetched and not committed,
-// at an operator that asks for work to gather so long.
-func PollEvery(teller bool, held int, gather time.Duration) time.Duration {
+// PollEvery returns the time between the polls of a follower, at an operator that asks for work to gather so long.
+// Its last page had so many new notes, and it holds so many that are not committed.
+func PollEvery(teller bool, found, held int, gather time.Duration) time.Duration {
 	if teller {
 		return writer.Eased(min(tellerPollEvery+time.Duration(held)*tellerPollPerNote, busyTellerPoll), gather)
 	}
-	return writer.Eased(pollEvery, gather)
+	return writer.Shared(writer.Eased(pollEvery, gather), found)
 }
 
 // strangers returns the pace of the answers to keys that were never credited. Like returns, they get only a part of the token's rate.
@@ -61,7 +62,7 @@ func (w *Writer) strangers() *rate.Limiter {
 // untilBeat returns how long until a teller must show its standbys that it lives, although it can book none of its notes.
 func (w *Writer) untilBeat(now time.Time) time.Duration {
 	t := &w.duties.teller
-	if !w.isTeller() || len(w.Core.Pipeline()) > 0 || w.Core.Closing() || held(&w.intake) == 0 {
+	if !w.IsTeller() || len(w.Core.Pipeline()) > 0 || w.Core.Closing() || held(&w.intake) == 0 {
 		t.holding = time.Time{}
 		return never
 	}
@@ -85,21 +86,21 @@ func held(in *booking.Intake) int {
 // mustStore reports whether a transition must be on the disk before it is sent, and returns the edits that must be there with it.
 // A teller's need not, unless it makes a payment. The folder then needs all those before it too, to settle that after a crash.
 func (w *Writer) mustStore(p *folder.Pending) (must bool, earlier []statestore.Edit) {
-	if !w.isTeller() {
+	if !w.IsTeller() {
 		return true, nil
 	}
 	if p == nil || len(p.Payments) == 0 {
 		return false, nil
 	}
 	for _, t := range w.Core.Pipeline() {
-		earlier = append(earlier, folder.PutPending(pendingOf(t))...)
+		earlier = append(earlier, folder.PutPending(PendingOf(t))...)
 	}
 	return true, earlier
 }
 
 // flushSoon follows each commit. A teller's folder is written beside its work, and has no events.
 func (w *Writer) flushSoon(number uint64) {
-	if !w.isTeller() {
+	if !w.IsTeller() {
 		return
 	}
 	w.Book.KeepsNoEvents.Store(true)

@@ -63,3 +63,11 @@ func (t *mailboxTurns) untilWanted(ctx context.Context, work func(context.Contex
 	}()
 	return work(ctx)
 }
+
+// WithMailbox runs work while no other call reads the mailbox. If Follow is running, that pauses meanwhile.
+func (w *Writer) WithMailbox(ctx context.Context, work func() error) error {
+	return w.turns.take(ctx, work)
+}
+
+// ReceiveInTurn consumes the notes that wait now. Only the work of WithMailbox may call it.
+func (w *Writer) ReceiveInTurn(ctx context.Context) error { return w.receive(ctx, false) }

@@ -16,13 +16,13 @@ type vacating struct {
 	notBefore time.Time
 }
 
-// untilVacating returns how soon that wants a draft.
+// untilVacating returns how soon an account that is to be emptied wants a draft.
 func (w *Writer) untilVacating(now time.Time) time.Duration {
-	v := &w.duties.conversion.vacating
+	v := &w.duties.teller.vacating
 	switch {
-	case !w.isTeller() || w.Core.Closing():
+	case !w.IsTeller() || w.Core.Closing():
 		return never
-	case v.account != w.account.Load():
+	case v.account != w.Account():
 		return 0
 	case v.notBefore.IsZero():
 		return never
@@ -35,7 +35,7 @@ func (w *Writer) draftVacating(d *booking.Draft) {
 	if !d.Teller {
 		return
 	}
-	v := &w.duties.conversion.vacating
+	v := &w.duties.teller.vacating
 	if v.account != d.Account {
 		v.account, v.due = d.Account, map[format.Address]bool{}
 		for _, key := range d.Facts.Orderless() {

@@ -16,12 +16,14 @@ import (
 
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/booking"
+	"noterelay.example/noterelay/client/internal/chainread"
 	"noterelay.example/noterelay/client/internal/folder"
 	"noterelay.example/noterelay/client/internal/history"
 	"noterelay.example/noterelay/client/internal/kept"
 	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/client/internal/remote"
+	"noterelay.example/noterelay/client/internal/signing"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/client/internal/wallets"
 	"noterelay.example/noterelay/internal/clientcore/pool"
@@ -31,34 +33,18 @@ import (
 	"noterelay.example/noterelay/internal/stack"
 )
 
-// A Writer's decisions are made by internal/clientcore/writer, which knows nothing of money, disks or sockets:
-// claiming, when a transition is made, sending it, and whether a payment is refused or in doubt. These files are its host:
-//
-//	writer.go    the loop, which owns the state machine
-//	claim.go     catching up with what other writers wrote
-//	takeover.go  the idempotency keys that they paid, and their edits of the register
-//	snapshot.go  repeating those, so that a wallet's next writer reads little
-//	archive.go   summing them up for a desk's; skip.go starts from there, and lookup.go finds what that left out
-//	receive.go   fetching (mailbox.go) and opening notes, which wait in intake.go; turns.go says which call may
-//	passing.go   a shop's new purchases, which do not wait for its backlog
-//	policy.go    whom to credit; duties.go records that
-//	returns.go   how fast returns leave, and sending those that were held
-//	pay.go       taking payments, and the outcomes of earlier ones
-//	orders.go    a wallet's payments from its accounts, which pass the loop by; source.go binds their ids, and ask.go waits for the teller
-//	collect.go   reading a wallet's advices; purse.go is what it knows of them, and clearing.go consumes them
-//	repeat.go    asking the chain before such an outcome is given again; astray.go compares the two, and lost_notes.go looks for the notes
-//	unreconciled.go  stopping after a recovery; reconcile.go ends that
-//	refuse.go    refusing their idempotency keys, for every state folder
-//	reserve.go   keeping their idempotency keys apart from those of direct notes
-//	build.go     the next transition; draft.go and outputs.go have internal/money book it, and sign.go seals it
-//	needs.go     asking the operators for the facts that those rules need; errands.go takes a step for a caller
-//	pipeline.go  transitions that have committed or were dropped
-//	keep.go      which consumed notes operators keep, less junk.go's; recover.go reads them at a takeover; room.go waits when they are too many
-//	custody.go   the recovery key that the chain names
-//	colleagues.go  keeping up with the account's amendments
-//	handover.go  leaving the account; bounces.go and departures.go are the payers' side of that
-//	upgrade_*.go what earlier releases left; suspense.go has the money that waits for a person
-//	book.go      what is stored; event.go reads it back, and upgrade_recheck.go compares an earlier release's with the chain
+// openWriterStore opens the state that a writer's options name.
+func openWriterStore(ctx context.Context, c *remote.Conn, key format.Key, options *WriterOptions) (statestore.Store, error) {
+	switch {
+	case options.Memory == nil:
+		c.Remember(options.State, key)
+		return c.OpenStore(ctx, options.State, key, "writer")
+	case options.State != "":
+		return nil, api.Invalid(errors.New("give a writer a State or a Memory, and not both"))
+	}
+	c.Pool.Remember(key.Address(), options.Memory)
+	return folder.Lend(options.Memory, folder.MemoryOwner{Network: c.Net.ID, Key: key.Address()})
+}
 
 // WriterOptions adjust a Writer. Callbacks must not wait for the Writer's methods.
 type WriterOptions struct {
@@ -104,6 +90,9 @@ type WriterOptions struct {
 	// KeepPayouts is KeepUnhandled for a bank, or for a key that may be one. It begins with the transition
 	// in which a chain with no account credits a treasury's payout, so it changes nothing for a wallet or a desk.
 	KeepPayouts bool
+	// Bank is for a bank's long-lived writer. It is KeepPayouts from the first transition on, and archives the
+	// chain as a desk's writer does. The chain must have no account.
+	Bank bool
 	// MaxUnhandled bounds what is kept, in bytes. Past it further notes wait in the mailbox until the
 	// bookmark moves, and Receive returns ErrUnhandled. 0 means DefaultMaxUnhandled.
 	MaxUnhandled uint64
@@ -129,18 +118,25 @@ type Writer struct {
 	options   WriterOptions
 	spellings folder.Spellings
 	Book      *folder.Book
+	Reader    chainread.Reader
+	signer    signing.Signer
 	intake    booking.Intake
 	turns     *mailboxTurns
 	heads     *headReads
 	keeper    kept.Keeper
-	recheck   folder.Recheck
+
+	Opener       Opener // which opened it
+	Migrations   Migrations
+	wasUnchecked bool // the folder had yet to be compared with the chain, when it was opened
+	ownAccount   ownAccount
 
 	Wallet   wallets.Wallet
 	ordering ordering
 	sourcing sourcing
-	retraced retraced
+	banksFor treasuriesOfBank
 	refs     func() cipher.Block
 
+	firstKey    sync.Mutex // held while a recovered wallet's first key pays
 	bookmarking sync.Mutex
 	accepting   sync.Mutex // so that Accept sees one note at a time
 
@@ -205,16 +201,17 @@ func (w host) Stopped(cause error) { w.halt(cause) }
 // Claim, Pay, Receive or Follow claims the chain. A wallet's Pay and Receive
 // do so with their first transition, which saves a write. While another process has
 // the state open, it waits up to the timeout, and then returns ErrLocked.
-func OpenWriter(ctx context.Context, c *remote.Conn, key format.Key, options WriterOptions) (*Writer, error) {
+func OpenWriter(ctx context.Context, c Opener, key format.Key, options WriterOptions) (*Writer, error) {
 	if err := errors.Join(options.check(key), options.checkPolicy(), options.checkKeep()); err != nil {
 		return nil, api.Invalid(err)
 	}
+	options.KeepUnhandled = options.KeepUnhandled || options.Bank
 	options.MaxNotes = min(cmp.Or(options.MaxNotes, format.MaxConsumed), format.MaxConsumed)
-	s, err := openWriterStore(ctx, c, key, &options)
+	s, err := openWriterStore(ctx, c.Conn, key, &options)
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{Client: c, Key: key, options: options, exited: make(chan struct{}), posted: make(chan struct{}, 1)}
+	w := &Writer{Client: c.Conn, Opener: c, Key: key, options: options, exited: make(chan struct{}), posted: make(chan struct{}, 1)}
 	w.reserving.asked = map[*writer.Payment]bool{}
 	w.turns = newMailboxTurns()
 	w.repeats = newRepeats(c.Pool.Rate())
@@ -242,6 +239,8 @@ func (w *Writer) load(s statestore.Store) error {
 		return err
 	}
 	w.Book, w.Wallet = book, wallets.Wallet{Client: w.Client, Key: w.Key, Book: book, Seals: api.LazyOpener(w.Client.Net, w.Key), Purse: wallets.NewPurse()}
+	w.Reader = chainread.Reader{Client: w.Client, Key: w.Key, Book: book, Advanced: func() { w.Post(w.Core.Advanced) }, Progress: w.options.Progress}
+	w.signer = signing.Signer{Client: w.Client, Key: w.Key, Book: book, Seals: w.Wallet.Seals, Opaque: w.options.Opaque}
 	if err := w.Wallet.Seals.RestoreLines(s); err != nil {
 		return err
 	}
@@ -254,14 +253,16 @@ func (w *Writer) load(s statestore.Store) error {
 			return err
 		}
 	}
-	if err := w.planRecheck(); err != nil {
+	w.Migrations = w.Opener.Migrate(w, w.options)
+	w.wasUnchecked, err = w.Migrations.OpenFolder(left)
+	if err != nil {
 		return err
 	}
 	pipeline, err := w.recoverPipeline(left)
 	mayJoin := w.options.Account != nil && w.State().Number == 0 // then its orders may have used ids that no chain shows
 	config := writer.Config{
 		Network: w.Client.Net, Key: w.Key, Timeout: w.Client.Pool.Timeout, Began: w.options.Began,
-		MaxPayments: w.options.MaxNotes, PrivateIDs: w.options.PrivateIDs, Unchecked: w.recheck.Due || mayJoin, Joins: mayJoin,
+		MaxPayments: w.options.MaxNotes, PrivateIDs: w.options.PrivateIDs, Unchecked: w.wasUnchecked || mayJoin, Joins: mayJoin,
 	}
 	w.Core = writer.New(config, host{w}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), pipeline)
 	return errors.Join(err, w.openKeeper())
@@ -402,7 +403,7 @@ type watcher struct {
 	ended chan error
 }
 
-func (w *Writer) await(ctx context.Context, holds func() bool) error {
+func (w *Writer) Await(ctx context.Context, holds func() bool) error {
 	watcher := &watcher{holds, time.Now(), make(chan error, 1)}
 	w.Post(func() {
 		w.watchers = append(w.watchers, watcher)

@@ -17,10 +17,24 @@ func (c *Conn) StandingWithBank(ctx context.Context, member, address format.Addr
 
 // IsBank reports whether an address is a bank of any treasury whose tellers the network file lists.
 func (c *Conn) IsBank(ctx context.Context, address format.Address) (bool, error) {
+	treasuries, _, err := c.BankOf(ctx, address)
+	if treasuries != nil {
+		return true, nil
+	}
+	return false, err
+}
+
+// BankOf returns those treasuries, and those that have removed it, as far as it has found them before any error.
+func (c *Conn) BankOf(ctx context.Context, address format.Address) (now, formerly []format.Hash, _ error) {
 	for _, treasury := range c.Treasuries() {
-		if standing, err := c.StandingWithBank(ctx, c.HomeOf(treasury, address), address); err != nil || standing.Bank {
-			return err == nil, err
+		switch standing, err := c.StandingWithBank(ctx, c.HomeOf(treasury, address), address); {
+		case err != nil:
+			return now, formerly, err
+		case standing.Bank:
+			now = append(now, treasury)
+		case standing.WasBank:
+			formerly = append(formerly, treasury)
 		}
 	}
-	return false, nil
+	return now, formerly, nil
 }

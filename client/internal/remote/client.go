@@ -60,6 +60,8 @@ type Options struct {
 	Now func() time.Time
 	// Dial replaces the TCP dialer. TLS or a sealed visit runs on top of it.
 	Dial func(ctx context.Context, operator int, address string) (net.Conn, error)
+	// DialUDP replaces the UDP dialer, which a sealed visit tries first. With only Dial set, the client uses no UDP.
+	DialUDP func(ctx context.Context, operator int, address string) (net.Conn, error)
 }
 
 // A Conn is one user's connection to the network. It is safe for concurrent use.
@@ -90,6 +92,9 @@ func New(network *format.Network, token format.Token, options Options) (*Conn, e
 	if options.Timeout < 0 || options.ResendEvery < 0 {
 		return nil, api.Invalid(errors.New("a timeout or an interval is negative"))
 	}
+	if key := options.Holder; key != nil && token.Bound() && key.Wallet() == token.Holder {
+		options.Holder = new(key.First()) // a recovered wallet keeps its token
+	}
 	if token.Bound() && (options.Holder == nil || options.Holder.Address() != token.Holder) {
 		return nil, api.Invalid(fmt.Errorf("the access token works only with the key of %v", token.Holder))
 	}
@@ -110,7 +115,8 @@ func New(network *format.Network, token format.Token, options Options) (*Conn, e
 	}
 	c := &Conn{Net: network, Via: len(options.Via) > 0, FakeNow: options.Now, OnPosted: options.OnPosted}
 	c.ReconcileAlone = options.ReconcileAlone
-	c.Pool = link.New(config, link.Access{Token: token, Holder: options.Holder}, link.Hooks{Dial: options.Dial, OnSent: options.OnSent})
+	hooks := link.Hooks{Dial: options.Dial, DialUDP: options.DialUDP, OnSent: options.OnSent}
+	c.Pool = link.New(config, link.Access{Token: token, Holder: options.Holder}, hooks)
 	if options.Holder != nil {
 		c.Remember(options.State, *options.Holder)
 		if options.Memory != nil {

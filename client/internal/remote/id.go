@@ -10,6 +10,7 @@ import (
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // An idempotency key must mean one note, and have one outcome, on every machine that holds the sender's key.
@@ -61,11 +62,39 @@ func (c *Conn) ReadRecord(ctx context.Context, side format.Key) (record *IDRecor
 
 // FindRecord returns the last record of an id, or nil. A replacement key that has none may have the first key's.
 func (c *Conn) FindRecord(ctx context.Context, key format.Key, id string) (*IDRecord, error) {
+	if key.IsRecoveredWallet() {
+		return c.BindingOf(ctx, key, id, nil)
+	}
 	record, err := c.ReadRecord(ctx, keyed.RecordKey(c.Net, key, id))
 	if err == nil && record == nil && WasRecovered(key) {
 		return c.ReadRecord(ctx, keyed.RecordKey(c.Net, FirstKey(key), id))
 	}
 	return record, err
+}
+
+// BindingOf returns the record that binds a recovered wallet's id, or nil. A thief can still write those of earlier
+// keys. So there only the first record counts, which stands, and given terms, only if it is of a payment with those.
+// That outranks a later try with other terms, which would otherwise hide that this payment was made.
+func (c *Conn) BindingOf(ctx context.Context, key format.Key, id string, terms *format.Hash) (*IDRecord, error) {
+	own, err := c.ReadRecord(ctx, keyed.RecordKey(c.Net, key, id))
+	if err != nil || own != nil && (terms == nil || own.Terms == *terms) {
+		return own, err
+	}
+	for _, earlier := range key.Earlier() {
+		side := keyed.RecordKey(c.Net, earlier, id)
+		page, err := c.ReadChain(ctx, side, wire.ReadChain{Partition: side.Address(), From: 1, Changes: true}, 0)
+		if err != nil {
+			return nil, err
+		} else if len(page.Changes) == 0 {
+			continue
+		}
+		record := &IDRecord{Header: &page.Stretch.Headers[0]}
+		err = keyed.Open(c.Net, side, record.Header, page.Changes[0], &record.Binding)
+		if err == nil && (terms == nil || record.Paid && record.Terms == *terms) {
+			return record, nil
+		}
+	}
+	return own, nil
 }
 
 // PutRecord puts a record on a side chain unless that has one, and returns the last that stands.

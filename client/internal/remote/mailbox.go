@@ -51,6 +51,35 @@ func (c *Conn) Inbox(ctx context.Context, key format.Key) iter.Seq2[api.Incoming
 	}
 }
 
+// TellersNotes yields only the notes from tellers that wait for key. It is no use of the key, and asks nothing about
+// senders.
+func (c *Conn) TellersNotes(ctx context.Context, key format.Key) iter.Seq2[api.Incoming, error] {
+	return func(yield func(api.Incoming, error) bool) {
+		box, opener, seen := mailbox.NewReader(c.Pool, key), api.LazyOpener(c.Net, key), map[format.NoteID]struct{}{}
+		defer box.Close()
+		for more := true; more; {
+			page, err := box.Next(ctx, false, 0)
+			if err != nil {
+				yield(api.Incoming{}, err)
+				return
+			}
+			var notes []*format.Note
+			mailbox.Unseen(page, seen, func(_ int, note *format.Note) {
+				box.Found()
+				if api.IsFromTeller(c.Net, note) {
+					notes = append(notes, note)
+				}
+			})
+			for _, incoming := range api.OpenAll(opener, notes) {
+				if !yield(incoming, nil) {
+					return
+				}
+			}
+			more = page.More
+		}
+	}
+}
+
 // Consumed reports whether a note for the address to was consumed.
 func (c *Conn) Consumed(ctx context.Context, to format.Address, id format.NoteID) (bool, error) {
 	fate, _, err := link.Do[*wire.Fate](ctx, c.Pool, link.Call{Body: &wire.Lookup{Mailbox: to, Note: id}}, nil)

@@ -30,8 +30,11 @@ func (c *Conn) Search(ctx context.Context, to format.Address, id format.NoteID, 
 }
 
 // WaitingStamp returns the number of the payer's latest transition that has a note waiting in a mailbox, or 0.
+// It passes over those that are known to be in the chain.
 // It may miss a note that is consumed meanwhile, so read the payee's marks afterwards.
-func (c *Conn) WaitingStamp(ctx context.Context, payer format.Key, mailbox format.Address) (number uint64, err error) {
+func (c *Conn) WaitingStamp(
+	ctx context.Context, payer format.Key, mailbox format.Address, known map[wire.PaidBy]bool,
+) (number uint64, err error) {
 	call, cursor := link.Call{Key: &payer}, wire.Cursor{}
 	for {
 		call.Body = &wire.AskStamp{Mailbox: mailbox, Cursor: cursor}
@@ -39,7 +42,12 @@ func (c *Conn) WaitingStamp(ctx context.Context, payer format.Key, mailbox forma
 		if err != nil {
 			return 0, err
 		}
-		number, cursor, call.Prefer = max(number, part.Number), part.Cursor, &operator
+		for _, paid := range part.Paid {
+			if !known[paid] {
+				number = max(number, paid.Number)
+			}
+		}
+		cursor, call.Prefer = part.Cursor, &operator
 		if !part.More {
 			return number, nil
 		}

@@ -16,7 +16,7 @@ import (
 // Any use of a wallet claims its money, also before it is first paid. Keys are free, so that must cost its teller nothing.
 // When a payer wants a credit back, the teller asks the operators whether the wallet's chain has begun, or it has left a sign of use.
 
-// signOfUse returns the side chain whose first value is that sign. Only a wallet and its home can find it, each from the other's address.
+// signOfUse returns the side chain whose first transition is that sign. Only a wallet and its home can find it, each from the other's address.
 func signOfUse(net *format.Network, key format.Key, other format.Address) (format.Key, error) {
 	secret, err := books.PairSecret(net, key, other)
 	return keyed.SideKey(net, format.KeyFromSeed(secret), "used"), err
@@ -40,7 +40,7 @@ func (c *Conn) MissedClaim(wallet format.Address) error {
 }
 
 func (c *Conn) LeaveSigns(ctx context.Context, key format.Key, treasuries []format.Hash) error {
-	if len(treasuries) == 0 || WasRecovered(key) {
+	if len(treasuries) == 0 || WasRecovered(key) || key.IsRecoveredWallet() {
 		return nil
 	}
 	return api.ForEach(ctx, treasuries, func(ctx context.Context, _ int, treasury format.Hash) error {
@@ -48,7 +48,7 @@ func (c *Conn) LeaveSigns(ctx context.Context, key format.Key, treasuries []form
 		if tried, err := c.Signs.last(pair); tried && err == nil {
 			return nil
 		}
-		err := c.leaveSign(ctx, key, pair[1], treasury)
+		err := c.leaveSign(ctx, key, pair[1])
 		if c.needsNoSign(ctx, key.Address(), err) {
 			err = nil
 		}
@@ -58,7 +58,7 @@ func (c *Conn) LeaveSigns(ctx context.Context, key format.Key, treasuries []form
 }
 
 // leaveSign writes the sign unless an operator has it. No device remembers that, since a recovery can lose the sign.
-func (c *Conn) leaveSign(ctx context.Context, key format.Key, home format.Address, treasury format.Hash) error {
+func (c *Conn) leaveSign(ctx context.Context, key format.Key, home format.Address) error {
 	side, err := signOfUse(c.Net, key, home)
 	if err != nil {
 		return err
@@ -67,10 +67,9 @@ func (c *Conn) leaveSign(ctx context.Context, key format.Key, home format.Addres
 	if err == nil && standing.Begun || err != nil && !wasDeclined(err) {
 		return err
 	}
-	t, err := keyed.Next(c.Net, side, &format.Header{}, &treasury)
-	if err == nil {
-		_, err = c.submit(ctx, link.Call{Key: &side}, &wire.Submit{Claim: sideClaim, Transition: t, Control: true})
-	}
+	t := &format.Transition{Header: format.Header{Partition: side.Address(), Number: 1}} // nobody reads a value
+	t.Sign(c.Net, side)
+	_, err = c.submit(ctx, link.Call{Key: &side}, &wire.Submit{Claim: sideClaim, Transition: t, Control: true})
 	return err
 }
 

@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"noterelay.example/noterelay/client/internal/api"
-	"noterelay.example/noterelay/client/internal/partition"
+	"noterelay.example/noterelay/client/internal/reconciling"
 	"noterelay.example/noterelay/client/internal/tracing"
 )
 
@@ -61,9 +61,9 @@ func (o *Outbox) find(ctx context.Context, id string, after uint64) (api.Sent, e
 			return here, err
 		}
 	}
-	anywhere, err := tracing.FindAfter(ctx, o.Client, o.Key, id, after)
+	anywhere, err := tracing.FindAfter(ctx, o.Client, o.payer, id, after)
 	if hereErr != nil {
-		anywhere, err = partition.UnlessUnreconciled(ctx, o.Client, o.Key, id, anywhere, err)
+		anywhere, err = reconciling.UnlessUnreconciled(ctx, o.opener, o.Key, id, anywhere, err)
 	}
 	if hereErr == nil && (errors.Is(err, api.ErrUnknownKey) || err == nil && anywhere.NoteID == here.NoteID && anywhere.Outcome != api.Refused) {
 		return here, nil

@@ -17,7 +17,7 @@ func (o *Outbox) takeFromDesk(ctx context.Context, id string, all *remote.IDReco
 	if err := o.shareIDs(ctx, all); err != nil {
 		return err
 	}
-	used, err := partition.ChainHasID(ctx, o.Client, o.Key, id)
+	used, err := partition.ChainHasID(ctx, o.opener, o.Key, id)
 	if used {
 		return remote.UsedOtherwise(id, true)
 	}

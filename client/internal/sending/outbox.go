@@ -25,9 +25,11 @@ import (
 // It is safe for concurrent use.
 type Outbox struct {
 	Client *remote.Conn
+	opener partition.Opener // of the writers that read the key's chain
 	Key    format.Key
-	folder string
-	state  statestore.Store
+	payer  format.Key // which is Key, unless the wallet was recovered
+	Folder string
+	State  statestore.Store
 	busy   sync.Map // idempotency key to a channel that closes when its call ends
 
 	spellings folder.Spellings
@@ -46,8 +48,9 @@ func result(l *folder.Letter) api.Result {
 // OpenOutbox opens key's outbox under the folder state, which keys, networks
 // and writers may share. With "" it is in memory. While another process has
 // it open, OpenOutbox waits up to the timeout, and then returns ErrLocked.
-func OpenOutbox(ctx context.Context, c *remote.Conn, key format.Key, state string) (*Outbox, error) {
-	s, err := c.OpenStore(ctx, state, key, "outbox")
+func OpenOutbox(ctx context.Context, c partition.Opener, key format.Key, state string) (*Outbox, error) {
+	first := key.First() // a recovered wallet's notes are from its address
+	s, err := c.OpenStore(ctx, state, first, "outbox")
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +58,7 @@ func OpenOutbox(ctx context.Context, c *remote.Conn, key format.Key, state strin
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	return &Outbox{Client: c, Key: key, folder: state, state: s, spellings: spelt}, nil
+	return &Outbox{Client: c.Conn, opener: c, Key: first, payer: key, Folder: state, State: s, spellings: spelt}, nil
 }
 
 // Send sends a direct note. The same id, the idempotency key, means the same note in any state folder.
@@ -258,17 +261,17 @@ func (o *Outbox) Store(id string, l *folder.Letter) error {
 	return o.Apply(layout.Put(layout.LetterPrefix+id, l.Code), listing, unrecorded)
 }
 
-func (o *Outbox) Apply(edits ...statestore.Edit) error { return o.state.Apply(edits) }
+func (o *Outbox) Apply(edits ...statestore.Edit) error { return o.State.Apply(edits) }
 
 func (o *Outbox) Load(id string) (*folder.Letter, error) {
 	l, payment := new(folder.Letter), new(api.Payment)
-	found, err := layout.Get(o.state, layout.LetterPrefix+id, l.Code)
+	found, err := layout.Get(o.State, layout.LetterPrefix+id, l.Code)
 	if err != nil {
 		return l, err
 	} else if !found {
 		return l, fmt.Errorf("%w: %.80q", api.ErrUnknownKey, id)
 	}
-	found, err = layout.Get(o.state, layout.UnrecordedPrefix+id, func(c *codec.Coder) { api.CodePayment(payment, c) })
+	found, err = layout.Get(o.State, layout.UnrecordedPrefix+id, func(c *codec.Coder) { api.CodePayment(payment, c) })
 	if found {
 		l.Unrecorded = payment
 	}
@@ -287,7 +290,7 @@ func (o *Outbox) Get(id string) (api.Sent, error) {
 // InDoubt lists the notes that are in doubt.
 func (o *Outbox) InDoubt() (list []api.Sent, err error) {
 	for from := layout.DoubtPrefix; ; {
-		key, listed, err := o.state.Next(from, layout.DoubtEnd)
+		key, listed, err := o.State.Next(from, layout.DoubtEnd)
 		if err != nil || listed == nil {
 			return list, err
 		}
@@ -311,4 +314,4 @@ func (o *Outbox) InDoubtAs(p api.Payment) (string, error) {
 }
 
 // Close releases the outbox. Its calls must have returned.
-func (o *Outbox) Close() error { return o.state.Close() }
+func (o *Outbox) Close() error { return o.State.Close() }

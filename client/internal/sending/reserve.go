@@ -13,7 +13,7 @@ import (
 // checkNotDesk returns errDeskSends for an amount, unless this key's writers will always reserve their keys one by one.
 // For a desk's message, it sees to that.
 func (o *Outbox) checkNotDesk(ctx context.Context, id string, p *api.Payment) error {
-	if known, err := o.state.Get(layout.SenderKey); err != nil || known != nil && !remote.WasRecovered(o.Key) { // it may be an earlier key's
+	if known, err := o.State.Get(layout.SenderKey); err != nil || known != nil && !remote.WasRecovered(o.Key) { // it may be an earlier key's
 		return err
 	}
 	head, err := o.Client.Head(ctx, o.Key, o.Key.Address())

@@ -13,6 +13,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/movement"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -63,6 +64,12 @@ func FindAfter(ctx context.Context, c *remote.Conn, key format.Key, id string, a
 		}
 		return findOrder(ctx, c, key, api.Sent{ID: id, To: record.To}, source)
 	}
+	if key.IsRecoveredWallet() { // whose other ids are its first key's
+		if sent, err := FindUnrecorded(ctx, c, key, id); !errors.Is(err, api.ErrUnknownKey) {
+			return sent, err
+		}
+		return FindAfter(ctx, c, key.First(), id, 0)
+	}
 	sent := api.Sent{ID: id}
 	if record != nil {
 		sent.To, sent.Result = record.To, api.DoubtError(record.Note, errors.New("it was begun, and is not known to be saved"))
@@ -102,6 +109,12 @@ func FindAfter(ctx context.Context, c *remote.Conn, key format.Key, id string, a
 		if len(movements) == 1 {
 			m := movements[0]
 			sent.To, sent.Ref, api.WhereaboutsOf(&sent).Place.Asset, api.WhereaboutsOf(&sent).Place.Amount = m.Party, c.RefOf(key, id, 0), m.Asset, m.Amount
+			if isBanks(m.Kind) {
+				sent.Ref, api.WhereaboutsOf(&sent).Place.Via = m.Ref, m.Via
+				api.WhereaboutsOf(&sent).Place.Deposit = m.Kind == movement.Deposited
+			}
+		} else if api.WhereaboutsOf(&sent).Place.Deal { // an offer's first share stands for them all
+			sent.To, sent.Ref = movements[0].Party, movements[0].Ref
 		}
 		return sent, err
 	case record == nil:

@@ -58,7 +58,7 @@ func findDelivery(ctx context.Context, c *remote.Conn, from api.Payer, d Deliver
 func RecordedPayments(ctx context.Context, c *remote.Conn, key format.Key, id string, number uint64) (paid []api.Outgoing, _ error) {
 	movements, err := paidUnder(ctx, c, key, id, number)
 	for _, m := range movements {
-		paid = append(paid, api.Outgoing{NoteID: m.Note, Payment: api.Payment{To: m.Party}})
+		paid = append(paid, api.Outgoing{NoteID: m.Note, Via: m.Via, Payment: api.Payment{To: m.Party}})
 	}
 	return paid, err
 }

@@ -70,7 +70,8 @@ func paidAt(c *remote.Conn, leg *api.Leg) time.Time {
 
 // Question returns what a recall of a payment would come to.
 func Question(ctx context.Context, c *remote.Conn, key format.Key, tellers []format.Address, leg *api.Leg) (slip.Reason, error) {
-	q := &slip.Question{Recall: slip.Recall{Payer: key.Address(), Payee: leg.To, Ref: leg.Ref}, Asked: keyed.NewSource(format.Hash{}, paidAt(c, leg)).Ref}
+	q := &slip.Question{Recall: slip.Recall{Payer: key.Wallet(), Payee: leg.To, Ref: leg.Ref},
+		Asked: keyed.NewSource(format.Hash{}, paidAt(c, leg)).Ref}
 	reply := wallets.Ask(ctx, c, &wallets.Request{
 		Key: key, Teller: slip.WalletOf(leg.To).Home(tellers), Kind: api.KindQuestion, Ref: q.Asked,
 		Slip: func() slip.Slip { return q }, IsDone: func(n *api.Incoming) bool { return n.Kind == api.KindDenial },

@@ -1,6 +1,7 @@
 package tracing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/movement"
 )
 
 // A desk's folder can spare a reader nearly all of the chain. These calls give the same answers as the Client's.
@@ -48,6 +50,9 @@ func chainLegs(ctx context.Context, r *folder.Records, id string) (legs []api.Le
 	for i, m := range paid {
 		part := api.Part{Via: m.Party, Amount: m.Amount, NoteID: m.Note}
 		legs = append(legs, api.Leg{Part: part, To: m.Party, Asset: m.Asset, Ref: c.RefOf(r.Key, id, i), Number: number, Saved: true})
+		if leg := &legs[i]; isBanks(m.Kind) {
+			leg.Via, leg.Ref, leg.Deposit = cmp.Or(m.Via, m.Party), m.Ref, m.Kind == movement.Deposited
+		}
 	}
 	return legs, err
 }
@@ -59,7 +64,8 @@ func TraceByFolder(ctx context.Context, r *folder.Records, legs []api.Leg) error
 		return err
 	}
 	for i := range legs {
-		records, err := r.Book.Store.GetAll(returnRecords(&legs[i]))
+		settled := layout.RecordPrefix + settlementOf(r.Key, &legs[i])
+		records, err := r.Book.Store.GetAll(append(returnRecords(&legs[i]), settled))
 		if err != nil {
 			return err
 		} else if api.TrailOf(&legs[i]).Unlisted || slices.ContainsFunc(records, func(value []byte) bool { return value != nil }) {

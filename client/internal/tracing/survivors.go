@@ -90,7 +90,8 @@ func (l *lister) addParcel(p *money.Parcel) {
 }
 
 func (l *lister) addWaiting(note *api.Incoming) {
-	if note.Direct() || note.Stamp.Partition != l.Of || !api.MovesMoney(note) || note.Kind == api.KindAdvice || note.Declines() {
+	onlyTells := note.Kind == api.KindAdvice || note.Kind == api.KindSettlement || note.Declines()
+	if note.DebitedNobody() || note.Stamp.Partition != l.Of || !api.MovesMoney(note) || onlyTells {
 		return
 	}
 	if parcel := money.ParcelOf(cmp.Or(api.BookingOf(note).Opened, new(money.Note))); parcel != nil {
@@ -115,7 +116,8 @@ func (l *lister) addConsumed(m *movement.Movement, atTeller bool) {
 	if sender == (format.Address{}) {
 		sender = m.Party
 	}
-	if sender != l.Of || m.Kind.Sign() < 0 || m.Direct || m.Treasury != (format.Hash{}) {
+	onlyTells := m.Kind == movement.Settled || m.Kind == movement.Declined
+	if sender != l.Of || m.Kind.Sign() < 0 || onlyTells || m.Direct || m.Treasury != (format.Hash{}) {
 		return
 	}
 	isReturn := m.Kind == movement.Refunded || m.Kind == movement.Suspended

@@ -41,11 +41,49 @@ func Unrecorded(ctx context.Context, c *remote.Conn, key format.Key, rows []api.
 		if rows := byNumber[posting.Number]; len(rows) > 0 && !posting.Incomplete {
 			paid := paidIn(c, key, posting.Movements, teller)
 			lost = append(lost, slices.DeleteFunc(rows, func(row api.Survivor) bool {
-				if row.Parcel != nil { // only a colleague has one, and its number was skipped
+				if row.Parcel != nil || row.Return { // no movement shows it, but a colleague's number was skipped
 					return posting.Sends
 				}
 				return paid[paidAs{ref: row.Ref}] || paid[paidAs{to: row.To, asset: row.Asset, amount: row.Amount}]
 			})...)
+		}
+	}
+	return lost, nil
+}
+
+// LostReturns returns those of a lone key's listed returns that its chain has not made. No recovery stops such a key from
+// consuming, so it may since have kept the payment after all. Any other is lost only if it is past a transition.
+func LostReturns(
+	ctx context.Context, c *remote.Conn, key format.Key, rows []api.Survivor, after uint64,
+) (lost []api.Survivor, _ error) {
+	if len(rows) == 0 {
+		return nil, nil
+	}
+	kinds := map[paidAs]movement.Kind{}
+	nameOf := func(row *api.Survivor) paidAs { return paidAs{row.Ref, row.To, row.Asset, row.Amount} }
+	for i := range rows {
+		kinds[nameOf(&rows[i])] = 0
+	}
+	for posting, err := range history.Postings(ctx, c, key, 0, 0) {
+		if err != nil {
+			return nil, err
+		}
+		for _, m := range posting.Movements {
+			if m.Kind == movement.GaveBack {
+				m.Kind = movement.SentBack
+			}
+			name := paidAs{m.Ref, cmp.Or(m.Via, m.Party), m.Asset, m.Amount}
+			if kind, listed := kinds[name]; listed && kind != movement.SentBack && m.Treasury == (format.Hash{}) &&
+				(m.Kind == movement.SentBack || m.Kind == movement.Received) {
+				kinds[name] = m.Kind
+			}
+		}
+	}
+	for _, row := range rows {
+		kind := kinds[nameOf(&row)]
+		row.Kept = kind == movement.Received
+		if row.Kept || kind == 0 && row.Number > after {
+			lost = append(lost, row)
 		}
 	}
 	return lost, nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"lukechampine.com/uint128"
 
@@ -14,8 +15,10 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
 )
 
 // returnRef returns the Ref by which a slip gives the leg back. For an earlier release's payment, that is the start of its note's id.
@@ -24,7 +27,8 @@ func returnRef(leg *api.Leg) slip.Ref { return cmp.Or(leg.Ref, slip.Ref(leg.Note
 // Trace sets the Fate of each leg. It finds the returns that wait in key's mailbox, and those that key's chain has
 // consumed after transition number after. The caller finds the others in its events. A payment's leg must have a Number, or be from Find.
 func Trace(ctx context.Context, c *remote.Conn, key format.Key, after uint64, legs []api.Leg) error {
-	var taken []*api.Leg
+	var taken, outside []*api.Leg
+	account := sync.OnceValues(func() (*format.Account, error) { return c.JoinedAccount(ctx, key) })
 	for i := range legs {
 		leg := &legs[i]
 		if api.TrailOf(leg).Treasury != (format.Hash{}) {
@@ -49,6 +53,13 @@ func Trace(ctx context.Context, c *remote.Conn, key format.Key, after uint64, le
 		if err != nil {
 			return err
 		}
+		if via.Account != (format.Hash{}) && leg.Via == leg.To && leg.Fate != api.Unknown && leg.Number > 0 {
+			if isDeal, err := traceDeal(ctx, c, key, account, leg); err != nil {
+				return err
+			} else if isDeal {
+				continue
+			}
+		}
 		unread := via.Closed && leg.Fate == api.Waiting
 		if !unread || !leg.Direct() { // such a direct note may have been refused before it spread, so only its receipt tells
 			leg.Saved = leg.Fate != api.Unknown
@@ -65,12 +76,18 @@ func Trace(ctx context.Context, c *remote.Conn, key format.Key, after uint64, le
 		if leg.Fate != api.Waiting {
 			taken = append(taken, leg)
 		}
+		if via.Account == (format.Hash{}) && leg.Via == leg.To {
+			outside = append(outside, leg)
+		}
 	}
 	// A return moves from the mailbox into the chain, so this looks in that order.
 	if err := findWaitingReturns(ctx, c, key, taken); err != nil {
 		return err
 	}
-	return FindCreditedReturns(ctx, c, key, after, taken)
+	if err := FindCreditedReturns(ctx, c, key, after, taken); err != nil {
+		return err
+	}
+	return doubtLeaversPayouts(ctx, c, key, outside)
 }
 
 func findWaitingReturns(ctx context.Context, c *remote.Conn, key format.Key, legs []*api.Leg) error {
@@ -81,6 +98,9 @@ func findWaitingReturns(ctx context.Context, c *remote.Conn, key format.Key, leg
 	for note, err := range c.Inbox(ctx, key) {
 		if err != nil {
 			return err
+		}
+		if i := slices.IndexFunc(legs, func(leg *api.Leg) bool { return settlesLeg(&note, leg) }); i >= 0 {
+			markSettled(legs[i])
 		}
 		if note.Kind == api.KindReturn && !note.Stamp.IsBounce() {
 			if i := slices.IndexFunc(legs, func(leg *api.Leg) bool { return returnRef(leg) == note.Ref && !leg.Direct() }); i >= 0 {
@@ -206,7 +226,28 @@ func overdraws(ctx context.Context, c *remote.Conn, key format.Key, note *api.In
 	return owed.Cmp(drawn[debt]) < 0, nil
 }
 
+// settlesLeg reports the payee's word that it has settled a payout.
+func settlesLeg(n *api.Incoming, leg *api.Leg) bool {
+	return n.Kind == api.KindSettlement && n.From == leg.To && n.From == leg.Via && n.Ref == leg.Ref && isOf(leg, n)
+}
+
+// markSettled leaves a return as it is, since a bank may return what it has settled.
+func markSettled(leg *api.Leg) {
+	if leg.Fate == api.Consumed {
+		leg.Fate = api.Settled
+	}
+}
+
+func settlementOf(payer format.Key, leg *api.Leg) string {
+	return money.SettlementKey(slip.Payment{
+		Payer: payer.Address(), Payee: leg.To, Ref: leg.Ref, Asset: leg.Asset, Amount: leg.Amount,
+	})
+}
+
 func returnsLeg(n *api.Incoming, leg *api.Leg) bool {
+	if leg.Deposit && n.Kind == api.KindDeclined {
+		return n.From == leg.Via && n.Ref == leg.Ref
+	}
 	if api.TrailOf(leg).ViaDesk && n.Kind == api.KindDeclined {
 		return n.From == leg.Via && slip.Ref(n.Returns.Note[:]) == returnRef(leg)
 	}
@@ -239,7 +280,7 @@ func (known chainTags) refute(ctx context.Context, c *remote.Conn, key format.Ke
 		tags = api.EditsOf(change)[ledger.TagsKey(number)] // the first release made none
 		known[number] = tags
 	}
-	return note.Returns.Partition != key.Address() || tags != nil && !isTagged(c.Net, key, tags, note), nil
+	return note.Returns.Partition != key.Address() || tags != nil && !seal.IsTagged(c.Net, key, tags, note.From, note.Asset, note.Amount, note.Route), nil
 }
 
 func FindCreditedReturns(ctx context.Context, c *remote.Conn, key format.Key, after uint64, legs []*api.Leg) error {
@@ -250,8 +291,13 @@ func FindCreditedReturns(ctx context.Context, c *remote.Conn, key format.Key, af
 	listsPayments := map[uint64]bool{} // by transition; kept only if a leg needs it
 	anyUnlisted := slices.ContainsFunc(legs, func(leg *api.Leg) bool { return api.TrailOf(leg).Unlisted })
 	var records []string
+	settlements := map[string]*api.Leg{}
 	for _, leg := range legs {
 		records = append(records, returnRecords(leg)...)
+		if leg.Fate == api.Consumed && leg.Ref != (slip.Ref{}) {
+			settlements[settlementOf(key, leg)] = leg
+			records = append(records, layout.RecordPrefix+settlementOf(key, leg))
+		}
 	}
 	changes := history.ChangesWith(ctx, c, key, after, records...)
 	if anyUnlisted { // the return of any output may be its own
@@ -265,6 +311,9 @@ func FindCreditedReturns(ctx context.Context, c *remote.Conn, key format.Key, af
 			listsPayments[past.Header.Number] = len(past.Payouts) > 0
 		}
 		for _, edit := range past.Edits {
+			if leg := settlements[edit.Key]; leg != nil {
+				markSettled(leg)
+			}
 			for _, leg := range legs {
 				if edit.Key == ledger.CameBackKey(returnRef(leg)) {
 					var back ledger.CameBack

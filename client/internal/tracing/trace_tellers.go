@@ -24,8 +24,19 @@ import (
 type trail struct {
 	verdict *movement.Movement
 	refunds []movement.Movement // since the operators' last recovery, which may have lost an earlier one
+	release *movement.Movement  // likewise, of an offer
+	settled []movement.Movement // what banks say that they have settled under its Ref
 
 	beforeRecovery bool // the verdict is
+}
+
+// isPaidBy reports a settlement of this very order. A teller checks only that the bank was paid as much in all.
+func (t *trail) isPaidBy(m movement.Movement) bool {
+	return m.Party == t.verdict.Party && m.Asset == t.verdict.Asset && m.Amount == t.verdict.Amount
+}
+
+func isBanks(kind movement.Kind) bool {
+	return kind == movement.Deposited || kind == movement.Settled || kind == movement.GaveBack
 }
 
 func isDeal(kind movement.Kind) bool { return kind == movement.Offered || kind == movement.Gave }
@@ -45,10 +56,21 @@ func trailOf(ctx context.Context, c *remote.Conn, key format.Key, source keyed.S
 			if t.verdict == nil || (m.Kind == t.verdict.Kind) == m.Time.Before(t.verdict.Time) {
 				t.verdict, t.beforeRecovery = &m, mayBeLost
 			}
+		case m.Kind == movement.Settled: // which happened outside, whatever the operators have lost
+			t.settled = append(t.settled, m)
 		case mayBeLost:
+		case m.Kind == movement.Released:
+			t.release = &m
 		case m.Kind == movement.Refunded && !slices.ContainsFunc(t.refunds, func(known movement.Movement) bool { return known.Entry == m.Entry }):
 			t.refunds = append(t.refunds, m)
 		}
+	}
+	earlier, err := history.UnderEarlierKeys(ctx, c, key)
+	if err != nil {
+		return t, err
+	}
+	for _, m := range earlier {
+		heed(m)
 	}
 	for note, err := range c.Inbox(ctx, key) {
 		if err != nil {
@@ -82,7 +104,7 @@ func findOrder(ctx context.Context, c *remote.Conn, key format.Key, sent api.Sen
 	sent.Result = api.DoubtError(format.NoteID{}, errors.New("no verdict on it has reached the wallet"))
 	if t.verdict != nil {
 		sent.To, sent.Result = t.verdict.Party, VerdictOf(source.Ref, t.verdict.Reason)
-		api.WhereaboutsOf(&sent).Place.Deal = isDeal(t.verdict.Kind)
+		api.WhereaboutsOf(&sent).Place.Deal = isDeal(t.verdict.Kind) || t.verdict.Trade != nil
 	}
 	if t.beforeRecovery {
 		sent.Result = api.DoubtError(sent.NoteID, errBeforeRecovery)
@@ -117,13 +139,18 @@ func traceOrder(ctx context.Context, c *remote.Conn, key format.Key, leg *api.Le
 	switch {
 	case err != nil:
 		return err
-	case t.beforeRecovery && t.refunds == nil:
+	case t.beforeRecovery && t.refunds == nil && t.release == nil:
 		leg.BeforeRecovery = true
 		return nil
 	case !leg.Saved:
 		return nil
 	case isDeal(t.verdict.Kind): // which the teller has made itself
-		leg.Fate, leg.To, leg.Asset, leg.Amount = api.Consumed, t.verdict.Party, t.verdict.Asset, t.verdict.Amount
+		leg.Fate, leg.To, leg.Asset, leg.Amount = api.Made, t.verdict.Party, t.verdict.Asset, t.verdict.Amount
+		if t.verdict.Kind == movement.Gave {
+			leg.Fate = api.Filled
+		} else if t.release != nil {
+			leg.Fate, leg.Reason = api.Ended, t.release.Reason.String()
+		}
 		return nil
 	case t.refunds != nil:
 		leg.Asset, leg.Amount = t.verdict.Asset, t.verdict.Amount
@@ -134,7 +161,12 @@ func traceOrder(ctx context.Context, c *remote.Conn, key format.Key, leg *api.Le
 		}
 		return nil
 	}
-	leg.Fate, leg.To, leg.Amount, leg.Via = api.Arrived, t.verdict.Party, t.verdict.Amount, c.HomeOf(api.TrailOf(leg).Treasury, key.Address())
+	if slices.ContainsFunc(t.settled, t.isPaidBy) {
+		leg.Fate, leg.To, leg.Via, leg.Amount = api.Settled, t.verdict.Party, t.verdict.Party, t.verdict.Amount
+		return nil
+	}
+	leg.Fate, leg.To, leg.Amount, leg.Via = api.Arrived, t.verdict.Party, t.verdict.Amount,
+		c.HomeOf(api.TrailOf(leg).Treasury, key.Wallet())
 	if payee, err := c.Standing(ctx, leg.To, true); err != nil || payee.Account == api.TrailOf(leg).Treasury {
 		return err
 	}
@@ -186,20 +218,31 @@ func traceCredit(ctx context.Context, c *remote.Conn, key format.Key, tellers []
 
 // paidUnder returns what one transition paid under an id. An earlier release recorded nothing.
 func paidUnder(ctx context.Context, c *remote.Conn, key format.Key, id string, number uint64) (paid []movement.Movement, _ error) {
-	past, err := history.ChangeAt(ctx, c, key, number)
+	past, all, err := movementsAt(ctx, c, key, number)
 	if err != nil {
 		return nil, err
+	}
+	if rebooked := rebookedUnder(c, key, id, past, all); rebooked != nil {
+		return rebooked, nil
+	}
+	return slices.DeleteFunc(all, func(m movement.Movement) bool { return m.ID != id }), nil
+}
+
+// movementsAt reads one transition.
+func movementsAt(
+	ctx context.Context, c *remote.Conn, key format.Key, number uint64,
+) (*history.PastChange, []movement.Movement, error) {
+	past, err := history.ChangeAt(ctx, c, key, number)
+	if err != nil {
+		return nil, nil, err
 	}
 	r := history.PostingReader{Net: c.Net, Key: key}
 	if err := r.MeetDesks(ctx, c, past.Header); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	posting, err := r.Read(past.Header, past.Sealed)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if rebooked := rebookedUnder(c, key, id, past, posting.Movements); rebooked != nil {
-		return rebooked, nil
-	}
-	return slices.DeleteFunc(posting.Movements, func(m movement.Movement) bool { return m.ID != id }), nil
+	return past, posting.Movements, nil
 }

@@ -7,6 +7,7 @@ import (
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/money"
+	"noterelay.example/noterelay/internal/money/suspense"
 )
 
 // A Return is a note that gives a desk money back, with what its tags say of it.
@@ -27,15 +28,15 @@ type Return struct {
 }
 
 // Judge decides about a return, as money.Note.Doubt does.
-func Judge(b Books, r Return) money.Outcome {
+func Judge(b suspense.Books, r Return) money.Outcome {
 	desk := r.Returns.Partition
-	lastUnknown := sumIn(b.Get(unknownKey(desk, format.Address{})))
+	lastUnknown := suspense.SumIn(b.Get(unknownKey(desk, format.Address{})))
 	unknown, named := !lastUnknown.IsZero(), b.Get(unknownKey(desk, r.From)) != nil
 	mayBeFirst := r.NoTags && r.Route == (seal.Route{Returns: r.Returns}) && r.Returns.Number > 0 && lastUnknown.Cmp64(r.Returns.Number) >= 0
 	if r.Own && !r.Proved && !mayBeFirst || !r.Own && !r.Heir && !unknown {
 		return money.Read
 	}
-	entry := r.entry(Unrecorded)
+	entry := r.entry(suspense.Unrecorded)
 	onWord := r.CouldDeposit && r.For == nil // but never to a wallet, which might be that sender's own
 	var short uint64
 	switch {
@@ -44,39 +45,39 @@ func Judge(b Books, r Return) money.Outcome {
 		return money.Credited
 	case !r.Payout:
 		// Whoever is owed money may give it up, so a debt is proof enough. So is money that waits in suspense for want of one.
-		short = lacking(b, ledger.OwedKey(r.From, r.Asset), r.Amount)
-		if short == 0 || takeNoDebt(b, r.From, r.Asset, short) {
-			take(b, mayReturnKey(r.From, r.Asset), take(b, ledger.OwedKey(r.From, r.Asset), r.Amount))
+		short = suspense.Lacking(b, ledger.OwedKey(r.From, r.Asset), r.Amount)
+		if short == 0 || suspense.TakeNoDebt(b, r.From, r.Asset, short) {
+			suspense.Take(b, mayReturnKey(r.From, r.Asset), suspense.Take(b, ledger.OwedKey(r.From, r.Asset), r.Amount))
 			return money.Credited
 		}
-		entry.Cause = Uncovered
+		entry.Cause = suspense.Uncovered
 	}
-	room := roomOfTrusted
+	room := suspense.RoomOfTrusted
 	switch mayReturn := mayReturnKey(r.From, r.Asset); {
-	case short > 0 && lacking(b, mayReturn, short) == 0:
-		take(b, mayReturn, short)
-		room = roomOfPayee
+	case short > 0 && suspense.Lacking(b, mayReturn, short) == 0:
+		suspense.Take(b, mayReturn, short)
+		room = suspense.RoomOfPayee
 	case named, !r.Payout && b.Get(mayReturnKey(r.From, "")) != nil, unknown && (r.CouldDeposit || r.Bounce):
 	case unknown, r.Proved && b.Get(anyUnknownKey) != nil:
-		entry.Unvouched, entry.Tagged, room = true, r.Proved, roomOfStrangers
+		entry.Unvouched, entry.Tagged, room = true, r.Proved, suspense.RoomOfStrangers
 	default:
 		return money.Read
 	}
 	if !onWord && !r.Proved {
-		entry = fit(b, entry, room)
+		entry = suspense.Fit(b, entry, room)
 	}
-	if entry.Cause == Uncovered {
-		unowe(b, entry, r.Asset, r.Amount)
+	if entry.Cause == suspense.Uncovered {
+		suspense.Unowe(b, entry, r.Asset, r.Amount)
 	}
 	if onWord {
 		return money.Credited
 	}
-	enter(b, entry)
+	suspense.Enter(b, entry)
 	return money.Suspended
 }
 
-func (r *Return) entry(cause Cause) Entry {
-	e := Entry{Cause: cause, Party: r.From, Asset: r.Asset, Amount: r.Amount, Count: 1, Desk: r.Returns.Partition, Number: r.Returns.Number, Note: r.Note}
+func (r *Return) entry(cause suspense.Cause) suspense.Entry {
+	e := suspense.Entry{Cause: cause, Party: r.From, Asset: r.Asset, Amount: r.Amount, Count: 1, Desk: r.Returns.Partition, Number: r.Returns.Number, Note: r.Note}
 	if r.For != nil {
 		e.Wallet = &r.For.Partition
 	}
@@ -84,16 +85,16 @@ func (r *Return) entry(cause Cause) Entry {
 }
 
 // suspendDropped enters a real return that an earlier release consumed and did not credit.
-func suspendDropped(b Books, e Entry) {
-	if e.Cause == Uncovered {
-		take(b, mayReturnKey(e.Party, e.Asset), lacking(b, ledger.OwedKey(e.Party, e.Asset), e.Amount))
-		unowe(b, e, e.Asset, e.Amount)
+func suspendDropped(b suspense.Books, e suspense.Entry) {
+	if e.Cause == suspense.Uncovered {
+		suspense.Take(b, mayReturnKey(e.Party, e.Asset), suspense.Lacking(b, ledger.OwedKey(e.Party, e.Asset), e.Amount))
+		suspense.Unowe(b, e, e.Asset, e.Amount)
 	}
-	enter(b, e)
+	suspense.Enter(b, e)
 }
 
 // mayHavePaid reports whether any record of an earlier release could explain a return.
-func mayHavePaid(b Books, r Return) bool {
+func mayHavePaid(b suspense.Books, r Return) bool {
 	desk := r.Returns.Partition
 	return slices.ContainsFunc([]string{
 		earlierPayoutsKey(desk, r.From, r.Asset), mayReturnKey(r.From, r.Asset), mayReturnKey(r.From, ""), unknownKey(desk, r.From), unknownKey(desk, format.Address{}),

@@ -7,7 +7,6 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
-	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/money"
 )
 
@@ -61,26 +60,4 @@ func EndSweep(d *money.Draft) money.Verdict {
 		d.Set(UnsweptKey, nil)
 	}
 	return verdict
-}
-
-// AccountKey is present if a desk was paid as a wallet and cannot turn that down: an earlier release paid it, or its account at a teller is open.
-const AccountKey = "za"
-
-// NoteAccount reports whether a note that a desk has booked tells of such money.
-func (c Chain) NoteAccount(b Books, note *money.Note, verdict money.Verdict) bool {
-	if c.Treasury == (format.Hash{}) || note.Stamp == nil || note.Stamp.Account != c.Treasury {
-		return false
-	}
-	advice, is := note.Slip.(*slip.Advice)
-	holds := verdict.Reason == slip.AtHome || is && advice.Open && (len(advice.Balances) > 0 || advice.Partial)
-	if holds {
-		b.Set(AccountKey, []byte{1})
-	}
-	return holds
-}
-
-// IsCollected reports the advice of a credit that a desk must not turn down, since it has that whole account paid to itself.
-func IsCollected(b Books, facts *money.Facts, note *money.Note) bool {
-	advice, is := note.Slip.(*slip.Advice)
-	return is && advice.Event == slip.Credited && facts.Account != nil && note.Stamp.Account == facts.Treasury && facts.Account.IsTeller(note.From) && b.Get(AccountKey) != nil
 }

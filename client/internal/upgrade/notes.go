@@ -8,6 +8,7 @@ import (
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/money"
+	"noterelay.example/noterelay/internal/money/suspense"
 )
 
 // A Chain is one key's, with what its records of earlier releases add to a note.
@@ -61,8 +62,8 @@ func (c Chain) Book(d *money.Draft, facts *money.Facts, note *money.Note) money.
 	verdict := d.Book(note)
 	if estate, is := note.Slip.(*slip.Estate); is && moved(verdict) {
 		for _, record := range estate.Records {
-			if strings.HasPrefix(record.Key, SuspensePrefix) {
-				Adopt(d, record.Value)
+			if strings.HasPrefix(record.Key, suspense.Prefix) {
+				suspense.Adopt(d, record.Value)
 			}
 		}
 	}
@@ -71,7 +72,7 @@ func (c Chain) Book(d *money.Draft, facts *money.Facts, note *money.Note) money.
 	}
 	if b := note.Bounce; b != nil && b.Earlier != nil && note.Plain == nil && verdict.Reason == slip.Unreadable && facts.Account != nil {
 		// The operators vouch that the desk paid it, so such entries need no limit.
-		enter(d, Entry{Cause: Unreadable, Party: note.From, Count: 1, Desk: b.Paid.Partition, Number: b.Paid.Number, Note: b.Earlier.ID})
+		suspense.Enter(d, suspense.Entry{Cause: suspense.Unreadable, Party: note.From, Count: 1, Desk: b.Paid.Partition, Number: b.Paid.Number, Note: b.Earlier.ID})
 		return money.Verdict{Outcome: money.Suspended, Why: slip.Why{Reason: slip.Unproved}}
 	}
 	return verdict
@@ -113,7 +114,7 @@ func (c Chain) bookReturn(d *money.Draft, facts *money.Facts, note money.Note, r
 		note.Plain = &seal.Content{Asset: r.Asset, Amount: r.Amount, Route: r.Route}
 	}
 	tags := d.Get(ledger.TagsKey(r.Returns.Number))
-	paid = paid || own && IsTagged(c.Net, c.Key, tags, r)
+	paid = paid || own && seal.IsTagged(c.Net, c.Key, tags, r.From, r.Asset, r.Amount, r.Route)
 	cameBack := ledger.ReturnedKey(r.Returns.Number, r.Returns.Index)
 	r.Proved = paid && d.Get(cameBack) == nil && (facts.Account != nil || r.From == note.From)
 	r.Own = own && note.Plain != nil // a slip names no transition, so only sums can show it
@@ -131,37 +132,4 @@ func (c Chain) bookReturn(d *money.Draft, facts *money.Facts, note money.Note, r
 		d.Set(cameBack, []byte{1})
 	}
 	return verdict
-}
-
-// IsTagged reports whether a transition's tags show the payment that comes back.
-func IsTagged(net *format.Network, key format.Key, tags []byte, r Return) bool {
-	at, paidRoute := int(r.Returns.Index)*ledger.TagBytes, r.Route
-	paidRoute.Returns = nil
-	return at+ledger.TagBytes <= len(tags) && ledger.Tag(tags[at:]) == ledger.TagOf(net, key, r.Returns.Note, r.From, r.Asset, r.Amount, &paidRoute)
-}
-
-// HandOver is money.Draft.HandOver that also takes entries of the suspense list.
-func HandOver(d *money.Draft, heir format.Address, keys []string) money.Verdict {
-	entries := map[string]Entry{}
-	for _, key := range keys {
-		if e, err := ReadEntry(d.Get(key)); err == nil && strings.HasPrefix(key, SuspensePrefix) {
-			entries[key] = e
-		}
-	}
-	verdict := d.HandOver(heir, keys)
-	for key, e := range entries {
-		if d.Get(key) == nil {
-			remove(d, key, e)
-		}
-	}
-	return verdict
-}
-
-// DropHanded takes the entries in a rebooked estate off the suspense list.
-func DropHanded(d *money.Draft, estate *slip.Estate) {
-	for _, record := range estate.Records {
-		if e, err := ReadEntry(d.Get(record.Key)); err == nil && strings.HasPrefix(record.Key, SuspensePrefix) {
-			remove(d, record.Key, e)
-		}
-	}
 }

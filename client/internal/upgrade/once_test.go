@@ -5,6 +5,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/money/suspense"
 )
 
 // Two desks paid a wallet 100 each, and it spent 100 at a third.
@@ -38,13 +39,13 @@ func TestAReturnWithNoAmountLowersTheDebtWhenItIsSettled(t *testing.T) {
 		if carriedFirst {
 			carry()
 		}
-		enter(books, Entry{Cause: Unreadable, Party: payee, Count: 1, Desk: desk.Address(), Number: 1})
+		suspense.Enter(books, suspense.Entry{Cause: suspense.Unreadable, Party: payee, Count: 1, Desk: desk.Address(), Number: 1})
 		keys, entries := books.entries()
-		Settle(books, keys[0], entries[0], Decision{To: ToBalance, Asset: "USD", Amount: 60})
+		suspense.Settle(books, keys[0], entries[0], suspense.Decision{To: suspense.ToBalance, Asset: "USD", Amount: 60})
 		if !carriedFirst {
 			carry()
 		}
-		if owed := sumIn(books[ledger.OwedKey(payee, "USD")]); !owed.Equals64(40) {
+		if owed := suspense.SumIn(books[ledger.OwedKey(payee, "USD")]); !owed.Equals64(40) {
 			t.Errorf("the desk owes %v", owed)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/money/suspense"
 )
 
 // The fifth release took a newcomer that had joined for a desk that credits earlier payments. Its conversion made
@@ -22,20 +23,20 @@ func IsReviewed(record []byte) bool { return bytes.Compare(record, reviewed) >= 
 // Review returns the plan that enters them. The survey must have had the transitions before its Conversion,
 // and get reads the register as it is now.
 func (s *Survey) Review(get func(key string) []byte) Plan {
-	missing, named, put := []Entry{}, map[format.Address]bool{}, map[format.Address]bool{}
+	missing, named, put := []suspense.Entry{}, map[format.Address]bool{}, map[format.Address]bool{}
 	for _, e := range noDebtEntries(s.Conversion.Edits) {
 		named[e.Party], put[e.Party] = true, wasPut(e, get)
-		if _, err := Settled(get(SettledKey(e.ID)), Decision{To: Dismissed}); err == nil {
+		if _, err := suspense.Settled(get(suspense.SettledKey(e.ID)), suspense.Decision{To: suspense.Dismissed}); err == nil {
 			missing = append(missing, e)
 		}
 	}
-	missing = append(missing, slices.DeleteFunc(s.Plan().suspense, func(e Entry) bool { return named[e.Party] || e.Desk != s.Key.Address() })...)
+	missing = append(missing, slices.DeleteFunc(s.Plan().suspense, func(e suspense.Entry) bool { return named[e.Party] || e.Desk != s.Key.Address() })...)
 	if get(ReviewedKey) != nil {
 		missing = nil
 	}
 	for _, leaver := range s.Departed {
 		counted := slices.Contains(s.counted, leaver) || s.Conversion.Edits[unknownKey(leaver, format.Address{})] != nil
-		missing = append(missing, slices.DeleteFunc(s.mayHavePaid(leaver), func(e Entry) bool { return counted && put[e.Party] })...)
+		missing = append(missing, slices.DeleteFunc(s.mayHavePaid(leaver), func(e suspense.Entry) bool { return counted && put[e.Party] })...)
 	}
 	plan := Plan{reviews: true}
 	if len(s.handedEarly) > 0 {

@@ -11,6 +11,7 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/money/suspense"
 )
 
 // Earlier releases paid without some of the records that prove a return today:
@@ -66,9 +67,9 @@ type Survey struct {
 	Conversion Transition
 
 	records  records
-	open     map[string]payment // by the key that is set once one has come back
-	dropped  map[string]Entry   // likewise
-	carried  map[purse]bool     // has each payee of the first release, and whether its debt is carried over
+	open     map[string]payment        // by the key that is set once one has come back
+	dropped  map[string]suspense.Entry // likewise
+	carried  map[purse]bool            // has each payee of the first release, and whether its debt is carried over
 	policy   ledger.Policy
 	removed  *ledger.Removed
 	allBanks []string // the unknownKey of each bank that an earlier release may have paid
@@ -103,7 +104,7 @@ const (
 // Add takes in the next transition.
 func (s *Survey) Add(t Transition) {
 	if s.records == nil {
-		s.records, s.open, s.dropped, s.carried = records{}, map[string]payment{}, map[string]Entry{}, map[purse]bool{}
+		s.records, s.open, s.dropped, s.carried = records{}, map[string]payment{}, map[string]suspense.Entry{}, map[purse]bool{}
 	}
 	s.followEdits(t.Edits)
 	s.followLeavers(t.Edits)
@@ -166,9 +167,9 @@ func (s *Survey) addDropped(r Return) {
 	switch {
 	case r.Returns.Partition != s.Key.Address():
 	case untagged && p.lacks == lacksTag:
-		s.dropped[key] = r.entry(Unrecorded)
+		s.dropped[key] = r.entry(suspense.Unrecorded)
 	case untagged, r.Proved && payee:
-		s.dropped[key] = r.entry(Uncovered)
+		s.dropped[key] = r.entry(suspense.Uncovered)
 	}
 }
 
@@ -195,8 +196,8 @@ func (s *Survey) addUntagged(number uint64, outputs []Output) {
 }
 
 func (s *Survey) paidUnknown(desk format.Address, number uint64) {
-	s.records[unknownKey(desk, format.Address{})] = encodeSum(uint128.From64(number))
-	s.records[anyUnknownKey] = encodeSum(uint128.From64(1))
+	s.records[unknownKey(desk, format.Address{})] = suspense.EncodeSum(uint128.From64(number))
+	s.records[anyUnknownKey] = suspense.EncodeSum(uint128.From64(1))
 }
 
 func (s *Survey) tagOf(out Output) ledger.Tag {
@@ -210,7 +211,7 @@ func (s *Survey) addTagged(t Transition, tags []byte, outputs []Output) {
 			s.allBanks = append(s.allBanks, key)
 		}
 		if len(outputs) == 0 {
-			s.records[key] = encodeSum(uint128.From64(1))
+			s.records[key] = suspense.EncodeSum(uint128.From64(1))
 		}
 	}
 	for _, payee := range s.Newcomers {
@@ -235,8 +236,8 @@ func (s *Survey) addTagged(t Transition, tags []byte, outputs []Output) {
 // A nil Plan is that of a chain which no earlier release has written.
 type Plan struct {
 	steps    [][]ledger.Edit // which can be made twice
-	suspense []Entry
-	dropped  []Entry
+	suspense []suspense.Entry
+	dropped  []suspense.Entry
 	begun    bool // the chain has a transition
 	reviews  bool // it is converted already
 	// Removed is all that the chain's policies have dropped, which earlier releases did not record.
@@ -257,25 +258,25 @@ func (s *Survey) Plan() Plan {
 		switch p := s.open[key]; {
 		case p.lacks == lacksTag:
 		case p.lacks == lacksAll && (!slices.Contains(s.Newcomers, p.To) || s.carried[purse{p.To, p.Asset}]):
-			add(s.records, mayReturnKey(p.To, p.Asset), p.Amount)
+			suspense.Add(s.records, mayReturnKey(p.To, p.Asset), p.Amount)
 		case p.lacks == lacksSum && !told:
-			add(s.records, earlierPayoutsKey(desk, p.To, p.Asset), p.Amount)
+			suspense.Add(s.records, earlierPayoutsKey(desk, p.To, p.Asset), p.Amount)
 		case p.lacks != lacksSum && s.dropped[key].Count > 0: // it has come back, and there was no debt to lower
 			back := s.dropped[key]
-			back.Cause = Unrecorded
+			back.Cause = suspense.Unrecorded
 			s.dropped[key] = back
 		case p.lacks != lacksSum:
 			if s.accounted && s.handed { // the heir may have taken it back
 				p.Asset, p.Amount = "", 0
 			}
-			plan.suspense = append(plan.suspense, Entry{Cause: NoDebt, Party: p.To, Asset: p.Asset, Amount: p.Amount, Count: 1, Desk: desk, Number: p.number, Note: p.Note})
+			plan.suspense = append(plan.suspense, suspense.Entry{Cause: suspense.NoDebt, Party: p.To, Asset: p.Asset, Amount: p.Amount, Count: 1, Desk: desk, Number: p.number, Note: p.Note})
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(s.dropped)) {
 		plan.dropped, s.records[key] = append(plan.dropped, s.dropped[key]), []byte{1}
 	}
 	for i := 0; told && i < len(s.allBanks); i++ {
-		s.records[s.allBanks[i]] = encodeSum(uint128.From64(1))
+		s.records[s.allBanks[i]] = suspense.EncodeSum(uint128.From64(1))
 	}
 	for _, departed := range s.Departed {
 		s.paidUnknown(departed, 1)
@@ -286,7 +287,7 @@ func (s *Survey) Plan() Plan {
 	}
 	plan.suspense = slices.DeleteFunc(plan.suspense, s.isRuledOut)
 	for _, e := range plan.suspense { // such money can use up a newer debt, whose payment may then come back
-		add(s.records, mayReturnKey(e.Party, e.Asset), max(e.Amount, 1))
+		suspense.Add(s.records, mayReturnKey(e.Party, e.Asset), max(e.Amount, 1))
 	}
 	size := stepBytes
 	for _, key := range slices.Sorted(maps.Keys(s.records)) {
@@ -300,7 +301,7 @@ func (s *Survey) Plan() Plan {
 }
 
 // isRuledOut reports an entry with no amount that no payment can explain. Earlier releases had no tellers, and no newcomer has run one.
-func (s *Survey) isRuledOut(e Entry) bool {
+func (s *Survey) isRuledOut(e suspense.Entry) bool {
 	listedLate := slices.ContainsFunc(s.Account.Partitions[:s.Account.Index(e.Party)+1], s.Account.IsTeller)
 	return e.Amount == 0 && (s.Account.IsTeller(e.Party) || slices.Contains(s.Joined, e.Party) && (listedLate || slices.Contains(s.Newcomers, e.Desk)))
 }
@@ -317,7 +318,7 @@ func (p *Plan) Steps() int {
 func (p *Plan) Idle() bool { return len(p.steps)+len(p.suspense) == 0 }
 
 // Make makes one step, counted from 0, and reports whether that was the last. The last sets the version.
-func (p *Plan) Make(b Books, step int) (last bool) {
+func (p *Plan) Make(b suspense.Books, step int) (last bool) {
 	if p == nil {
 		p = new(Plan)
 	}
@@ -331,11 +332,11 @@ func (p *Plan) Make(b Books, step int) (last bool) {
 	}
 	for _, entry := range p.suspense {
 		if entry.ID != "" { // a review takes its dismissal back
-			b.Set(SettledKey(entry.ID), nil)
+			b.Set(suspense.SettledKey(entry.ID), nil)
 		} else if p.reviews { // as a conversion's steps do
-			add(b, mayReturnKey(entry.Party, entry.Asset), max(entry.Amount, 1))
+			suspense.Add(b, mayReturnKey(entry.Party, entry.Asset), max(entry.Amount, 1))
 		}
-		enter(b, entry)
+		suspense.Enter(b, entry)
 	}
 	for _, entry := range p.dropped {
 		suspendDropped(b, entry)
@@ -343,7 +344,7 @@ func (p *Plan) Make(b Books, step int) (last bool) {
 	if p.begun {
 		b.Set(UnsweptKey, []byte{1})
 	}
-	b.Set(VersionKey, encodeSum(uint128.From64(version)))
+	b.Set(VersionKey, suspense.EncodeSum(uint128.From64(version)))
 	b.Set(ReviewedKey, reviewed)
 	return true
 }

@@ -13,6 +13,7 @@ import (
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/money"
+	"noterelay.example/noterelay/internal/money/suspense"
 )
 
 var desk = format.GenerateKey()
@@ -52,9 +53,9 @@ func toHeir(from format.Address, asset string, amount uint64) Return {
 	return r
 }
 
-func (r records) entries() (keys []string, entries []Entry) {
+func (r records) entries() (keys []string, entries []suspense.Entry) {
 	for _, key := range slices.Sorted(maps.Keys(r)) {
-		if e, err := ReadEntry(r[key]); err == nil && strings.HasPrefix(key, SuspensePrefix) {
+		if e, err := suspense.ReadEntry(r[key]); err == nil && strings.HasPrefix(key, suspense.Prefix) {
 			keys, entries = append(keys, key), append(entries, e)
 		}
 	}
@@ -80,12 +81,12 @@ func TestStrangersNeitherFillTheListNorMoveItsTotals(t *testing.T) {
 			t.Fatalf("return %d is %v", i, verdict)
 		}
 	}
-	if summary := ReadSummary(books[SummaryKey]); books.size() > 5*roomOfStrangers || len(summary.Amounts) > 0 {
+	if summary := suspense.ReadSummary(books[suspense.SummaryKey]); books.size() > 5*suspense.RoomOfStrangers || len(summary.Amounts) > 0 {
 		t.Fatalf("the register has %d records, and the totals are %v", books.size(), summary.Amounts)
 	}
 	Judge(books, toHeir(payee, "USD", 10))
 	_, entries := books.entries()
-	slices.SortFunc(entries, Compare)
+	slices.SortFunc(entries, suspense.Compare)
 	var counted uint64
 	for _, e := range entries {
 		counted += e.Count
@@ -104,7 +105,7 @@ func TestAPayeesReturnsTakeFewEntriesAndLoseNoAmount(t *testing.T) {
 			t.Fatalf("return %d is %v", i, verdict)
 		}
 	}
-	if summary := ReadSummary(books[SummaryKey]); summary.Entries != roomOfPayee+1 || !summary.Amounts.Of("USD").Equals64(1000) {
+	if summary := suspense.ReadSummary(books[suspense.SummaryKey]); summary.Entries != suspense.RoomOfPayee+1 || !summary.Amounts.Of("USD").Equals64(1000) {
 		t.Errorf("in suspense is %+v", summary)
 	}
 }
@@ -138,7 +139,7 @@ func TestNoOrderOfEventsCountsMoneyTwice(t *testing.T) {
 			}
 		}
 		for i := range wallets {
-			add(books, ledger.OwedKey(address(i), "USD"), newer)
+			suspense.Add(books, ledger.OwedKey(address(i), "USD"), newer)
 		}
 		for range 30 {
 			wallet, amount := address(random.IntN(wallets)), 1+random.Uint64N(older)
@@ -147,17 +148,17 @@ func TestNoOrderOfEventsCountsMoneyTwice(t *testing.T) {
 			case step < 3 && Judge(books, toHeir(wallet, "USD", amount)) == money.Credited:
 				_ = held.Credit("USD", amount)
 			case step == 3: // it spends what it can
-				_ = held.Credit("USD", amount-take(books, ledger.OwedKey(wallet, "USD"), amount))
+				_ = held.Credit("USD", amount-suspense.Take(books, ledger.OwedKey(wallet, "USD"), amount))
 			case step == 4:
 				carry()
 			case step == 5 && len(keys) > 0:
 				record := books[keys[0]]
-				remove(books, keys[0], entries[0])
-				Adopt(books, record)
+				suspense.Remove(books, keys[0], entries[0])
+				suspense.Adopt(books, record)
 			case step > 5 && len(keys) > 0:
-				decision := []Decision{{To: Dismissed}, {To: ToBalance}, {To: ToBalance, Amount: 1}}[random.IntN(3)]
+				decision := []suspense.Decision{{To: suspense.Dismissed}, {To: suspense.ToBalance}, {To: suspense.ToBalance, Amount: 1}}[random.IntN(3)]
 				decision, _ = decision.Complete(entries[0])
-				Settle(books, keys[0], entries[0], decision)
+				suspense.Settle(books, keys[0], entries[0], decision)
 				_ = held.Credit("USD", decision.Amount)
 			}
 		}
@@ -165,9 +166,9 @@ func TestNoOrderOfEventsCountsMoneyTwice(t *testing.T) {
 			carry()
 		}
 		// What a wallet has returned beyond all that it was paid is its own lie, which the books keep in sight.
-		total := held.Of("USD").Lo + ReadSummary(books[SummaryKey]).Amounts.Of("USD").Lo
+		total := held.Of("USD").Lo + suspense.ReadSummary(books[suspense.SummaryKey]).Amounts.Of("USD").Lo
 		for i := range wallets {
-			owed, ahead := sumIn(books[ledger.OwedKey(address(i), "USD")]).Lo, sumIn(books[aheadKey(format.Address{}, address(i), "USD")]).Lo
+			owed, ahead := suspense.SumIn(books[ledger.OwedKey(address(i), "USD")]).Lo, suspense.SumIn(books[suspense.AheadKey(format.Address{}, address(i), "USD")]).Lo
 			if owed > 0 && ahead > 0 {
 				t.Fatalf("with seed %d a wallet can spend %d that it has returned", seed, min(owed, ahead))
 			}

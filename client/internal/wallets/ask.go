@@ -70,8 +70,8 @@ type reply struct {
 	Left   bool      // some try may have been
 }
 
-// A petition is a request under way.
-type petition struct {
+// A tellerRequest is a Request that is under way.
+type tellerRequest struct {
 	*Request
 	client *remote.Conn
 	opener *api.NoteOpener
@@ -83,6 +83,8 @@ type petition struct {
 	reply
 	saved  format.NoteID // the last try that was
 	aborts []func(error)
+
+	unheeded slip.Reason // why the teller does not take this key's word
 }
 
 // Ask sends a request, and waits for its answer until the timeout.
@@ -109,7 +111,7 @@ func isWrongTime(err error) bool {
 func ask(ctx context.Context, c *remote.Conn, r *Request) reply {
 	waiting, end := context.WithDeadline(ctx, cmp.Or(r.Until, time.Now().Add(c.Pool.Timeout)))
 	defer end()
-	p := &petition{Request: r, client: c, opener: sealsOf(c, r), end: end}
+	p := &tellerRequest{Request: r, client: c, opener: sealsOf(c, r), end: end}
 	p.try()
 	err := p.await(waiting)
 	if p.result().Answer == nil { // so it matters whether any try has left
@@ -137,13 +139,17 @@ func ErrTellerSilent(teller format.Address) error {
 	return fmt.Errorf("%w: %w (%v)", link.ErrTimeout, api.ErrTellerSilent, teller)
 }
 
-func (p *petition) result() reply {
+func (p *tellerRequest) result() reply {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.reply
+	result := p.reply
+	if p.unheeded != slip.None {
+		result.Err = p.unheeded
+	}
+	return result
 }
 
-func (p *petition) try() {
+func (p *tellerRequest) try() {
 	p.trying.Add(1)
 	p.aborts = append(p.aborts, PostRequest(p.client, p.Request, func(id format.NoteID, v pool.Verdict) {
 		defer p.trying.Done()
@@ -159,13 +165,14 @@ func (p *petition) try() {
 }
 
 // await returns once there is an answer, the time is up, or no operator will wait for it. No try begins after that.
-func (p *petition) await(ctx context.Context) error {
-	call := link.Call{Body: &wire.Await{Mailbox: p.Key.Address(), Ticket: seal.Ticket(p.client.Net, p.Key.Address(), p.Ref)}}
+func (p *tellerRequest) await(ctx context.Context) error {
+	began, ticket := time.Now(), seal.Ticket(p.client.Net, p.Key.Address(), p.Ref)
 	var chasing sync.WaitGroup
 	defer chasing.Wait()
 	defer p.end()
 	for first := true; ; first = false {
-		page, _, err := link.Do[*wire.Page](ctx, p.client.Pool, call, nil)
+		call := &wire.Await{Mailbox: p.Key.Address(), Ticket: ticket, Waited: wire.ToMillis(time.Since(began))}
+		page, _, err := link.Do[*wire.Page](ctx, p.client.Pool, link.Call{Body: call}, nil)
 		switch {
 		case ctx.Err() != nil:
 			return nil //nolint:nilerr // the caller knows why it ended
@@ -186,7 +193,7 @@ func (p *petition) await(ctx context.Context) error {
 // missed it. If it is not in the mailbox either, another device may have consumed it, so the teller is asked again.
 // That waits for a second look, since the answer may be on its way.
 // Each look passes a barrier of the teller's chain, so they grow rare, or the wallets that wait for a late teller would make it later.
-func (p *petition) chase(ctx context.Context) {
+func (p *tellerRequest) chase(ctx context.Context) {
 	began, missed := time.Now(), format.NoteID{}
 	for more := true; more; more = pause.For(ctx, max(wire.AwaitFor, time.Since(began)/2)) {
 		p.mu.Lock()
@@ -211,20 +218,37 @@ func (p *petition) chase(ctx context.Context) {
 }
 
 // take ends the request if its answer is on a page, and reports whether it is. A verdict from before a recovery is none.
-func (p *petition) take(page *wire.Page, recovered slip.Time) bool {
+func (p *tellerRequest) take(page *wire.Page, recovered slip.Time) bool {
 	ticket := seal.Ticket(p.client.Net, p.Key.Address(), p.Ref)
 	notes := NotesOf(page, func(n *format.Note) bool { return n.Bears(ticket) && n.Stamp.Partition == p.Teller })
+	var unheeded slip.Reason
 	for _, note := range api.OpenAll(p.opener, notes) {
 		mayBeLost := p.Kind == api.KindOrder && money.MayBeLost(slip.At(note.ID.Time()), recovered)
 		if note.Ref == p.Ref && !mayBeLost && p.IsDone(&note) {
 			p.conclude(&note)
 			return true
 		}
+		if note.Ref == p.Ref && IsNotHeeded(&note, p.Kind) {
+			unheeded = note.Reason
+		}
 	}
-	return false
+	if unheeded != slip.None {
+		p.mu.Lock()
+		p.unheeded, p.Left = unheeded, true
+		p.mu.Unlock()
+		p.end()
+	}
+	return unheeded != slip.None
 }
 
-func (p *petition) conclude(answer *api.Incoming) {
+// IsNotHeeded reports a teller's word that this key does not act for its wallet. One that lacks the wallet's words may
+// take them later, and every try of an order has one Ref, so there that word may be an old one.
+func IsNotHeeded(n *api.Incoming, asked api.Kind) bool {
+	lasts := n.Reason == slip.ReplacedKey || n.Reason == slip.OtherWords
+	return n.Kind == api.KindDenial && (lasts || n.Reason == slip.NoWords && asked != api.KindOrder)
+}
+
+func (p *tellerRequest) conclude(answer *api.Incoming) {
 	p.mu.Lock()
 	p.Answer, p.Acked, p.Left = answer, cmp.Or(p.Acked, time.Now()), true
 	p.mu.Unlock()

@@ -2,6 +2,10 @@ package wallets
 
 import (
 	"context"
+	"slices"
+	"strings"
+
+	"lukechampine.com/uint128"
 
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/history"
@@ -25,12 +29,43 @@ func Balance(ctx context.Context, c *remote.Conn, key format.Key) (api.State, er
 	if err == nil {
 		state.Unclaimed = w.ShowUse(ctx, g.Begun)
 	}
+	if err == nil && key.IsRecoveredWallet() {
+		err = addFirstKeys(ctx, c, key.First(), &state)
+	}
 	for i := range g.Fresh {
 		if a := g.Fresh[i].Advice; a != nil && (a.Event == slip.Paid || a.Event == slip.TakenBack) {
 			_ = state.Balances.Credit(a.Asset, 0) // to list what was just spent, if there is room
 		}
 	}
 	return state, err
+}
+
+// addFirstKeys adds a recovered wallet's own balance, which stays in its first key's chain. A thief may have spoiled
+// that.
+func addFirstKeys(ctx context.Context, c *remote.Conn, first format.Key, state *api.State) error {
+	p, err := readPurse(ctx, c, first, 0)
+	if err != nil || p.Desk {
+		return api.OnlyIfPassing(ctx, err)
+	}
+	for _, b := range p.Own {
+		state.Own, state.Balances = plus(state.Own, b), plus(state.Balances, b)
+	}
+	return nil
+}
+
+// plus returns balances with one more. A sum stops at the largest.
+func plus(balances ledger.Balances, b ledger.Balance) ledger.Balances {
+	i, found := slices.BinarySearchFunc(balances, b.Asset, func(held ledger.Balance, asset string) int {
+		return strings.Compare(held.Asset, asset)
+	})
+	if !found {
+		return slices.Insert(balances, i, b)
+	}
+	balances[i].Amount = balances[i].Amount.AddWrap(b.Amount)
+	if balances[i].Amount.Cmp(b.Amount) < 0 {
+		balances[i].Amount = uint128.Max
+	}
+	return balances
 }
 
 // Disclose opens the sub-root of key's leaf in root, for an auditor.

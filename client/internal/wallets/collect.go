@@ -223,7 +223,7 @@ func (w *Wallet) mishaps(ctx context.Context, g *Glance) mishaps {
 		return all
 	}
 	for _, treasury := range c.Treasuries() {
-		m := MishapsOf(ctx, c, c.HomeOf(treasury, self), self)
+		m := MishapsOf(ctx, c, c.HomeOf(treasury, w.Key.Wallet()), self)
 		all = mishaps{all.HeldBack || m.HeldBack, max(all.Recovered, m.Recovered)}
 	}
 	return all
@@ -250,7 +250,7 @@ func (w *Wallet) Unsure(p *Purse, state *api.State, g *Glance) []format.Hash {
 		case g.Partial, g.heldBack, len(state.Dues) > 0:
 			return false
 		case i < 0: // a sweep advises only an account that is open
-			return p.Number == 0 && g.Recovered == 0 && !slices.Contains(g.Earlier, treasury)
+			return p.Number == 0 && g.Recovered == 0 && !w.Key.IsRecoveredWallet() && !slices.Contains(g.Earlier, treasury)
 		}
 		return state.Accounts[i].Open && !api.AgeOf(&state.Accounts[i]).Stale && !g.mayLackAdvices()
 	})
@@ -286,7 +286,7 @@ func (w *Wallet) inquire(ctx context.Context, treasury format.Hash, dues []money
 		}
 	}
 	return w.Ask(ctx, &Request{
-		Key: w.Key, Teller: w.Client.HomeOf(treasury, w.Key.Address()), Kind: api.KindInquiry, Ref: q.Ref,
+		Key: w.Key, Teller: w.Client.HomeOf(treasury, w.Key.Wallet()), Kind: api.KindInquiry, Ref: q.Ref,
 		Slip: func() slip.Slip { return q }, IsDone: func(n *api.Incoming) bool { return n.Advice != nil },
 	}).Answer
 }

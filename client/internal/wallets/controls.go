@@ -43,16 +43,22 @@ func Controls(ctx context.Context, c *remote.Conn, teller format.Key, wallet for
 	if err := history.CheckIsHome(ctx, c, teller, wallet); err != nil {
 		return slip.Controls{}, err
 	}
+	var account money.Account
+	err := readRecord(ctx, c, teller, money.AccountKey(slip.WalletOf(wallet)), &account)
+	return account.Controls, err
+}
+
+// readRecord fills in a live record of a teller's chain, if that has it.
+func readRecord(ctx context.Context, c *remote.Conn, teller format.Key, key string, value codec.Value) error {
 	head, err := c.Head(ctx, teller, teller.Address())
 	if err != nil {
-		return slip.Controls{}, err
+		return err
 	}
-	var account money.Account
-	record, err := history.RecordAfter(ctx, c, teller, money.AccountKey(slip.WalletOf(wallet)), head.Number)
+	record, err := history.RecordAfter(ctx, c, teller, key, head.Number)
 	if err == nil && len(record) > 0 {
-		err = codec.Decode(record, &account)
+		err = codec.Decode(record, value)
 	}
-	return account.Controls, err
+	return err
 }
 
 // SetControls has a running teller record a wallet's, and fences none of its hosts. Give it what Controls returned, with
@@ -67,15 +73,50 @@ func SetLimits(ctx context.Context, c *remote.Conn, teller format.Key, wallet fo
 }
 
 func setControls(ctx context.Context, c *remote.Conn, teller format.Key, wallet format.Address, controls slip.Controls, limitsOnly bool) error {
-	if err := CheckLimits(controls.Limits); err != nil {
+	if err := checkControllable(ctx, c, teller.Address(), wallet, controls); err != nil {
 		return err
 	}
-	sender, order := api.GenerateKey(), &slip.Control{Ref: keyed.NewSource(format.Hash{}, c.Now()).Ref, Wallet: wallet, Controls: controls}
-	order.Version, order.LimitsOnly = order.Version+1, limitsOnly
-	order.Tag = money.ControlTag(seal.DeskOutputKey(c.Net, teller.Signer()), sender.Address(), *order)
+	order := &slip.Control{Wallet: wallet, Controls: controls, LimitsOnly: limitsOnly}
+	return sendControl(ctx, c, teller, order, order, func(key [32]byte, from format.Address) format.Hash {
+		return money.ControlTag(key, from, *order)
+	})
+}
+
+var errMembersAddress = api.Invalid(errors.New("that address is a desk's or a teller's of this treasury, " +
+	"which pays from its own balance: no freeze or limit at a teller would stop it"))
+
+// checkControllable refuses a freeze or a limit for a member of the teller's treasury. Lifting all is allowed, since it
+// may have had them as a wallet. If the operators do not say, it lets them pass: an outage must not stop a freeze.
+func checkControllable(ctx context.Context, c *remote.Conn, teller, wallet format.Address, to slip.Controls) error {
+	if !to.Frozen && len(to.Limits) == 0 {
+		return nil
+	}
+	treasuryOf := func(key format.Address) format.Hash {
+		if standing, err := c.Standing(ctx, key, true); err == nil {
+			return standing.Account
+		}
+		return format.Hash{}
+	}
+	if treasury := treasuryOf(wallet); treasury != (format.Hash{}) && treasury == treasuryOf(teller) {
+		return errMembersAddress
+	}
+	return nil
+}
+
+// sendControl completes the order that a slip holds, sends that from a new key, and waits for the teller's answer.
+func sendControl(
+	ctx context.Context, c *remote.Conn, teller format.Key, says slip.Slip, order *slip.Control,
+	tag func(signerKey [32]byte, from format.Address) format.Hash,
+) error {
+	if err := CheckLimits(order.Limits); err != nil {
+		return err
+	}
+	sender := api.GenerateKey()
+	order.Ref, order.Version = keyed.NewSource(format.Hash{}, c.Now()).Ref, order.Version+1
+	order.Tag = tag(seal.DeskOutputKey(c.Net, teller.Signer()), sender.Address())
 	reply := Ask(ctx, c, &Request{
 		Key: sender, Teller: teller.Address(), Kind: api.KindControl, Ref: order.Ref,
-		Slip: func() slip.Slip { return order }, IsDone: func(n *api.Incoming) bool { return n.Kind == api.KindDenial },
+		Slip: func() slip.Slip { return says }, IsDone: func(n *api.Incoming) bool { return n.Kind == api.KindDenial },
 	})
 	switch {
 	case reply.Answer == nil:

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"lukechampine.com/uint128"
-
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/history"
 	"noterelay.example/noterelay/client/internal/layout"
@@ -28,7 +26,7 @@ type Purse struct {
 	Own     ledger.Balances
 	Records records // of the register, only those that a balance needs, as the advices in seen leave them
 	// seen has the waiting notes from tellers that the application has been given.
-	Seen map[format.NoteMark]api.Gist
+	Seen map[format.NoteMark]api.CachedAdvice
 	// heard says that Records has taken in all of those. A look that rebuilds it and stops short leaves some out.
 	heard bool
 	// carried has the messages of carry-overs that waited at the last look.
@@ -41,7 +39,7 @@ type records map[string][]byte
 // Get implements money.Register.
 func (r records) Get(key string) ([]byte, error) { return r[key], nil }
 
-func NewPurse() Purse { return Purse{Records: records{}, Seen: map[format.NoteMark]api.Gist{}} }
+func NewPurse() Purse { return Purse{Records: records{}, Seen: map[format.NoteMark]api.CachedAdvice{}} }
 
 func (p *Purse) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Number)
@@ -52,7 +50,7 @@ func (p *Purse) Code(c *codec.Coder) {
 		*key = string(name)
 		c.Bytes(value, layout.AnyLength)
 	})
-	layout.CodeMap(c, p.Seen, func(m *format.NoteMark, g *api.Gist) {
+	layout.CodeMap(c, p.Seen, func(m *format.NoteMark, g *api.CachedAdvice) {
 		codec.Uint(c, m)
 		c.Bytes((*[]byte)(g), layout.AnyLength)
 	})
@@ -63,7 +61,7 @@ func (p *Purse) Code(c *codec.Coder) {
 
 // Trial returns a wallet's draft that is never committed.
 func Trial(c *remote.Conn, key format.Key, register money.Register, own ledger.Balances) (*money.Draft, *money.Facts) {
-	facts := &money.Facts{Self: key.Address(), Trusted: api.TrustedTellers(c.Net)}
+	facts := new(money.ForKey(key, api.TrustedTellers(c.Net)))
 	return money.NewDraft(facts, register, own), facts
 }
 
@@ -102,7 +100,7 @@ func keysFrom(register listedRegister, prefix string) (keys []string) {
 		return slices.DeleteFunc(slices.Collect(maps.Keys(all)), func(key string) bool { return !strings.HasPrefix(key, prefix) })
 	}
 	for from := prefix; ; {
-		key, _ := register.NextKey(from, TableEnd(prefix)) // a folder that fails stops the writer
+		key, _ := register.NextKey(from, layout.TableEnd(prefix)) // a folder that fails stops the writer
 		if !strings.HasPrefix(key, prefix) {
 			return keys
 		}
@@ -172,7 +170,7 @@ func (p *Purse) hear(c *remote.Conn, key format.Key, notes ...api.Incoming) {
 }
 
 // See records that the application has a note from a teller.
-func (p *Purse) See(note *api.Incoming) { p.Seen[note.ID.Mark()] = api.GistOf(note) }
+func (p *Purse) See(note *api.Incoming) { p.Seen[note.ID.Mark()] = api.CacheAdvice(note) }
 
 // Clearable counts the notes that the library may consume by itself.
 func (p *Purse) Clearable() (count int) {
@@ -189,14 +187,10 @@ func (p *Purse) State(ctx context.Context, c *remote.Conn, key format.Key) (stat
 		return state, nil
 	}
 	d, facts := Trial(c, key, p.Records, nil)
-	sums := map[string]uint128.Uint128{}
+	state.Balances = state.Balances[:0]
 	add := func(balances ledger.Balances) {
 		for _, b := range balances {
-			sum := sums[b.Asset].AddWrap(b.Amount)
-			if sum.Cmp(b.Amount) < 0 {
-				sum = uint128.Max
-			}
-			sums[b.Asset] = sum
+			state.Balances = plus(state.Balances, b)
 		}
 	}
 	state.Own, state.Treasuries = slices.Clone(p.ownLessCarried(c, key)), c.Treasuries()
@@ -207,10 +201,6 @@ func (p *Purse) State(ctx context.Context, c *remote.Conn, key format.Key) (stat
 			add(view.Balances)
 			state.Accounts = append(state.Accounts, api.WithAge(api.Holding{Treasury: treasury, Balances: view.Balances, Open: view.Open, Changes: view.Number}, api.Age{Stale: view.Stale}))
 		}
-	}
-	state.Balances = state.Balances[:0]
-	for _, asset := range slices.Sorted(maps.Keys(sums)) {
-		state.Balances = append(state.Balances, ledger.Balance{Asset: asset, Amount: sums[asset]})
 	}
 	state.Dues, err = withoutShares(ctx, c, key, d, facts)
 	return state, err

@@ -19,8 +19,8 @@ func (w *Wallet) skippable(p *Purse) *wire.Seen {
 		return nil
 	}
 	seen := &wire.Seen{Number: p.Number}
-	for mark, gist := range p.Seen {
-		if len(gist) > 0 && !w.early.has(mark) {
+	for mark, cached := range p.Seen {
+		if len(cached) > 0 && !w.early.has(mark) {
 			seen.Marks = append(seen.Marks, mark)
 		}
 	}

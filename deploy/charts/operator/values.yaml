@@ -15,7 +15,9 @@ nodes:
   # Each node's host:port, at which clients and the other operators reach its Service. At least one is a seed.
   # Add new ones at the end. Remove only the last, and only after 'noterelay node retire'.
   addresses: []
-  service: {type: LoadBalancer, annotations: {}}
+  # Set udp if your balancer takes TCP and UDP on one port. Wallets then cost a third fewer packets, and reach you sooner.
+  # It is off because a balancer that cannot do so serves neither.
+  service: {type: LoadBalancer, annotations: {}, udp: false}
   resources:
     requests: {cpu: "4", memory: 4Gi}
     limits: {memory: 4Gi}
@@ -53,7 +55,7 @@ gateways:
   config: ""
   keySecret: ""
   port: 7400
-  service: {type: LoadBalancer, annotations: {}}
+  service: {type: LoadBalancer, annotations: {}, udp: false}
   resources:
     requests: {cpu: "2", memory: 2Gi}
     limits: {memory: 2Gi}

@@ -42,10 +42,12 @@ Give the file to the account's other desks. It shows wallets' addresses and amou
 		if err != nil {
 			return err
 		}
+		status := s.Status(cmd.Context()) // first, or one that returns meanwhile would pass for having answered
 		tally, err := tally(s, account, *earlier)
 		if err != nil {
 			return err
 		}
+		warnOfUnseenCollections(s, tally, status)
 		text, err := json.Marshal(tally)
 		if err != nil {
 			return err
@@ -56,6 +58,19 @@ Give the file to the account's other desks. It shows wallets' addresses and amou
 		return command.Emit(cmd, map[string]any{"file": path, "paid": len(tally.Paid), "credited": len(tally.Credited)},
 			fmt.Sprintf("Wrote %s, with %d sums paid and %d credited.", command.Printable(path), len(tally.Paid), len(tally.Credited)))
 	})
+}
+
+// warnOfUnseenCollections names each operator that may alone hold a wallet's last transition, which it finishes when it
+// is back. The carry-over would leave what that collects in the wallet's own balance, besides moving it to its account.
+func warnOfUnseenCollections(s *session.Session, tally *client.Tally, status client.Status) {
+	for _, o := range status.Operators {
+		if !o.Voting && len(tally.Unspendable) > 0 {
+			command.Progress(s.Cmd, "Operator %s does not vote, and may alone know that a wallet has collected "+
+				"a payment. That wallet would then show it twice.\n"+
+				"Tally again once it votes, unless its disks are gone for good.",
+				command.Printable(s.Network().Seat(o.Operator).Name))
+		}
+	}
 }
 
 func tally(s *session.Session, account *client.Account, earlier []string) (*client.Tally, error) {

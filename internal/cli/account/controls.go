@@ -52,18 +52,21 @@ func withLimitFlags(cmd *cobra.Command, limits []client.Limit) ([]client.Limit, 
 
 func tellerControlCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "control --key FOLDER --wallet ADDRESS",
+		Use:   "control --key FILE --wallet ADDRESS",
 		Short: "Freeze a wallet, or limit its payments",
 		Long: `Change what a wallet may pay, and print that. With no change it only prints.
 The wallet's teller must be running, on any machine. It records the change in its
 chain, so its standbys keep it. A frozen wallet can still be paid.
+With a key from 'teller staff-key', it also says whether the wallet has recovery words,
+and how often it was recovered.
 
 A day's limit counts what is paid while the wallet has limits. If the command exits
 with 4, the change may yet take effect: repeat it.`,
 		Example: `  noterelay teller control --key tellers --wallet "$WALLET" --freeze
   noterelay teller control --key tellers --wallet "$WALLET" --thaw --max-payment USD=5000 --max-daily USD=20000`,
 	}
-	keyPath := cmd.Flags().String("key", "", "the `folder` of the tellers' keys, or the file of the wallet's teller (required)")
+	keyPath := cmd.Flags().String("key", "",
+		"a staff key's `file`, the folder of the tellers' keys, or the file of the wallet's teller (required)")
 	address := cmd.Flags().String("wallet", "", "the wallet's `address` (required)")
 	freeze := cmd.Flags().Bool("freeze", false, "refuse all its payments")
 	thaw := cmd.Flags().Bool("thaw", false, "end a freeze")
@@ -73,15 +76,15 @@ with 4, the change may yet take effect: repeat it.`,
 	cmd.MarkFlagsMutuallyExclusive("freeze", "thaw")
 	change := func(s *session.Session) error {
 		wallet, walletErr := client.ParseAddress(*address)
-		keys, keyErr := readTellerKeys(cmd, *keyPath)
 		given, limitErr := withLimitFlags(cmd, nil)
-		if err := errors.Join(command.FlagError("wallet", walletErr), keyErr, limitErr); err != nil {
+		if err := errors.Join(command.FlagError("wallet", walletErr), limitErr); err != nil {
 			return err
 		}
-		home, controls, err := controlsOf(s, keys, wallet)
+		home, err := controllerOf(s, *keyPath, wallet)
 		if err != nil {
 			return err
 		}
+		controls := home.Controls
 		if *lift {
 			controls.Limits = nil
 		}
@@ -90,16 +93,16 @@ with 4, the change may yet take effect: repeat it.`,
 		switch { // even if they stay the same, which voids any change that still waits
 		case err != nil:
 		case *freeze || *thaw:
-			err = s.SetControls(cmd.Context(), home, wallet, controls)
+			err = home.set(controls, false)
 		case *lift || len(given) > 0:
-			err = s.SetLimits(cmd.Context(), home, wallet, controls)
+			err = home.set(controls, true)
 		}
 		if errors.Is(err, client.ErrInDoubt) {
 			return command.ExitWith(command.StatusInDoubt, err)
 		} else if err != nil {
 			return err
 		}
-		return emitControls(cmd, controls)
+		return emitControls(cmd, controls, home.report)
 	}
 	return session.AsClient(cmd, func(s *session.Session) error {
 		for { // a freeze does not yield to a rival, but is made again on top of it
@@ -122,28 +125,46 @@ func controlsOf(s *session.Session, keys []files.TellerKey, wallet client.Addres
 	return home, controls, err
 }
 
-func emitControls(cmd *cobra.Command, controls client.Controls) error {
-	report := struct {
-		Frozen     bool              `json:"frozen"`
-		MaxPayment map[string]string `json:"max_payment"`
-		MaxDaily   map[string]string `json:"max_daily"`
-	}{controls.Frozen, map[string]string{}, map[string]string{}}
-	lines := []string{"The wallet is not frozen."}
-	if controls.Frozen {
-		lines[0] = "The wallet is frozen."
-	}
-	for _, limit := range controls.Limits {
+// A limitList is some limits, as JSON has them.
+type limitList struct {
+	MaxPayment map[string]string `json:"max_payment"`
+	MaxDaily   map[string]string `json:"max_daily"`
+}
+
+// listLimits also returns them in words, as lines that each begin with a line break.
+func listLimits(limits []client.Limit) (listed limitList, lines string) {
+	listed = limitList{map[string]string{}, map[string]string{}}
+	for _, limit := range limits {
 		list := func(in map[string]string, most uint64, per string) {
 			if most != client.Unlimited {
 				in[limit.Asset] = strconv.FormatUint(most, 10)
-				lines = append(lines, fmt.Sprintf("  at most %d %s %s", most, command.Printable(limit.Asset), per))
+				lines += fmt.Sprintf("\n  at most %d %s %s", most, command.Printable(limit.Asset), per)
 			}
 		}
-		list(report.MaxPayment, limit.Payment, "at once")
-		list(report.MaxDaily, limit.Day, "a day")
+		list(listed.MaxPayment, limit.Payment, "at once")
+		list(listed.MaxDaily, limit.Day, "a day")
 	}
-	if len(controls.Limits) > 0 {
-		lines = append(lines, "  and no other asset")
+	if len(limits) > 0 {
+		lines += "\n  and no other asset"
 	}
-	return command.Emit(cmd, report, strings.Join(lines, "\n"))
+	return listed, lines
+}
+
+func emitControls(cmd *cobra.Command, controls client.Controls, standing *client.WalletReport) error {
+	listed, lines := listLimits(controls.Limits)
+	report := struct {
+		Frozen bool `json:"frozen"`
+		limitList
+		Protected  *bool   `json:"protected,omitempty"`
+		Generation *uint16 `json:"generation,omitempty"`
+	}{Frozen: controls.Frozen, limitList: listed}
+	text := "The wallet is not frozen." + lines
+	if controls.Frozen {
+		text = "The wallet is frozen." + lines
+	}
+	if standing != nil {
+		report.Protected, report.Generation = &standing.Protected, &standing.Generation
+		text += "\n" + describeWords(standing)
+	}
+	return command.Emit(cmd, report, text)
 }

@@ -47,7 +47,9 @@ func runDesk(s *session.Session, cfg deskd.Config) error {
 		if done, _ := announce(); !done {
 			retrying.Go(func() { _ = pause.Until(ctx, announceAgain, announce) }) // it fails only when the desk stops
 		}
-		warnIfUnprotected(s, cfg.Log)
+		if !cfg.Writer.Bank { // which can have no recovery key
+			warnIfUnprotected(s, cfg.Log)
+		}
 	}
 	err := deskd.Run(ctx, cfg)
 	for again := err != nil; again; {
@@ -100,12 +102,12 @@ func yieldToOther(s *session.Session, here client.Presence) error {
 	if namesake {
 		place += ", but in another folder than this one: on a machine of the same name, or on a disk that was replaced"
 	}
-	return command.ExitWith(command.StatusYielded, fmt.Errorf("since %s the desk belongs %s.\n"+
-		"To move it here, run 'noterelay desk promote' with this --state, and start it again",
-		last.Since.UTC().Format(command.TimeLayout), place))
+	return command.ExitWith(command.StatusYielded, fmt.Errorf("since %[2]s the %[1]s belongs %[3]s.\n"+
+		"To move it here, run 'noterelay %[1]s promote' with this --state, and start it again",
+		s.Cmd.Parent().Name(), last.Since.UTC().Format(command.TimeLayout), place))
 }
 
-func deskPromoteCommand() *cobra.Command {
+func (v service) promoteCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "promote --key FILE",
 		Short: "Say that the desk now belongs on this machine, with this --state",
@@ -113,7 +115,7 @@ func deskPromoteCommand() *cobra.Command {
 starts here, and nowhere else. This stops no desk: starting the new one does.`,
 		Example: "  noterelay desk promote --key net/desks/0.key --state standby",
 	}
-	return session.AsKeyHolder(cmd, "the desk", func(s *session.Session) error {
+	return v.command(cmd, func(s *session.Session) error {
 		options, err := s.WriterOptions()
 		if err != nil {
 			return err
@@ -122,6 +124,7 @@ starts here, and nowhere else. This stops no desk: starting the new one does.`,
 		if err := announceWriter(cmd.Context(), s, here, func(context.Context) error { return nil }); err != nil {
 			return err
 		}
-		return command.Emit(cmd, map[string]string{"host": here.Host, "state": here.State}, "The desk now belongs here. Start it.")
+		return command.Emit(cmd, map[string]string{"host": here.Host, "state": here.State},
+			v.says("The desk now belongs here. Start it."))
 	})
 }

@@ -28,7 +28,8 @@ func TellerCommand() *cobra.Command {
   noterelay account found --name treasury --out treasury.toml *.card
   noterelay teller run --account treasury.toml --key tellers`,
 	}
-	cmd.AddCommand(tellerRunCommand(), tellerControlCommand(), tellerRecoverCommand())
+	cmd.AddCommand(tellerRunCommand(), tellerControlCommand(), staffKeyCommand(), tellerRecoverCommand())
+	cmd.AddCommand(tellerAllowCommand())
 	return cmd
 }
 
@@ -88,7 +89,7 @@ chains, and takes over by itself when one stands still. It logs each change of r
 }
 
 func readTellerKeys(cmd *cobra.Command, path string) ([]files.TellerKey, error) {
-	keys, err := files.ReadTellerKeys(path)
+	keys, err := command.Keyring.ReadTellerKeys(path)
 	if err != nil && command.Identify(path) != command.AFolder {
 		_, what := command.KeyInput.Read(path) // this says what else it is, and quotes no secret
 		err = cmp.Or(what, err)

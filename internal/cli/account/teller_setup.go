@@ -25,7 +25,7 @@ func prepareTellers(cmd *cobra.Command, dir string, count int) (addresses []clie
 	if count < 1 || count > format.MaxTellers {
 		return nil, command.FlagError("count", fmt.Errorf("give 1 to %d", format.MaxTellers))
 	}
-	keys, err := files.ReadTellerKeys(dir)
+	keys, err := command.Keyring.ReadTellerKeys(dir)
 	if errors.Is(err, fs.ErrNotExist) && dir != "" {
 		addresses, err = files.EnsureTellerKeys(dir, count)
 		if err == nil {

@@ -68,6 +68,8 @@ func isOutage(err error) bool {
 // lateAdvice is that of a Failure with none of its own.
 func lateAdvice(err error) string {
 	switch {
+	case errors.Is(err, client.ErrKeyReplaced):
+		return "The wallet was recovered from its words. Use the key that 'noterelay wallet recover' made."
 	case errors.Is(err, client.ErrNoRoomForAnswer):
 		return "Run 'noterelay receive', and then repeat this."
 	case errors.Is(err, client.ErrTellerSilent):

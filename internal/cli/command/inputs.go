@@ -1,6 +1,7 @@
 package command
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -21,7 +22,7 @@ type Input[T any] struct {
 var (
 	NetworkInput  = Input[*client.Network]{"a network file", "any operator has it, from 'noterelay network found'", client.LoadNetwork}
 	TokenInput    = Input[client.Token]{"an access token", "any operator makes one with 'noterelay token issue'", client.LoadToken}
-	KeyInput      = Input[client.Key]{"a secret key", "'noterelay keygen' or 'noterelay account card' makes one", client.LoadKey}
+	KeyInput      = Input[client.Key]{"a secret key", "'noterelay keygen' or 'noterelay account card' makes one", Keyring.ReadKey}
 	AccountInput  = Input[*client.Account]{"an account file", "'noterelay account found' makes it", client.LoadAccount}
 	MemberInput   = Input[files.Member]{"a desk's or an auditor's card", "'noterelay account card' makes one", files.ReadMember}
 	OperatorInput = Input[format.Operator]{"an operator's card", "'noterelay operator new' writes card.toml", files.ReadOperator}
@@ -34,11 +35,13 @@ func (in Input[T]) Read(path string) (T, error) {
 	if err == nil {
 		return value, nil
 	}
-	if strings.HasPrefix(path, "nrtoken1.") || strings.HasPrefix(path, "nrsecret") || strings.HasPrefix(path, "nrrecovery1.") {
+	if strings.HasPrefix(path, "nrtoken1.") || strings.HasPrefix(path, "nrsecret") ||
+		strings.HasPrefix(path, "nrrecovery1.") ||
+		strings.HasPrefix(path, "nrstaff1.") {
 		// The usual error would copy the secret into a log.
 		return value, fmt.Errorf("give the name of a file that holds %s, and not the text itself", in.name)
 	}
-	if found := Identify(path); found != "" {
+	if found := Identify(path); found != "" && found != in.name {
 		return value, fmt.Errorf("%s is %s, and not %s: %s", path, found, in.name, in.Source)
 	}
 	return value, err
@@ -62,8 +65,12 @@ func Identify(path string) string {
 	} else if err != nil || !info.Mode().IsRegular() { // a pipe cannot be read again
 		return ""
 	}
+	if _, err := files.ReadKey(path); errors.Is(err, files.ErrKeyLocked) { // which needs no passphrase to tell
+		return KeyInput.name
+	}
 	for _, kind := range []interface{ nameIf(string) string }{
 		NetworkInput, TokenInput, KeyInput, RecoveryInput, AccountInput, MemberInput, OperatorInput, ConfigInput, GatewayInput, HandoverInput,
+		StaffInput,
 	} {
 		if name := kind.nameIf(path); name != "" {
 			return name
@@ -85,3 +92,5 @@ var RecoveryInput = Input[client.RecoveryKey]{"a recovery key", "'noterelay acco
 var HandoverInput = Input[format.Draft]{"a handover", "'noterelay seat propose' makes one", files.ReadHandover}
 
 var DelegationInput = Input[format.Delegation]{"a delegation", "an operator makes one with 'noterelay token delegate'", files.ReadDelegation}
+
+var StaffInput = Input[*client.StaffKey]{"a staff key", "'noterelay teller staff-key' makes one", files.ReadStaffKey}

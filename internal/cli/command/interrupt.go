@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -12,6 +13,9 @@ import (
 
 // readerPatience is how long a command that was told to stop waits for the reader of its output.
 const readerPatience = 2 * time.Second
+
+// StopSignals ask a command to stop.
+var StopSignals = []os.Signal{os.Interrupt, syscall.SIGTERM}
 
 var ErrUnread = errors.New("the command was stopped, and nothing was reading its output")
 

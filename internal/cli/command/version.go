@@ -1,29 +1,14 @@
 package command
 
-import (
-	"runtime"
-	"runtime/debug"
+import "runtime/debug"
 
-	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/wire"
-	"noterelay.example/noterelay/internal/store"
-)
+// Version is the number of this release. CHANGELOG.md has a section for each.
+const Version = "0.7.0"
 
-type versionInfo struct {
-	Version string `json:"version"`
-	Format  int    `json:"format"`
-	Clients int    `json:"client_protocol"`
-	Peers   int    `json:"peer_protocol"`
-	Store   int    `json:"store_format"`
-	Loops   int    `json:"max_loops"`
-	Go      string `json:"go"`
-}
-
-// BuildVersion reads the tag or commit that the Go tool stamped into the program.
-func BuildVersion() versionInfo {
-	info := versionInfo{"(devel)", format.Version, wire.ClientVersion, wire.PeerVersion, store.FormatVersion, wire.MaxLoops, runtime.Version()}
+// Build reads the tag or commit that the Go tool stamped into the program.
+func Build() string {
 	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
-		info.Version = build.Main.Version
+		return build.Main.Version
 	}
-	return info
+	return "(devel)"
 }

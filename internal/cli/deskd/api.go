@@ -80,6 +80,10 @@ func (a *api) routes() map[string]handler {
 		"PUT /v1/bookmark":  a.setPlace((*client.Writer).SetBookmark, (*client.Writer).Bookmark),
 		"PUT /v1/cursor":    a.setPlace((*client.Writer).SetCursor, (*client.Writer).Cursor),
 		"POST /v1/stop":     a.shutDown,
+
+		"POST /v1/deposits":    a.banking(a.deposit),
+		"POST /v1/settlements": a.banking(a.settlePayout),
+		"POST /v1/returns":     a.banking(a.returnPayout),
 	}
 }
 

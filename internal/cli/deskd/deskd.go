@@ -1,4 +1,4 @@
-// Package deskd runs a desk: a long-lived writer that consumes notes as they
+// Package deskd runs a desk or a bank: a long-lived writer that consumes notes as they
 // arrive, and serves the local HTTP API that openapi.json describes. It also
 // holds the client through which commands reach a running desk.
 package deskd
@@ -21,6 +21,7 @@ import (
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/cli/localapi"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/node/web"
 	"noterelay.example/noterelay/internal/pause"
 )
 
@@ -118,7 +119,7 @@ func (d *desk) run(ctx context.Context) (err error) {
 	if err := d.takeOver(ctx); err != nil {
 		return err
 	}
-	d.till = LocalTill{d.writer, d.Client.Network()}
+	d.till = LocalTill{d.writer, d.Client.Network(), new(web.WalletPages)}
 	d.monitor.heard()
 	return d.serve(ctx, listener)
 }
@@ -143,7 +144,7 @@ func (d *desk) takeOver(ctx context.Context) error {
 func (d *desk) openWriter(ctx context.Context) (err error) {
 	options := d.Writer
 	var stated atomic.Bool // whom to credit, which low disks record only with the first note
-	stated.Store(options.Accept != nil || options.Credit != nil)
+	stated.Store(options.Accept != nil || options.Credit != nil || options.Bank)
 	if options.ChoosePolicy != nil {
 		options.ChoosePolicy = func(recorded *client.Policy) *client.Policy {
 			chosen := d.Writer.ChoosePolicy(recorded)
@@ -188,10 +189,10 @@ func (d *desk) check(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if head.Account == (client.Hash{}) {
-		return ErrNoAccount
+	if err := d.checkRole(ctx, head.Account); err != nil {
+		return err
 	}
-	d.info = Info{Address: d.Key.Address(), Account: head.Account}
+	d.info = Info{Address: d.Key.Address(), Account: head.Account, Bank: d.Writer.Bank}
 	d.earlier, err = d.Client.Presence(ctx, d.Key)
 	if err != nil {
 		return err
@@ -207,6 +208,23 @@ func (d *desk) check(ctx context.Context) (err error) {
 		return invalid(err)
 	}
 	return nil
+}
+
+// checkRole fails unless the key is a desk's, or a bank's if Writer.Bank is set.
+func (d *desk) checkRole(ctx context.Context, account client.Hash) error {
+	switch joined := account != (client.Hash{}); {
+	case !d.Writer.Bank && !joined:
+		return ErrNoAccount
+	case !d.Writer.Bank:
+		return nil
+	case joined:
+		return invalid(errors.New("this key is a member of a treasury, and a bank's service needs one that is not"))
+	}
+	is, err := d.Client.EverBank(ctx, d.Key.Address())
+	if err == nil && !is {
+		return client.ErrNotBank
+	}
+	return err
 }
 
 // relieve takes this machine's place on the board, and asks the desk that held it to stop.
@@ -354,10 +372,15 @@ func (d *desk) mentionUnhandled() {
 	}
 }
 
+// isOdd reports a note that was not credited, though its sender may have meant it to be.
+func isOdd(note *client.Incoming) bool {
+	return note.Discarded != "" && !note.PassedOn() && !note.Settles() && note.Kind != client.KindAdvice
+}
+
 // mentionOddNotes logs, now and then, what a person should look at.
 func (d *desk) mentionOddNotes(e *client.Event) {
 	for i := range e.Received {
-		if note := &e.Received[i]; note.Discarded != "" && !note.PassedOn() {
+		if note := &e.Received[i]; isOdd(note) {
 			d.hints.Do(func() {
 				d.Log.Warn("consumed a note without crediting it; the statement lists all such",
 					"from", note.From, "note", note.ID, "reason", note.Discarded, "returned", note.Returned)

@@ -105,6 +105,8 @@ type Info struct {
 	Cursor   uint64         `json:"cursor"`
 	Trimmed  uint64         `json:"trimmed"`
 
+	Bank bool `json:"bank,omitempty"` // which has no Account
+
 	AwaitsBookmark bool `json:"awaits_bookmark,omitempty"` // it consumes nothing until that moves
 
 	Credits       []client.Address `json:"credits,omitempty"` // the listed senders
@@ -191,7 +193,8 @@ func routeOf(kind client.Kind, r client.Route) Route {
 // Received is a consumed note.
 type Received struct {
 	Note
-	From      client.Address `json:"from,omitzero"` // zero if it cannot be opened, or ClaimedFrom is set
+	Kind      string         `json:"kind,omitempty"` // if it is to or from a bank
+	From      client.Address `json:"from,omitzero"`  // zero if it cannot be opened, or ClaimedFrom is set
 	Direct    bool           `json:"direct"`
 	Credited  bool           `json:"credited"`
 	Reason    string         `json:"reason,omitempty"` // why not
@@ -204,18 +207,23 @@ type Received struct {
 	Trade        *Trade `json:"trade,omitempty"`
 
 	Advised *client.Movement `json:"-"` // what a wallet's advice says of its account
+	Again   bool             `json:"-"` // the advice answers the repeat of an order
 }
 
 // ReceivedOf returns a note as the API tells it. If a desk of these accounts passed it on, it is from the wallet.
 // If any other desk did, it is from nobody, so that its memo cannot pass for that desk's own.
 func ReceivedOf(n *client.Incoming, trusted ...client.Hash) Received {
 	r := Received{
-		Note: noteOf(n.ID, n.Ref, n.Amount, n.Asset, n.Memo), From: n.Payer(trusted...), Direct: n.Direct(),
+		Note: noteOf(n.ID, n.Ref, n.Amount, n.Asset, n.Memo), From: n.Payer(trusted...),
+		Direct:   n.DebitedNobody(),
 		Credited: n.Discarded == "", Reason: n.Discarded, Returned: n.Returned, PassedOn: n.PassedOn(), Suspended: n.Suspended(), Route: routeOf(n.Kind, n.Route),
+	}
+	if n.DeclinesDeposit() { // which its Ref names
+		r.Route = Route{}
 	}
 	r.MemoUnproved, r.Trade = n.MemoUnproved, tradeIn(n)
 	if n.Advice != nil {
-		r.Advised = new(n.Movement())
+		r.Advised, r.Again = new(n.Movement()), n.Advice.Repeat
 	}
 	if r.PassedOn {
 		r.Payee = n.Movement().Payee
@@ -244,11 +252,13 @@ type Relayed struct {
 // Paid is a note that the desk paid.
 type Paid struct {
 	Note
-	ID    string         `json:"id"`
-	To    client.Address `json:"to"`
-	Trade *Trade         `json:"trade,omitempty"`
-	Parts []client.Part  `json:"-"` // only a wallet's payment of an earlier release has any
-	Via   client.Address `json:"-"`
+	Kind   string         `json:"kind,omitempty"`  // if only a bank makes such a note
+	Payout client.NoteID  `json:"payout,omitzero"` // that it settles or returns
+	ID     string         `json:"id"`
+	To     client.Address `json:"to"`
+	Trade  *Trade         `json:"trade,omitempty"`
+	Parts  []client.Part  `json:"-"` // only a wallet's payment of an earlier release has any
+	Via    client.Address `json:"-"`
 }
 
 // EventOf returns an event as the API tells it. A wallet's needs the accounts that the wallet trusts.
@@ -260,7 +270,9 @@ func EventOf(e *client.Event, trusted ...client.Hash) *Event {
 	}
 	for i := range e.Received {
 		if n := &e.Received[i]; !n.Silent() {
-			event.Received = append(event.Received, ReceivedOf(n, trusted...))
+			told := ReceivedOf(n, trusted...)
+			told.Kind = kindOf(n, e.Account != client.Hash{})
+			event.Received = append(event.Received, told)
 		}
 	}
 	for _, n := range e.Relayed {

@@ -86,7 +86,7 @@ func (m *monitor) count(e *client.Event) {
 	for i := range e.Received {
 		if e.Received[i].Discarded == "" {
 			m.credited.Inc()
-		} else if !e.Received[i].PassedOn() {
+		} else if isOdd(&e.Received[i]) {
 			m.uncredited.Inc()
 			m.allUncredited.Inc()
 		}

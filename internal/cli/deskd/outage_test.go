@@ -7,6 +7,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/cli/command"
+	"noterelay.example/noterelay/internal/node/web"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -34,7 +35,7 @@ func TestADeskThatStopsOrIsFencedIsAnOutageToReaders(t *testing.T) {
 		writer := try.Value(w.client.OpenWriter(t.Context(), w.key, w.config(t.TempDir()).Writer))
 		t.Cleanup(func() { _ = writer.Close() })
 		try.OK(t, writer.Claim(t.Context()))
-		a := &api{writer: writer, till: LocalTill{writer, w.Network}, secret: "secret"}
+		a := &api{writer: writer, till: LocalTill{writer, w.Network, new(web.WalletPages)}, secret: "secret"}
 		a.monitor = newMonitor(a, Config{}.TokenExpires)
 		server := httptest.NewServer(a.handler())
 		t.Cleanup(server.Close)

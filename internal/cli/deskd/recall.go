@@ -35,7 +35,5 @@ func (a *api) recall(w http.ResponseWriter, r *http.Request) error {
 
 // Recall is client.Writer.Recall at the desk.
 func (r *Remote) Recall(ctx context.Context, id string) (client.Result, error) {
-	patient := *r
-	patient.Timeout *= 4 // it finds the payment, asks, writes, and asks again
-	return patient.write(ctx, "/v1/recalls", recall{id})
+	return r.patient(4).write(ctx, "/v1/recalls", recall{id}) // it finds the payment, asks, writes, and asks again
 }

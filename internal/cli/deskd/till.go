@@ -12,6 +12,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/cli/qrcode"
+	"noterelay.example/noterelay/internal/node/web"
 )
 
 // DefaultRequestLife is how long a request lasts unless its maker says.
@@ -69,6 +70,7 @@ type Till interface {
 type LocalTill struct {
 	Writer  *client.Writer
 	Network *client.Network
+	Pages   *web.WalletPages
 }
 
 func parsePrice(text string) (uint64, error) {
@@ -87,19 +89,10 @@ func parsePart(text *string) (uint64, error) {
 	return parsePrice(*text)
 }
 
-// page returns the wallet page that a link opens. Unless one is named, it is the first that an operator serves.
-func (t LocalTill) page(named string) (string, error) {
+// page returns the wallet page that a link opens. Unless one is named, it is the first operator's that is up.
+func (t LocalTill) page(ctx context.Context, named string) (string, error) {
 	if named == "" {
-		for _, operator := range t.Network.Seats() {
-			if len(operator.Web) > 0 {
-				relay, err := url.Parse(strings.Replace(operator.Web[0], "ws", "http", 1))
-				if err != nil {
-					return "", err
-				}
-				return relay.ResolveReference(&url.URL{Path: "wallet/"}).String(), nil
-			}
-		}
-		return "", nil
+		return t.Pages.Up(ctx, t.Network), nil
 	}
 	page, err := url.Parse(named)
 	if err != nil || len(named) > maxPage || page.Scheme != "https" && page.Scheme != "http" || page.Host == "" || strings.Contains(named, "#") {
@@ -111,7 +104,7 @@ func (t LocalTill) page(named string) (string, error) {
 // Request implements Till.
 func (t LocalTill) Request(ctx context.Context, ask Ask) (Asked, error) {
 	amount, amountErr := parsePrice(ask.Amount)
-	page, pageErr := t.page(ask.Page)
+	page, pageErr := t.page(ctx, ask.Page)
 	if err := errors.Join(amountErr, pageErr); err != nil {
 		return Asked{}, err
 	}

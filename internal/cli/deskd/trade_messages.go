@@ -138,6 +138,10 @@ func tradeIn(n *client.Incoming) *Trade {
 // paidOf returns a desk's output. The memo of an offer or a take is its terms, which are no text.
 func paidOf(desk client.Address, n *client.Outgoing) Paid {
 	paid := Paid{Note: noteOf(n.NoteID, n.Ref, n.Amount, n.Asset, n.Memo), ID: n.ID, To: n.To, Parts: n.Parts, Via: n.Via}
+	paid.Kind = paidKinds[n.Kind]
+	if paid.Kind == Settlement || paid.Kind == Return {
+		paid.Payout, _ = client.PayoutOf(n.ID)
+	}
 	switch n.Kind {
 	case client.KindOffer:
 		paid.Memo, paid.Trade = Memo{}, &Trade{Kind: TradeOffer}

@@ -47,7 +47,7 @@ type benchFlags struct {
 	network, token, account, keys string
 	issuer, delegation            string
 	run                           string
-	part, parts                   int
+	part, parts, tellerParts      int
 }
 
 func benchCommand() *cobra.Command {
@@ -91,6 +91,7 @@ acknowledged, no violation, and an ack p99 within --p99 in every 5 s.`,
 	set.StringVar(&f.delegation, "delegation", "", "that issuer's delegation `file`")
 	set.IntVar(&f.parts, "parts", 1, "how many load processes drive the running network together")
 	set.IntVar(&f.part, "part", 0, "which of them this is, from 0")
+	set.IntVar(&f.tellerParts, "teller-parts", 0, "how many of them, the last, run all the tellers and nothing else")
 	set.StringVar(&f.run, "run", "", "a `name` that they share, new for each run")
 	set.StringVar(&f.listen, "listen", "", "the `host:port` at which the others reach this one (default a free port)")
 	cmd.MarkFlagsRequiredTogether("network", "token", "account", "keys")
@@ -168,7 +169,7 @@ func (f *benchFlags) options(cmd *cobra.Command) (bench.Options, error) {
 	options.ClientCPUs, clientErr = bench.ParseCPUs(f.clientCPUs)
 	if f.network != "" {
 		options.Target, targetErr = f.target()
-	} else if f.parts != 1 {
+	} else if f.parts != 1 || f.tellerParts != 0 {
 		targetErr = command.FlagError("parts", errors.New("several load processes need a running network: give --network"))
 	} else if f.issuer != "" {
 		targetErr = command.FlagError("issuer", errors.New("bench's own network has one already: give --network"))
@@ -178,7 +179,7 @@ func (f *benchFlags) options(cmd *cobra.Command) (bench.Options, error) {
 }
 
 func (f *benchFlags) target() (*bench.Target, error) {
-	t := &bench.Target{Run: f.run, Part: f.part, Parts: f.parts, Listen: f.listen}
+	t := &bench.Target{Run: f.run, Part: f.part, Parts: f.parts - f.tellerParts, TellerParts: f.tellerParts, Listen: f.listen}
 	if f.parts == 1 {
 		t.Run = rand.Text()
 	}
@@ -189,8 +190,12 @@ func (f *benchFlags) target() (*bench.Target, error) {
 	switch err := errors.Join(command.FlagError("network", networkErr), command.FlagError("token", tokenErr), command.FlagError("account", accountErr)); {
 	case err != nil:
 		return nil, err
-	case f.parts < 1 || f.parts > len(t.Account.Desks()):
-		return nil, command.FlagError("parts", fmt.Errorf("give 1 to %d, since each part needs a desk", len(t.Account.Desks())))
+	case f.parts < 1 || t.Parts > len(t.Account.Desks()) && f.tellerParts >= 0:
+		most := len(t.Account.Desks()) + f.tellerParts
+		return nil, command.FlagError("parts", fmt.Errorf("give 1 to %d, since each part needs a desk", most))
+	case f.tellerParts < 0 || t.Parts < 1 || f.tellerParts > len(t.Account.Tellers.Addresses):
+		most := min(f.parts-1, len(t.Account.Tellers.Addresses))
+		return nil, command.FlagError("teller-parts", fmt.Errorf("give 0 to %d", most))
 	case f.parts > 1 && f.history == "":
 		return nil, command.FlagError("parts", errors.New("give --history too: only 'noterelay check' on all the parts' records can judge the run"))
 	}

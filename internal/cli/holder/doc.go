@@ -1,3 +1,3 @@
 // Package holder has the commands of anyone who holds a key: keygen, address, send, pay, inbox, receive, balance,
-// statement, fate, recall and outbox, and a till's request, sale and refund.
+// fate, recall and outbox, and a till's request, sale and refund.
 package holder

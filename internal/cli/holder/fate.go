@@ -13,28 +13,32 @@ import (
 	"noterelay.example/noterelay/internal/cli/command"
 	"noterelay.example/noterelay/internal/cli/deskd"
 	"noterelay.example/noterelay/internal/cli/session"
+	"noterelay.example/noterelay/internal/cli/statement"
 )
 
 func FateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "fate --key FILE --id KEY",
-		Short: "Ask where a note is: waiting, arrived, unclaimed, consumed or returned",
-		Long: `Ask what became of the note that 'send' or 'pay' made under an idempotency key,
+		Short: "Ask where a note is: waiting, arrived, unclaimed, consumed, settled or returned",
+		Long: `Ask what became of the note that 'send', 'pay' or 'bank deposit' made under an idempotency key,
 on this machine or another.
 
   waiting   it is saved, in the mailbox of its recipient or of a teller on the way
   arrived   a teller has put it in the recipient's account, or a desk's mailbox
   unclaimed it is in the account of a key that was never used. See 'recall'
   consumed  the recipient has committed a transition that took it. It may still send it back
+  settled   a bank has paid this payout outside. It may still return it
   returned  it was not credited. 'receive' puts a payment back in the balance
   unknown   it was refused or lost, or is in doubt. Or it is saved, as the outcome then says,
             and only the state folder that paid it can tell whether it came back,
             or it was sent back to a desk that is leaving, has left, or owes too little.
+            So is a payout of a desk that has left, since a bank would return it to the heir.
             So is a wallet's payment from before the operators last recovered from lost disks
 
 A payment from or to a wallet passes a teller, and stays arrived unless it is returned.
-An offer or a take is consumed once a teller has it. Repeat 'take' for its result, and
-ask 'offers' what is left of an offer.
+A take is traded once both legs are paid. A desk's waits for that, or is returned if it is refused.
+An offer is offered once a teller has it, and ended once its rest is known to be released.
+Ask 'offers' what is left of one.
 A batch has a line for each note, and a payment is partly_returned if only some of it came back.
 
 If a payment is saved, but only another state folder knows its mailbox, this says so and exits with 1.`,
@@ -45,6 +49,13 @@ If a payment is saved, but only another state folder knows its mailbox, this say
 	return session.WithOutbox(cmd, func(s *session.Session, outbox *client.Outbox) error {
 		if *id == "" {
 			return command.FlagError("id", errors.New("it is empty"))
+		}
+		if s.Key.IsRecoveredWallet() {
+			if ordered, err := s.PaysFromAccount(cmd.Context(), s.Key, *id); err != nil {
+				return err
+			} else if !ordered {
+				s = s.OfFirstKey()
+			}
 		}
 		var found foundNote
 		err := s.WithLatestRecords(func(records *client.Records) (err error) {
@@ -126,6 +137,10 @@ func emitFate(cmd *cobra.Command, found foundNote) error {
 	case lost:
 		answer.Outcome = client.InDoubt
 		command.Progress(cmd, "The network has lost its note, and the chain still has its debit. See \"Too many old disks\" in docs/runbook.md.")
+	case found.legs[0].Take && answer.Fate == client.Waiting:
+		answer.Outcome = client.InDoubt
+	case found.legs[0].Take && answer.Fate == client.Returned:
+		answer.Outcome = client.Refused
 	case answer.Fate == client.Returned && found.legs[0].Direct() && !found.legs[0].Saved: // a desk that has left holds it
 	case answer.Fate != client.Unknown, answer.Reason != "":
 		answer.Outcome = client.Saved
@@ -201,7 +216,7 @@ func findAtOperators(s *session.Session, records *client.Records, outbox *client
 
 // findBeyondFolder is find for a folder with a transition that the chain lacks. Only reconciling tells what is left of that.
 func findBeyondFolder(s *session.Session, records *client.Records, outbox *client.Outbox, id string) (foundNote, error) {
-	command.Progress(s.Cmd, "Only the operators are asked, since %v.", errFolderAstray)
+	command.Progress(s.Cmd, "Only the operators are asked, since %v.", statement.ErrFolderAstray)
 	found, err := findAtOperators(s, records, outbox, id)
 	if known, _ := records.Knows(id); known && (errors.Is(err, client.ErrUnknownKey) || err == nil && found.Outcome == client.InDoubt) {
 		found, err = foundOf(client.Sent{ID: id, Result: client.Result{Outcome: client.InDoubt, Err: client.ErrUnreconciled}}), nil
@@ -245,6 +260,7 @@ func (f *foundNote) addLegs(event *deskd.Event, id string) {
 		for _, part := range paid.Parts {
 			if paid.ID == id {
 				f.legs = append(f.legs, client.Leg{Part: part, To: paid.To, Asset: paid.Asset, Ref: paid.Ref, Number: event.Number, Index: index, Saved: true})
+				f.legs[len(f.legs)-1].Deposit = paid.Kind == deskd.Deposit
 			}
 			index++
 		}
@@ -301,6 +317,12 @@ func (f *foundNote) markReturn(leg *client.Leg, received []deskd.Received) {
 	ref := cmp.Or(leg.Ref, client.Ref(leg.NoteID[:])) // by which a slip names an earlier release's payment
 	for _, note := range received {
 		declines := leg.Direct() && note.Declines == leg.NoteID || f.viaDesks && client.Ref(note.Declines[:]) == ref
+		if leg.Deposit && note.Kind == deskd.Declined && note.Ref == leg.Ref {
+			leg.MarkReturned(note.Asset, note.Amount, string(note.Raw()))
+		}
+		if note.Trade != nil { // which Trace has judged
+			continue
+		}
 		if note.Returns != (client.NoteID{}) && note.Ref == ref || note.From == leg.Via && (note.Returns == leg.NoteID || declines) {
 			leg.MarkReturned(note.Asset, note.Amount, string(note.Raw()))
 		}

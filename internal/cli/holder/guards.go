@@ -89,7 +89,8 @@ func lockPayment(s *session.Session, p client.Payment) (file string, lock *flock
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return "", nil, err
 	}
-	name := sha256.Sum256(fmt.Appendf(nil, "%v %v %v %d %q %q", s.Network().ID, s.Key.Address(), p.To, p.Amount, p.Asset, p.Memo))
+	name := sha256.Sum256(fmt.Appendf(nil, "%v %v %v %d %q %q", s.Network().ID, s.Key.Wallet(), p.To, p.Amount, p.Asset,
+		p.Memo))
 	lock = flock.New(filepath.Join(dir, fmt.Sprintf("%x.lock", name[:1]))) // payments share locks, since those are never deleted
 	_, err = lock.TryLockContext(s.Cmd.Context(), lockPoll)
 	return filepath.Join(dir, fmt.Sprintf("%x", name[:16])), lock, err

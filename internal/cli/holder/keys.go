@@ -9,7 +9,23 @@ import (
 )
 
 func emitAddress(cmd *cobra.Command, key client.Key) error {
-	return command.Emit(cmd, map[string]client.Address{"address": key.Address()}, key.Address().String())
+	return command.Emit(cmd, map[string]client.Address{"address": key.Wallet()}, key.Wallet().String())
+}
+
+// A keySaver creates a key's file.
+type keySaver func(path string, key client.Key) error
+
+// addLockFlag adds --lock. The function that it returns asks for the passphrase, if one is wanted.
+func addLockFlag(cmd *cobra.Command) func() (keySaver, error) {
+	lock := cmd.Flags().Bool("lock", false, "give the file a passphrase, as 'noterelay lock' does")
+	return func() (keySaver, error) {
+		if !*lock {
+			return client.SaveKey, nil
+		}
+		passphrase, err := command.NewPassphrase("")
+		save := func(path string, key client.Key) error { return client.SaveLockedKey(path, key, passphrase) }
+		return save, command.FlagError("lock", err)
+	}
 }
 
 func KeygenCommand() *cobra.Command {
@@ -20,13 +36,18 @@ func KeygenCommand() *cobra.Command {
 		Example: "  noterelay keygen --out wallet.key",
 	}
 	newFile := command.AddNewFileFlag(cmd, "key")
+	saver := addLockFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		out, err := newFile()
 		if err != nil {
 			return err
 		}
 		key := client.GenerateKey()
-		if err := client.SaveKey(out, key); err != nil {
+		save, err := saver()
+		if err != nil {
+			return err
+		}
+		if err := save(out, key); err != nil {
 			return command.FlagError("out", err)
 		}
 		return emitAddress(cmd, key)

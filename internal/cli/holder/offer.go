@@ -149,7 +149,7 @@ A price is in the assets' smallest units, and is rounded. JSON has it exactly, a
 			return err
 		}
 		return withTrader(s, false, func(at deskd.Trader) error {
-			links, err := at.Offers(cmd.Context(), treasury, cmp.Or(maker, s.Key.Address()))
+			links, err := at.Offers(cmd.Context(), treasury, cmp.Or(maker, s.Key.Wallet()))
 			if err == nil && len(links) == 0 && !command.WantsJSON(cmd) {
 				command.Progress(cmd, "No offers are open.")
 			}

@@ -12,7 +12,8 @@ import (
 	"noterelay.example/noterelay/internal/format/slip"
 )
 
-const giveBackAdvice = "To give a payout back, deposit it at a desk with 'noterelay send', and have that desk pay the customer"
+const giveBackAdvice = "To give a payout back, use 'noterelay bank return'. " +
+	"For new money, deposit it at a desk or in a wallet with 'noterelay bank deposit'"
 
 func PayCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -29,7 +30,7 @@ A desk pays by a transition of its own. If 'desk run' runs for the key on this
 machine, it makes the payment. Otherwise this command becomes the partition's writer,
 and stops any earlier one, but a desk that runs elsewhere only with --take-over.
 
-A bank pays no amount: it deposits with 'send'.
+A bank pays no amount: it uses 'bank deposit' and 'bank return'.
 
 With --request, a wallet pays what a shop's link asks for.
 
@@ -134,7 +135,3 @@ func payAsWriter(s *session.Session, o *order, accountFile string) (client.Resul
 	}
 	return result, err
 }
-
-const astrayAdvice = "Run 'noterelay reconcile' with this --state, and repeat nothing in another folder before that"
-
-var errFolderAstray = errors.New("this state folder has a transition that the network has lost. " + astrayAdvice)

@@ -44,6 +44,8 @@ The key of a desk that has left can still recall, and the money goes to its heir
 		switch {
 		case result.Outcome == client.Saved:
 			return nil
+		case errors.Is(err, client.ErrKeyReplaced): // no repeat with this key would settle it
+			return command.ExitWith(command.StatusInDoubt, err)
 		case result.Outcome == client.InDoubt:
 			return command.ExitWith(command.StatusInDoubt, fmt.Errorf("%w\nIt may take effect. To settle it, repeat the command", err))
 		case errors.Is(err, client.ErrTooSoon):

@@ -13,6 +13,7 @@ import (
 	"noterelay.example/noterelay/internal/cli/command"
 	"noterelay.example/noterelay/internal/cli/deskd"
 	"noterelay.example/noterelay/internal/cli/session"
+	"noterelay.example/noterelay/internal/cli/statement"
 )
 
 func InboxCommand() *cobra.Command {
@@ -24,7 +25,7 @@ func InboxCommand() *cobra.Command {
 	return session.AsWalletOrDesk(cmd, "the recipient", func(s *session.Session) error {
 		empty, flagged := true, recoveryFlagger(s)
 		var unclaimed []deskd.Received // which a later advice may take back
-		for note, err := range s.Inbox(cmd.Context(), s.Key) {
+		for note, err := range waitingFor(s) {
 			if note.Silent() {
 				continue
 			}
@@ -45,6 +46,20 @@ func InboxCommand() *cobra.Command {
 		}
 		return emitNotes(cmd, unclaimed, false)
 	})
+}
+
+// waitingFor yields the key's notes, after those that wait for a recovered wallet's earlier keys.
+func waitingFor(s *session.Session) iter.Seq2[client.Incoming, error] {
+	return func(yield func(client.Incoming, error) bool) {
+		for _, earlier := range s.Key.Earlier() {
+			for note, err := range s.Inbox(s.Cmd.Context(), earlier) {
+				if !yield(note, err) {
+					return
+				}
+			}
+		}
+		s.Inbox(s.Cmd.Context(), s.Key)(yield)
+	}
 }
 
 // warnUnlessClaimed is for a command that shows a credit to an account which was not open.
@@ -97,9 +112,12 @@ func emitNotes(cmd *cobra.Command, notes []deskd.Received, wallet bool) error {
 func emitNote(cmd *cobra.Command, note deskd.Received, wallet bool) error {
 	mayBeLost, doubt := note.Advised != nil && note.Advised.BeforeRecovery, ""
 	if mayBeLost {
-		doubt = "\n  " + beforeRecovery
+		doubt = "\n  " + statement.BeforeRecovery
 	}
 	if mention := mentionOf(note); mention != "" {
+		if note.Again {
+			mention = "A repeat changed nothing. Its first answer was: " + mention
+		}
 		command.Progress(cmd, "%s", mention+doubt)
 		return nil
 	}
@@ -136,9 +154,9 @@ func describeOrigin(note deskd.Received) string {
 	case note.Declines != (client.NoteID{}):
 		return fmt.Sprintf("of direct note %v were not credited by %v", note.Declines, note.From)
 	case note.ClaimedFrom != (client.Address{}):
-		return describePassedOn(note.Route)
+		return statement.DescribePassedOn(note.Route)
 	case note.Via != (client.Address{}):
-		return fmt.Sprintf("paid from %v, %s", note.From, describePassedOn(note.Route))
+		return fmt.Sprintf("paid from %v, %s", note.From, statement.DescribePassedOn(note.Route))
 	case note.Returns != (client.NoteID{}):
 		return fmt.Sprintf("return of note %v from %v", note.Returns, note.From)
 	case note.PassTo != (client.Address{}):
@@ -147,14 +165,12 @@ func describeOrigin(note deskd.Received) string {
 	return fmt.Sprintf("paid from %v", note.From)
 }
 
-func describePassedOn(route deskd.Route) string {
-	if route.ClaimedFrom != (client.Address{}) {
-		return fmt.Sprintf("passed on by %v, which says that %v paid it and wrote the memo", route.Via, route.ClaimedFrom)
-	}
-	return fmt.Sprintf("passed on by %v", route.Via)
-}
-
 func mentionUncredited(cmd *cobra.Command, note deskd.Received) {
+	if note.Kind == deskd.Declined || note.Kind == deskd.Settlement {
+		command.Progress(cmd, "Note %v: %s, of %d %s with the ref %v. %s", note.NoteID, note.Reason,
+			note.Amount, command.Printable(note.Asset), note.Ref, command.Printable(string(note.Raw())))
+		return
+	}
 	if note.Declines != (client.NoteID{}) {
 		command.Progress(cmd, "%d %s %s: %q", note.Amount, command.Printable(note.Asset), describeOrigin(note), note.Raw())
 		return
@@ -199,29 +215,48 @@ If a desk names nobody and such a direct note waits, this consumes nothing, and 
 	session.AddCreditFlag(cmd)
 	session.AddEarlierStateFlag(cmd)
 	return session.AsWalletOrDesk(cmd, "the recipient", func(s *session.Session) error {
-		stated, err := s.ReadStatedPolicy()
-		if err != nil {
-			return err
+		if !s.Key.IsRecoveredWallet() {
+			return receive(s, *account, *follow)
 		}
-		if desk, err := s.FindDesk(); err != nil {
-			return err
-		} else if desk != nil {
-			return receiveAtDesk(s, desk, stated, *follow)
-		}
-		writer, err := s.OpenToConsume(*account, stated)
-		if err != nil {
-			return err
-		}
-		defer func() { _ = writer.Close() }() // commits and the cursor are synced as they happen
-		defer func() { warnOfLookalikes(cmd, writer.State().Balances) }()
-		if !*follow {
-			return receiveAll(s, writer)
-		}
-		if err := PrintConsumed(s, writer, writer.Follow); cmd.Context().Err() == nil {
-			return err
-		}
-		return nil // an interrupt is how following ends
+		return receiveAtEachKey(s, *follow)
 	})
+}
+
+// receiveAtEachKey consumes what waits for a recovered wallet. Direct notes go to its first key, and each advice to the
+// key of its time. A thief can fence or spoil an earlier key's chain, which must not stop the rest.
+func receiveAtEachKey(s *session.Session, follow bool) error {
+	for _, earlier := range s.Key.Earlier() {
+		if err := receive(s.OfEarlierKey(earlier), "", false); err != nil {
+			command.Progress(s.Cmd, "Notes may still wait for an earlier key: %s", command.Printable(err.Error()))
+		}
+	}
+	return receive(s, "", follow)
+}
+
+func receive(s *session.Session, account string, follow bool) error {
+	cmd := s.Cmd
+	stated, err := s.ReadStatedPolicy()
+	if err != nil {
+		return err
+	}
+	if desk, err := s.FindDesk(); err != nil {
+		return err
+	} else if desk != nil {
+		return receiveAtDesk(s, desk, stated, follow)
+	}
+	writer, err := s.OpenToConsume(account, stated)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = writer.Close() }() // commits and the cursor are synced as they happen
+	defer func() { warnOfLookalikes(cmd, writer.State().Balances) }()
+	if !follow {
+		return receiveAll(s, writer)
+	}
+	if err := PrintConsumed(s, writer, writer.Follow); cmd.Context().Err() == nil {
+		return err
+	}
+	return nil // an interrupt is how following ends
 }
 
 // receiveAll consumes and prints what waits. With --handled, printing makes room for more.

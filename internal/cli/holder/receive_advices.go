@@ -18,6 +18,7 @@ var adviceTexts = map[client.MovementKind]string{
 	client.MovementPaid:      "Paid %d %s to %v",
 	client.MovementRefused:   "Did not pay %d %s to %v",
 	client.MovementTakenBack: "%d %s went back to %v",
+	client.MovementSettled:   "The payout of %d %s was settled by the bank %v",
 	client.MovementSwept:     "%d %s that %v paid before there were tellers have moved to the wallet's account",
 }
 
@@ -32,8 +33,6 @@ func mentionOf(note deskd.Received) string {
 	}
 	return strings.TrimSuffix(fmt.Sprintf(adviceTexts[m.Kind]+": %v", m.Amount, command.Printable(m.Asset), m.Party, m.Reason), ": ")
 }
-
-const beforeRecovery = "it is from before a recovery of the operators, which may have lost it"
 
 // recoveryFlagger returns a function that flags the advices from before the operators' last recovery, or all if they do not say.
 // It asks them at the first advice.

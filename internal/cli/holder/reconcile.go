@@ -120,11 +120,29 @@ func reconcile(s *session.Session, options client.ReconcileOptions) (err error) 
 	case err != nil:
 		return err
 	}
+	warnABank(s)
 	return command.Emit(s.Cmd, done, describeReconciled(&done, options.DryRun))
 }
 
-const oneLegWarning = "Without a desk's rows, a trade of that desk which the teller has lost may keep only one leg, " +
-	"and rows that come later do not mend that. Close the books afterwards."
+// warnABank says what no reconciling shows a bank, even one that seems to have nothing to reconcile.
+// If the operators do not say whether the key is one, it warns too.
+func warnABank(s *session.Session) {
+	ctx, self := s.Cmd.Context(), s.Key.Address()
+	if last, err := s.LastRecovery(ctx, self); err == nil && last.IsZero() {
+		return
+	}
+	if bank, err := s.EverBank(ctx, self); err == nil && !bank {
+		return
+	}
+	command.Progress(s.Cmd, "A recovery can make a bank forget payouts that it had returned. "+
+		"Only its state folder and their payers know of them.\n"+
+		"If that folder is gone, take and settle no earlier payout until each desk and teller has run\n"+
+		"  noterelay reconcile --key ITS-KEY --list-for %v > rows.json\n"+
+		"and this has run with each file as --rows.", self)
+}
+
+const heldOffers = "A teller that lacks a desk's rows keeps the money of all desks' offers from before the recovery, " +
+	"and leaves that one's trades in doubt, until the rows are given or it has left."
 
 func whomToAsk(payer client.Address, done *client.Reconciled) string {
 	var text strings.Builder
@@ -142,8 +160,8 @@ func whomToAsk(payer client.Address, done *client.Reconciled) string {
 	fmt.Fprintf(&text, "\nNothing was written. Give the --state that wrote those transitions, or have each of these run"+
 		"\n  noterelay reconcile --key ITS-KEY --list-for %v --after %d > rows.json"+
 		"\nand give each file as --rows. To go on without some of them, add --give-up", payer, done.After)
-	if done.RisksTrades {
-		text.WriteString(".\n" + oneLegWarning)
+	if done.HoldsOffers {
+		text.WriteString(".\n" + heldOffers)
 	}
 	return text.String()
 }
@@ -173,8 +191,8 @@ func describeReconciled(done *client.Reconciled, dryRun bool) string {
 	for _, h := range done.Unheard {
 		lines = append(lines, fmt.Sprintf("unheard\t%v", h.Address))
 	}
-	if done.RisksTrades {
-		lines = append(lines, oneLegWarning)
+	if done.HoldsOffers {
+		lines = append(lines, heldOffers)
 	} else if len(done.Unheard) > 0 {
 		lines = append(lines, "A desk sweeps no debts and hands nothing over until each unheard colleague's rows are given, or it has left.")
 	}

@@ -14,6 +14,7 @@ import (
 	"noterelay.example/noterelay/internal/cli/session"
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format/till"
+	"noterelay.example/noterelay/internal/node/web"
 )
 
 // asTill makes cmd run with the running desk's till, or else with that of a writer of its own, which fences nobody until it pays.
@@ -38,7 +39,7 @@ func asTill(cmd *cobra.Command, run func(s *session.Session, till deskd.Till, re
 			return err
 		}
 		defer func() { _ = writer.Close() }() // what matters was synced before Refund returned
-		return run(s, deskd.LocalTill{Writer: writer, Network: s.Network()}, *reference)
+		return run(s, deskd.LocalTill{Writer: writer, Network: s.Network(), Pages: new(web.WalletPages)}, *reference)
 	})
 }
 
@@ -56,7 +57,8 @@ The desk credits each reference once, and sends any further payment of it back.
 	var ask deskd.Ask
 	cmd.Flags().StringVar(&ask.Amount, "amount", "", "a whole `number` of the asset's smallest unit (required)")
 	cmd.Flags().StringVar(&ask.Asset, "asset", "", "the asset's `name`, such as USD (required)")
-	cmd.Flags().StringVar(&ask.Page, "page", "", "the `URL` of the wallet page that the link opens (default the first operator's)")
+	cmd.Flags().StringVar(&ask.Page, "page", "",
+		"the `URL` of the wallet page that the link opens (default the first that is up)")
 	life := cmd.Flags().Duration("expires", deskd.DefaultRequestLife, "how long it can be paid, up to 2160h")
 	picture := cmd.Flags().String("qr", "", "write the QR code to this new PNG `file`")
 	command.Require(cmd, "amount", "asset")

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"noterelay.example/noterelay/internal/node/admin"
+	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -19,7 +19,7 @@ func TestConnectionsThatAllOpenBeforeAnyWritesAreAnswered(t *testing.T) {
 	server.Config.ReadHeaderTimeout = 0 // the test's machine may be slow
 	server.Start()
 	defer server.Close()
-	conns := make([]net.Conn, min(1500, admin.OpenFiles()/4))
+	conns := make([]net.Conn, min(1500, files.OpenLimit()/4))
 	for i := range conns {
 		conns[i] = try.Value(net.Dial("tcp", server.Listener.Addr().String()))
 		t.Cleanup(func() { _ = conns[i].Close() })

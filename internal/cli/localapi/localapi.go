@@ -17,6 +17,7 @@ import (
 	strictjson "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/files/loopback"
 	"noterelay.example/noterelay/internal/node/admin"
 )
@@ -49,7 +50,7 @@ func NewServer(handler http.Handler, log *slog.Logger) *http.Server {
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
 	// A program with one thread may open thousands of connections before it writes to any.
-	admin.BoundStrangers(server, admin.OpenFiles()/2, server.ReadHeaderTimeout)
+	admin.BoundStrangers(server, files.OpenLimit()/2, server.ReadHeaderTimeout)
 	return server
 }
 

@@ -142,7 +142,7 @@ func runGateway(cmd *cobra.Command, path string) error {
 	defer release()
 	go config.TakeMemory(cmd.Context())
 	config.Reload = hangUps()
-	config.Log.Info("starting", "version", command.BuildVersion().Version, "listen", config.Listen)
+	config.Log.Info("starting", "version", command.Version, "build", command.Build(), "listen", config.Listen)
 	if err := node.RunGateway(cmd.Context(), config); errors.Is(err, syscall.EADDRINUSE) {
 		return fmt.Errorf("%w\nThis gateway may be running already. If another program has the port, choose a free one in %s", err, path)
 	} else if err != nil {

@@ -107,7 +107,7 @@ func RunNode(cmd *cobra.Command, path string, adjust func(*node.Config)) error {
 	}
 	go config.TakeMemory(cmd.Context())
 	config.Reload = hangUps()
-	config.Log.Info("starting", "version", command.BuildVersion().Version, "listen", config.Listen, "data", config.Data)
+	config.Log.Info("starting", "version", command.Version, "build", command.Build(), "listen", config.Listen, "data", config.Data)
 	if err := node.Run(cmd.Context(), config); errors.Is(err, syscall.EADDRINUSE) {
 		return fmt.Errorf("%w\nThis node may be running already. If another program or node has the port, choose a free one in %s", err, path)
 	} else if errors.Is(err, host.ErrOthersDisk) {

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/internal/cli/command"
+	"noterelay.example/noterelay/internal/cli/watch"
 	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/node/admin"
 	"noterelay.example/noterelay/internal/node/web"
@@ -160,17 +161,8 @@ func nodeStatusCommand(path *string) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var operators []operatorReport
-		for i, o := range view.Operators {
-			report := operatorReport{Operator: i, Name: o.Name, Voting: o.Voting, Nodes: o.Nodes, Shards: o.Shards, Standing: o.Standing,
-				Lag: o.Lag, Deepest: o.Deepest, Estimate: o.Estimate, RootAgeMS: o.RootAge, DiskFull: o.DiskFull}
-			if !o.Answers {
-				report.Error = "it did not answer this node"
-			}
-			operators = append(operators, report)
-		}
-		report := networkReport{n.config.Network, operators, view.Refusals}
-		text := report.describe("") + storageText(view)
+		text, refusal := watch.DescribeView(n.config.Network, view)
+		text += storageText(view)
 		wait, err := n.Waiting(cmd.Context())
 		if err != nil {
 			return err
@@ -191,12 +183,12 @@ func nodeStatusCommand(path *string) *cobra.Command {
 			text += "\nWAITING\tMAILBOX\n"
 		}
 		for _, box := range view.Mailboxes {
-			text += fmt.Sprintf("%s\t%v\n", depthText(box.Notes, box.Estimate), box.Address)
+			text += fmt.Sprintf("%s\t%v\n", watch.DepthText(box.Notes, box.Estimate), box.Address)
 		}
 		answer := struct {
 			web.View
 			Waiting *admin.Wait `json:"waiting,omitempty"`
 		}{view, wait}
-		return emitStatus(cmd, answer, text, report.refusal())
+		return watch.EmitStatus(cmd, answer, text, refusal)
 	})
 }

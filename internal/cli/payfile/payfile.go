@@ -1,4 +1,4 @@
-// Package payfile reads a payout file: a CSV, as spreadsheets save it.
+// Package payfile reads a payout file, or a bank's: a CSV, as spreadsheets save it.
 //
 // A row must have the same idempotency key however often the file is saved or sorted. So the key never comes
 // from a row's place, and an id that a spreadsheet would rewrite is refused before it can pay.
@@ -29,7 +29,7 @@ const (
 )
 
 // ErrTooLarge refuses a file past those.
-var ErrTooLarge = fmt.Errorf("a payout file has at most %d MiB and %d rows: split it", MaxBytes>>20, MaxRows)
+var ErrTooLarge = fmt.Errorf("a file has at most %d MiB and %d rows: split it", MaxBytes>>20, MaxRows)
 
 // Read returns a file's rows. One that cannot be read has only its Line and a Flaw.
 // The run's name begins each id. Without a column of ids it is required, and the payee and the asset name the row.
@@ -99,8 +99,18 @@ type table struct {
 	raw   []byte // the text of the last row that was read
 }
 
-// openTable takes the separator by which the first row names the columns.
 func openTable(text []byte) (*table, error) {
+	t, err := findColumns(text, columns, []string{"to", "amount", "asset"})
+	if err != nil {
+		return nil, err
+	} else if t == nil {
+		return nil, errors.New("the first row must name the columns to, amount and asset, and may name id and memo")
+	}
+	return t, t.checkNames()
+}
+
+// findColumns takes the separator by which the first row names the required columns. With none, the table is nil.
+func findColumns(text []byte, known, required []string) (*table, error) {
 	for _, separator := range ",;\t" {
 		t := &table{Reader: csv.NewReader(bytes.NewReader(text)), text: text}
 		t.Comma, t.FieldsPerRecord, t.ReuseRecord, t.TrimLeadingSpace = separator, -1, true, separator != '\t'
@@ -110,19 +120,19 @@ func openTable(text []byte) (*table, error) {
 		}
 		for _, cell := range cells {
 			name := strings.ToLower(strings.TrimSpace(cell))
-			if slices.Contains(columns, name) && slices.Contains(t.names, name) {
+			if slices.Contains(known, name) && slices.Contains(t.names, name) {
 				return nil, fmt.Errorf("the file has two columns named %q", name)
 			}
 			t.names = append(t.names, name)
 		}
-		if slices.Contains(t.names, "to") && slices.Contains(t.names, "amount") && slices.Contains(t.names, "asset") {
+		if !slices.ContainsFunc(required, func(name string) bool { return !slices.Contains(t.names, name) }) {
 			if err := t.checkQuotes(cells); err != nil {
 				return nil, fmt.Errorf("in the row of column names, %w", err)
 			}
-			return t, t.checkNames()
+			return t, nil
 		}
 	}
-	return nil, errors.New("the first row must name the columns to, amount and asset, and may name id and memo")
+	return nil, nil
 }
 
 // checkNames refuses a column that would be passed over in silence, since it may be a misspelt memo or id.
@@ -164,12 +174,7 @@ func (t *table) row(cells []string, run string) (client.Row, error) {
 }
 
 func (t *table) parse(cells []string, run string) (row client.Row, err error) {
-	cell := func(name string) string {
-		if i := slices.Index(t.names, name); 0 <= i && i < len(cells) { // empty cells at a row's end may be left out
-			return strings.TrimSpace(cells[i])
-		}
-		return ""
-	}
+	cell := t.cellsOf(cells)
 	var toErr, amountErr error
 	row.Asset, row.Memo = strings.Clone(cell("asset")), []byte(cell("memo"))
 	row.To, toErr = client.ParseAddress(cell("to"))

@@ -34,6 +34,9 @@ type Flags struct {
 	Timeout               time.Duration
 	wallet                func() (client.Key, error) // reads the --key of a command that wallets use, or is nil
 
+	// Holder is the key to show with a bound token, for a command that has no --key.
+	Holder *client.Key
+
 	// Once connected.
 	TokenExpires format.Expiry
 	TokenRate    uint32
@@ -96,7 +99,13 @@ func (f *Flags) Connect(cmd *cobra.Command) (*client.Client, error) {
 		options.Via = []int{f.Via}
 	}
 	f.TokenExpires, f.TokenRate = token.Expires, token.Rate
-	if token.Bound() {
+	if token.Bound() && f.Holder != nil {
+		options.Holder = f.Holder
+		if token.Holder != f.Holder.Address() {
+			return nil, command.FlagError("token",
+				fmt.Errorf("it is bound to another address: ask for one that is bound to %v", f.Holder.Address()))
+		}
+	} else if token.Bound() {
 		holder, err := holderOf(cmd, token)
 		if err != nil {
 			return nil, err
@@ -235,4 +244,14 @@ func AddNetworkFlag(cmd *cobra.Command) func() (*client.Network, error) {
 	return func() (*client.Network, error) {
 		return LoadFrom(command.NetworkInput, flag.Value.String(), "network", NetworkVariable)
 	}
+}
+
+// OfFirstKey returns the session of a recovered wallet's first key. Direct notes and the own balance stay with that.
+func (s *Session) OfFirstKey() *Session {
+	return s.OfEarlierKey(s.Key.First())
+}
+
+// OfEarlierKey returns the session of a key that a recovered wallet has had.
+func (s *Session) OfEarlierKey(key client.Key) *Session {
+	return &Session{Client: s.Client, Cmd: s.Cmd, Flags: s.Flags, Key: key, WritesFor: key.Address()}
 }

@@ -74,6 +74,24 @@ func TestAnOrderWaitsAWhileForItsTellerAndDialsNoOtherOperator(t *testing.T) {
 	}
 }
 
+func TestAnOrderIsSavedSoonAfterItsTellerHasRoomAndWaitsNoLongerThanTheLimit(t *testing.T) {
+	const slack = 100 * time.Millisecond
+	for behindFor := slack; behindFor < 2*retry.BusyLimit; behindFor += slack {
+		r, _ := newWalletRig(t, 30*time.Second)
+		ends := r.Now.Add(behindFor)
+		r.reply = func(operator int, body codec.Value) codec.Value {
+			if r.Now.Before(ends) {
+				return wire.Problemf(wire.Behind, "behind").About(body.(*wire.Send).Notes)
+			}
+			return saveAll(operator, body)
+		}
+		most := min(behindFor+max(behindFor, 400*time.Millisecond)*3/2, retry.BusyLimit) + slack
+		if v, took := r.order(0, false); took > most || v.Err != nil && behindFor < retry.BusyLimit {
+			t.Errorf("behind for %v, it ended with %v after %v", behindFor, v.Err, took)
+		}
+	}
+}
+
 func TestAnOrderEndsAsBusyOnlyOnTheWordOfTwoOperators(t *testing.T) {
 	for _, c := range []struct {
 		busy, crowded set

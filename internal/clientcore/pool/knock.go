@@ -10,17 +10,16 @@ import (
 // that is frozen would hold another copy of a write, and leave it in doubt.
 
 const (
-	// rememberLost is how long a wallet's later visits pass over an operator that did not answer.
+	// rememberLost is how long a wallet's later visits pass over an operator that did not answer, or was not ready.
 	rememberLost = 30 * time.Second
 	// longestHeadStart bounds what a wallet learns from slow visits.
 	longestHeadStart = 500 * time.Millisecond
-	// crowdBackoffs is how many a wallet lets pass before it dials again an operator that has failed, while it waits for another.
-	crowdBackoffs = 16
 )
 
 // A Diary takes what a wallet's next pool should know. Its methods must not block, or call the pool.
 type Diary interface {
-	// Lost is told when an operator has left a dial or a ping unanswered, and the zero time once it answers again.
+	// Lost is told when an operator has left a dial or a ping unanswered or is not ready.
+	// It is told the zero time once that answers again.
 	Lost(operator int, at time.Time)
 	// Timed is told the longer of the first connection's two waits: to reach the machine, and for the node's first sign.
 	Timed(took time.Duration)
@@ -39,11 +38,6 @@ func (c *Conn) reportFirstSign() {
 	if p := c.pool; p.Diary != nil {
 		p.Diary.Timed(max(c.roundTrip, p.since(c.began)-c.roundTrip))
 	}
-}
-
-// waitsInACrowd reports whether a wallet waits for a node that may be only slow. Thousands of others then do too.
-func (p *Pool) waitsInACrowd() bool {
-	return p.Diary != nil && p.visiting() && !p.searching() && slices.ContainsFunc(p.conns, (*Conn).unanswering)
 }
 
 // OpenUnheard is OpenEarly for a node that has not been heard at all. Greeted must follow its first sign.
@@ -78,21 +72,36 @@ func (p *Pool) WasLost(operator int, at time.Time) {
 		return
 	}
 	o := p.operator(operator)
-	o.reportedLost = true
+	o.reportedLost = at
 	if age := p.since(at); age >= 0 && age < rememberLost && o.conn == nil && o.dialing == nil {
 		o.shunned = at.Add(rememberLost)
+		p.recallSilence()
 	}
 }
 
-// reportLost follows a dial or a ping that went unanswered, or the first answer after that.
+// reportLost follows what makes an operator Lost, or the first answer after that.
 func (o *operator) reportLost(lost bool) {
 	p := o.pool
 	switch {
 	case p.Diary == nil:
 	case lost:
+		o.reportedLost = p.Now
 		p.Diary.Lost(o.number, p.Now)
-	case o.reportedLost:
+	case !o.reportedLost.IsZero():
+		o.reportedLost = time.Time{}
 		p.Diary.Lost(o.number, time.Time{})
 	}
-	o.reportedLost = lost
+}
+
+// forgetOldLosses follows a request that was served, and leaves the Diary no more than the latest minority.
+// Otherwise the stray losses of visits that went well would add up, and later visits would take them for a crowd.
+func (p *Pool) forgetOldLosses() {
+	if p.Diary == nil {
+		return
+	}
+	latestFirst := func(a, b *operator) int { return b.reportedLost.Compare(a.reportedLost) }
+	kept := min(p.minority(), len(p.operators)) // a client may be limited to one operator
+	for _, o := range slices.SortedStableFunc(slices.Values(p.operators), latestFirst)[kept:] {
+		o.reportLost(false)
+	}
 }

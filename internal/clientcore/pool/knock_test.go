@@ -91,6 +91,47 @@ func TestAnOperatorThatWasLostIsPassedOverForAWhile(t *testing.T) {
 	}
 }
 
+func TestAVisitThatIsServedLeavesNoMoreLossesThanAMinority(t *testing.T) {
+	r, diary := newWalletRig(t, time.Second)
+	for operator := range 4 {
+		diary.lost[operator] = r.Now.Add(-time.Duration(operator) * time.Second)
+		r.WasLost(operator, diary.lost[operator])
+	}
+	r.send()
+	for operator, at := range diary.lost {
+		if at.IsZero() != (operator >= 2) {
+			t.Errorf("operator %d is remembered as lost at %v", operator, at)
+		}
+	}
+}
+
+func TestAWalletThatIsLimitedToOneOperatorIsServed(t *testing.T) {
+	r, diary := newWalletRig(t, time.Second)
+	r.Operators, r.operators = r.Operators[:1], r.operators[:1]
+	r.WasLost(0, r.Now)
+	r.send()
+	if at, told := diary.lost[0]; !told || !at.IsZero() {
+		t.Errorf("its operator is remembered as lost: %v", diary.lost)
+	}
+}
+
+func TestAnOperatorThatIsNotReadyCountsAsLost(t *testing.T) {
+	r, diary := newWalletRig(t, time.Second)
+	r.reply = func(operator int, body codec.Value) codec.Value {
+		if operator == 0 {
+			return wire.Problemf(wire.NotReady, "catching up")
+		}
+		return saveAll(operator, body)
+	}
+	r.Post([]format.Note{{}}, false, func(int, Verdict) {})
+	first := r.conns[0]
+	r.run(100 * time.Millisecond)
+	first.Heard(wire.Reply{Body: new(wire.Grant)}, nil)
+	if len(diary.lost) != 1 || diary.lost[0].IsZero() {
+		t.Errorf("it reported %v as lost", diary.lost)
+	}
+}
+
 func TestAVisitorPingsLateForAVerdictOnceItsOrderIsSaved(t *testing.T) {
 	r, answered := newRig(t, 5, 5*time.Second), None
 	r.reply = func(operator int, body codec.Value) codec.Value {

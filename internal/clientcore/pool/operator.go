@@ -32,7 +32,7 @@ type operator struct {
 	downSince time.Time // the first of them
 	followed  time.Time // when it last redirected the client
 
-	reportedLost bool // to the Diary
+	reportedLost time.Time // to the Diary, or zero
 
 	pace         retry.Pace
 	gates        [classes]gate

@@ -118,7 +118,7 @@ func (o *operator) rouse() bool {
 func (o *operator) mayDial(backoffs time.Duration) bool {
 	p := o.pool
 	switch {
-	case o.dialing != nil, p.Now.Before(p.dialAfter), !p.hasFreeSocket():
+	case o.dialing != nil, p.Now.Before(p.dialAfter), o.hadItsTurn(), !p.hasFreeSocket():
 		return false
 	case p.cutOffAt.After(p.lastDial): // that is no overload
 	case p.keepsItsPlace():
@@ -127,9 +127,6 @@ func (o *operator) mayDial(backoffs time.Duration) bool {
 		return false
 	case len(p.conns) >= p.mostSockets() && p.since(p.lastDial) < busyDialEvery && slices.ContainsFunc(p.operators, (*operator).upAndBusy):
 		return false
-	}
-	if p.waitsInACrowd() {
-		backoffs = max(backoffs, crowdBackoffs)
 	}
 	return p.since(o.dialEnded) > backoffs*retry.Backoff(p.random, o.failures+2)
 }

@@ -152,6 +152,7 @@ func (r *retrier) pursue() time.Duration {
 	case r.heldBy != nil:
 		return r.timeLeft()
 	case r.notBefore.After(p.Now):
+		r.checkHopeless()
 		return r.notBefore.Sub(p.Now)
 	}
 	open := len(r.open)
@@ -229,6 +230,10 @@ func (r *retrier) launch(avoid set, needed bool) bool {
 	if p.since(r.began) < reachGrace {
 		avoid |= r.skip
 	}
+	if r.kind == retry.Await && p.resting() && p.orders && p.saved == 0 {
+		p.await(&r.waiter)
+		return false
+	}
 	if r.passesRefusedReads(avoid) {
 		return r.send(p.operator(r.prefer))
 	}
@@ -276,6 +281,11 @@ func (r *retrier) hear(a *Attempt, answer Answer) {
 	r.task.take(a, answer)
 	if answer.Failure != nil && answer.Failure != errUnheard {
 		r.failed(a.Operator, answer.Failure, answer.Action)
+		if problem, declined := answer.Reply.(*wire.Problem); declined && !r.done {
+			if until := r.putOff(a.conn.owner, problem.Reason); until.After(r.notBefore) {
+				r.notBefore = until
+			}
+		}
 	}
 	if a.left == 0 {
 		r.open = slices.DeleteFunc(r.open, func(other *Attempt) bool { return other == a })
@@ -292,7 +302,7 @@ func (r *retrier) failed(operator int, cause error, action retry.Action) {
 		return
 	}
 	if problem, declined := errors.AsType[*wire.Problem](cause); declined && problem.Reason == wire.Behind {
-		r.prefer, r.notBefore = operator, p.Now.Add(p.jitter(retry.BehindPause))
+		r.prefer, r.notBefore = operator, p.Now.Add(retry.BehindPause(p.random, p.since(r.began)))
 		return
 	}
 	r.failures++

@@ -74,6 +74,9 @@ func (p *Pool) Post(notes []format.Note, again bool, report func(int, Verdict)) 
 func (p *Pool) PostSend(send wire.Send, again bool, report func(int, Verdict)) *Posting {
 	notes := send.Notes
 	p.orders = p.orders || send.Awaited
+	if send.Awaited && p.resting() { // it fares as in a new visit, or it would end as busy without a try
+		p.crowd = crowd{}
+	}
 	var skip set
 	if again {
 		p.noteReposts(notes)

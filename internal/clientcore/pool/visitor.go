@@ -29,7 +29,8 @@ type visit struct {
 }
 
 func (p *Pool) visiting() bool {
-	return !p.stays && p.saved < visitWrites && p.answered < visitCalls && p.since(p.began) < visitTime
+	young := p.since(p.began) < visitTime || p.crowdPause > 0 // being kept out earns no spare
+	return !p.stays && p.saved < visitWrites && p.answered < visitCalls && young
 }
 
 // servesAVisit reports whether the client is a visitor, and the operator's delay is not worth another handshake to it.

@@ -4,6 +4,7 @@ package retry
 
 import (
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"noterelay.example/noterelay/internal/format/codec"
@@ -16,8 +17,8 @@ const (
 	// BusyLimit is how long a busy operator may finish nothing, before another is tried.
 	// It is also how long an order waits for room. Orders that waited longer would keep an overload going after its cause.
 	BusyLimit = 2 * time.Second
-	// BehindPause is about how long an order waits before it asks again whether its teller has room.
-	BehindPause = 400 * time.Millisecond
+	// behindPause is the least that an order waits before it asks again whether its teller has room.
+	behindPause = 400 * time.Millisecond
 	// RaceAfter is the age at which a read of history is also asked of another operator.
 	RaceAfter = 100 * time.Millisecond
 )
@@ -72,6 +73,7 @@ type Situation struct {
 	Kind    Kind
 	Failure error         // nil while the attempt is unanswered
 	Age     time.Duration // of the attempt
+	Longer  time.Duration // that it may be held, than is usual for its kind
 	Earlier int           // attempts of the same request that are still open
 
 	// Of an order that has failed.
@@ -141,7 +143,7 @@ func afterFailure(s Situation) Action {
 }
 
 func whileUnanswered(s Situation) Action {
-	age := s.Age - s.Kind.Held()
+	age := s.Age - s.Kind.Held() - s.Longer
 	// Each further copy waits longer. If many operators seem to fail, they are more likely overloaded.
 	doubling := min(s.Earlier, 4)
 	stalled := max(stallAfter, min(6*s.Patience, s.Timeout/4))
@@ -164,4 +166,10 @@ func whileUnanswered(s Situation) Action {
 		return Race
 	}
 	return Wait
+}
+
+// BehindPause returns how long an order that has lasted so long waits to ask again whether its teller has room.
+// It asks for the last time at BusyLimit.
+func BehindPause(random *rand.Rand, lasted time.Duration) time.Duration {
+	return min(Jitter(random, max(behindPause, lasted)), BusyLimit-lasted)
 }

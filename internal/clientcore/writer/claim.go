@@ -306,6 +306,7 @@ func (m *Machine) adopt() {
 	c.phase, c.catchUp = unclaimed, nil
 	m.Learn(found.Headers)
 	m.dropBeaten()
+	m.dropOutdated()
 	if m.confirmedAt == 0 && c.recovered > 0 && len(m.pipeline) > 0 && m.pipeline[0].made > 0 {
 		m.drop(0, nil) // it was presumed, and so drafted with no word of the recovery
 	}

@@ -71,6 +71,7 @@ type Payment struct {
 	Refusal Result        // decided, and told once it is stored
 
 	Fixed    bool  // its caller cannot choose another key, so nothing closes this one
+	Derived  bool  // nor can this one's, so no delay closes it. A verdict still does, by a transition
 	Declined error // why it must not be paid; it is refused once the operators hold that
 	Aside    bool  // they hold it beside a chain that has not begun
 

@@ -58,7 +58,7 @@ func (m *Machine) disksAreFull() bool { return m.since(m.disksFull) <= disksFull
 // giveUp ends a queued payment that is out of time. If only its recipient was in the way, the chain can
 // still take its refusal, so it stays in the queue for that. It reports whether the payment has ended.
 func (m *Machine) giveUp(p *Payment, cause error) (ended bool) {
-	if p.postponed && p.Declined == nil && p.ID != "" && !p.Fixed && len(p.waiters) > 0 && m.Writable() && !m.disksAreFull() {
+	if p.postponed && p.Declined == nil && p.ID != "" && !p.Fixed && !p.Derived && len(p.waiters) > 0 && m.Writable() && !m.disksAreFull() {
 		p.Declined = cause
 		m.renew(p)
 		return false
@@ -70,7 +70,8 @@ func (m *Machine) giveUp(p *Payment, cause error) (ended bool) {
 // fail ends a payment that is in no live transition, and whose refusal the operators do not hold.
 // If another folder may have paid its key, or may yet, its callers hear that it is in doubt.
 func (m *Machine) fail(p *Payment, cause error) {
-	if p.ID == "" || m.PrivateIDs && !p.Familiar && !errors.Is(cause, ErrFenced) && !errors.Is(cause, errBeaten) {
+	rivalled := errors.Is(cause, ErrFenced) || errors.Is(cause, errBeaten)
+	if p.ID == "" || m.PrivateIDs && !p.Familiar && !p.Derived && !rivalled {
 		m.refuse(p, cause)
 		return
 	}

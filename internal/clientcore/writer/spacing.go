@@ -28,5 +28,10 @@ func (m *Machine) Gather() time.Duration { return leastSpacing + m.route.waits }
 // The wait is in proportion to what the transition would cost: to the time that work now spends in
 // the operator's queues, and to the part of the transition's cost that more payments could share.
 func spacing(waits time.Duration, queued int) time.Duration {
-	return min(leastSpacing+waits, mostSpacing) * fixedCost / time.Duration(fixedCost+queued)
+	return Shared(min(leastSpacing+waits, mostSpacing), queued)
+}
+
+// Shared shortens a wait for more notes, when so many share the cost of a call already.
+func Shared(wait time.Duration, notes int) time.Duration {
+	return wait * fixedCost / time.Duration(fixedCost+notes)
 }

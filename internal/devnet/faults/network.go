@@ -52,6 +52,12 @@ func (l listener) Accept() (net.Conn, error) {
 // NewFaulty implements transport.FaultyListener.
 func (l listener) NewFaulty() transport.Faulty { return &link{machine: l.machine} }
 
+// Loses implements transport.FaultyListener.
+func (l listener) Loses() bool {
+	c := l.machine.now()
+	return c.Isolated || c.LossPercent > 0 && rand.Float64()*100 < c.LossPercent
+}
+
 // A link holds bytes back while its machine is cut off, and delivers them late
 // afterwards, as TCP does. Neither end is told.
 type link struct {

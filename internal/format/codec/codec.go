@@ -19,6 +19,9 @@ type Value interface{ Code(*Coder) }
 
 // A Coder appends fields to a buffer, or reads them from one.
 type Coder struct {
+	// Context is for values whose encoding depends on what came before them. It is nil for all that is hashed or stored.
+	Context any
+
 	buf      []byte
 	decoding bool
 	copying  bool // byte strings out of the input
@@ -262,9 +265,20 @@ func Uints[T ~uint64](c *Coder, p *[]T, limit int) {
 	} else if n > 0 {
 		*p = make([]T, n)
 	}
+	buf := c.buf
 	for i := range *p {
-		(*p)[i] = T(c.uvarint(0, math.MaxUint64))
+		switch { // most take one byte or two
+		case len(buf) > 0 && buf[0] < 0x80:
+			(*p)[i], buf = T(buf[0]), buf[1:]
+		case len(buf) > 1 && buf[1]-1 < 0x7f:
+			(*p)[i], buf = T(buf[0]&0x7f)|T(buf[1])<<7, buf[2:]
+		default:
+			c.buf = buf
+			(*p)[i] = T(c.uvarint(0, math.MaxUint64))
+			buf = c.buf
+		}
 	}
+	c.buf = buf
 }
 
 // SharedUints is Uints for lists that are never changed in place, and mostly alike.

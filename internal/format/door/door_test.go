@@ -285,3 +285,20 @@ func TestAWalletAsksMoreOftenTheMoreItsCardFails(t *testing.T) {
 		}
 	}
 }
+
+func TestADoorShowsTheCardThatAWalletNamesUntilItsLastHour(t *testing.T) {
+	s := newStreet(t)
+	first := s.known.Key(s.net.Tenure(0), s.wall())
+	shownFor := func(known ID) ID {
+		answer, _ := s.door.AppendCardOf(nil, known, s.now())
+		return idOf(try.Value(ReadShown(answer)).Card.Key)
+	}
+	s.wait(KeyLife - 2*time.Hour)
+	if newest := idOf(s.shown().Card.Key); newest == first || shownFor(first) != first || shownFor(ID{}) != newest {
+		t.Error("after many hours it shows the wrong card")
+	}
+	s.wait(time.Hour)
+	if shownFor(first) == first {
+		t.Error("it shows a card that is about to expire")
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/seal"
@@ -24,10 +25,26 @@ func (d *Door) AppendCard(out []byte, now Time) ([]byte, bool) {
 	if k == nil {
 		return out, false
 	}
-	codec.Borrow((&Shown{*k.card, now}).Code, func(body []byte) {
+	return appendShown(out, k.card, now), true
+}
+
+// AppendCardOf is AppendCard for a wallet that names the key which it knows. While the door has that key, it shows
+// that card, so the wallet's pass still holds.
+func (d *Door) AppendCardOf(out []byte, known ID, now Time) ([]byte, bool) {
+	if k, found := d.find(known); found && k.card != nil && now+lastHour < k.made+TimeAfter(KeyLife) {
+		return appendShown(out, k.card, now), true
+	}
+	return d.AppendCard(out, now)
+}
+
+// lastHour is the end of a key's life, in which its card may have expired by a wallet's clock.
+const lastHour = Time(time.Hour / time.Millisecond)
+
+func appendShown(out []byte, card *Card, now Time) []byte {
+	codec.Borrow((&Shown{*card, now}).Code, func(body []byte) {
 		out = append(appendLength(append(out, kindCard), len(body)), body...)
 	})
-	return out, true
+	return out
 }
 
 // A Host is a door's end of one visit.
@@ -47,6 +64,9 @@ type Host struct {
 
 // Host returns the door's end of a visit of which nothing has been read.
 func (d *Door) Host() *Host { return &Host{door: d} }
+
+// HostAfterAsk is Host for a wallet that has been shown the card already.
+func (d *Door) HostAfterAsk() *Host { return &Host{door: d, asked: true} }
 
 // Open reads one piece from the front of data, which it may overwrite, and returns any plaintext. Used is 0 until the whole piece has come.
 // It returns no plaintext before the visit is recorded. Any error but ErrAsked is the end.

@@ -41,6 +41,14 @@ func (k *Known) Trusted(holder *format.Tenure, now time.Time) bool {
 	return k.card != nil && k.asks == 0 && k.card.Lasts(holder, now)
 }
 
+// Key names the key of the card, or is zero if none lasts.
+func (k *Known) Key(holder *format.Tenure, now time.Time) ID {
+	if k.card == nil || !k.card.Lasts(holder, now) {
+		return ID{}
+	}
+	return idOf(k.card.Key)
+}
+
 // HasPass reports whether the door has given one for the token and the key that checked names. It may have expired.
 func (k *Known) HasPass(checked format.Hash) bool { return k.pass != nil && k.checked == checked }
 

@@ -33,7 +33,7 @@ func NewSource(treasury format.Hash, now time.Time) Source {
 // OrderRef returns the Ref that an id's first record names. If a recovery loses that record and keeps the payment,
 // a repeat names the same Ref, and the teller knows it.
 func OrderRef(net *format.Network, owner format.Key, id string) slip.Ref {
-	seed := owner.Seed()
+	seed := owner.First().Seed()
 	digest := net.Digest("order ref", func(c *codec.Coder) {
 		c.Fixed(seed[:])
 		c.Fixed([]byte(id))
@@ -75,7 +75,7 @@ func RefOf(id string) (ref slip.Ref) {
 
 // ID returns the drawn id of the payment with these terms. It needs no record, since any holder of owner can read its source from it.
 func (s Source) ID(net *format.Network, owner format.Key, terms format.Hash) string {
-	seed := owner.Seed()
+	seed := owner.First().Seed()
 	tag := net.Digest("sourced id", func(c *codec.Coder) {
 		c.Fixed(seed[:])
 		s.Ref.Code(c)

@@ -28,6 +28,10 @@ const (
 	Released                   // what was left of an offer has come back
 	Gave                       // a take has paid it. For a desk the Party is the teller, and the Payee the maker.
 	Got                        // it is a leg of a trade with Party
+	Deposited                  // a bank has made a deposit for Party. Via is the teller that it went to, if any.
+	Declined                   // that was not credited, as Party says
+	Settled                    // a bank has paid a payout outside. Party is the other side.
+	GaveBack                   // a bank has returned Party's payout, by way of any Via
 )
 
 // MaxMemo is how much of a memo a record keeps.
@@ -40,12 +44,12 @@ type Movement struct {
 	Asset  string
 	Amount uint64
 	ID     string         // a payment's idempotency key
-	Direct bool           // it came by a direct note
+	Direct bool           // it came by a direct note or a deposit, which debited nobody
 	Via    format.Address // the desk that passed it on to this key
 	Payee  format.Address // to whom this desk passed it on; or the desk that has left, whose leg or release this is
 	Place  *Place         // of a note from this desk's own account, a return that it took, or a payment to a lone key
 	Ref    slip.Ref       // of an advice, a payment or a return that came, or a payment with no ID
-	Trade  *slip.Trade    // of a leg, a release, or a take that came back
+	Trade  *slip.Trade    // of a leg, a release, a take that came back, or a deal that was refused
 
 	// The rest is what an advice told a wallet. That money moved in its account in Treasury, and not in its own balance.
 	Treasury     format.Hash
@@ -57,6 +61,7 @@ type Movement struct {
 	MemoCut      bool // it was longer than MaxMemo
 
 	// Note is not in the record. A reader takes it from the change's payouts, which have it for a payment with an ID.
+	// For a payout that a bank has credited, it is in the change's edits.
 	Note format.NoteID
 	// BeforeRecovery is not in the record either. A reader sets it if Time is before the operators' last recovery,
 	// which may have lost this change, or its other half.
@@ -92,7 +97,7 @@ type Record struct {
 // Sign is what the kind does to the balance or the account: 1 if it adds its amount, -1 if it takes it, and otherwise 0.
 func (k Kind) Sign() int {
 	switch k {
-	case Paid, TakenBack, Offered, Gave:
+	case Paid, TakenBack, Offered, Gave, GaveBack:
 		return -1
 	case Received, Refunded, Swept, Released, Got:
 		return 1

@@ -1,6 +1,7 @@
 package seal
 
 import (
+	"cmp"
 	"crypto/subtle"
 	"slices"
 
@@ -44,6 +45,7 @@ func (s *Sealer) Enclose(p slip.Payment, memo []byte) ([]byte, error) {
 	if len(memo) == 0 {
 		return nil, nil
 	}
+	s = cmp.Or(s.first, s)
 	l, err := s.line(lineName{to: p.Payee})
 	if err != nil {
 		return nil, err
@@ -55,6 +57,7 @@ func (s *Sealer) Enclose(p slip.Payment, memo []byte) ([]byte, error) {
 
 // OpenOwnEnclosure returns the memo of a payment that the key has made. Only the key can make its salt, so that stands for the signature.
 func (s *Sealer) OpenOwnEnclosure(p slip.Payment, enclosure []byte) ([]byte, error) {
+	s = cmp.Or(s.first, s)
 	memo, _, err := decryptEnclosure(s.net, p, enclosure, func([encBytes]byte) (exporter, bool) {
 		l, err := s.line(lineName{to: p.Payee})
 		return l.keys, err == nil
@@ -67,7 +70,7 @@ func (s *Sealer) OpenOwnEnclosure(p slip.Payment, enclosure []byte) ([]byte, err
 
 // OpenEnclosure returns the memo of a payment to this key.
 func (o *Opener) OpenEnclosure(p slip.Payment, enclosure []byte) ([]byte, error) {
-	memo, signed, err := decryptEnclosure(o.net, p, enclosure, o.line)
+	memo, signed, err := decryptEnclosure(o.net, p, enclosure, cmp.Or(o.first, o).line)
 	if forged(o.net, []format.Signed{signed}) != nil {
 		return nil, errForged
 	}
@@ -84,7 +87,7 @@ type Enclosed struct {
 func (o *Opener) OpenEnclosures(all []Enclosed) [][]byte {
 	memos, signatures := make([][]byte, len(all)), make([]format.Signed, len(all))
 	for i, e := range all {
-		memos[i], signatures[i], _ = decryptEnclosure(o.net, e.Payment, e.Enclosure, o.line)
+		memos[i], signatures[i], _ = decryptEnclosure(o.net, e.Payment, e.Enclosure, cmp.Or(o.first, o).line)
 	}
 	for _, i := range forged(o.net, signatures) {
 		memos[i] = nil

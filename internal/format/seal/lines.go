@@ -41,6 +41,7 @@ type Sealer struct {
 	net   *format.Network
 	key   format.Key
 	lines recent[lineName, line]
+	first *Sealer // of a recovered wallet's first key, which has its enclosures
 }
 
 // A key has two lines to each recipient. An heir can read that of its outputs, and operators see whose it is.
@@ -50,7 +51,13 @@ type lineName struct {
 }
 
 // NewSealer returns key's sealer.
-func NewSealer(net *format.Network, key format.Key) *Sealer { return &Sealer{net: net, key: key} }
+func NewSealer(net *format.Network, key format.Key) *Sealer {
+	s := &Sealer{net: net, key: key}
+	if key.IsRecoveredWallet() {
+		s.first = NewSealer(net, key.First())
+	}
+	return s
+}
 
 func (s *Sealer) line(name lineName) (line, error) {
 	if l, known := s.lines.get(name); known {

@@ -31,11 +31,16 @@ type Opener struct {
 	key    func() *keyPair // which a known line does not need
 	lines  recent[[encBytes]byte, exporter]
 	usable recent[format.Address, bool]
+	first  *Opener // as in a Sealer
 }
 
 // NewOpener returns the opener of key's notes.
 func NewOpener(net *format.Network, key format.Key) *Opener {
-	return &Opener{net: net, self: key.Address(), key: sync.OnceValue(func() *keyPair {
+	var first *Opener
+	if key.IsRecoveredWallet() {
+		first = NewOpener(net, key.First())
+	}
+	return &Opener{net: net, self: key.Address(), first: first, key: sync.OnceValue(func() *keyPair {
 		seed := key.Seed()
 		public, _ := exchangeKey(key.Address()) // a key's own address is usable
 		return &keyPair{secret(x25519.EdPrivateKeyToX25519(seed[:])), public}

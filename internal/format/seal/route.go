@@ -5,6 +5,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
 )
 
 // An Origin names one output of a committed transition. With Number 0 it names a direct note, and Partition is its sender.
@@ -103,4 +104,12 @@ func (r *Route) fits(stamp *format.Stamp, amount uint64) bool {
 		return stamp != nil && amount == 0 && *r == Route{Debts: true}
 	}
 	return stamp != nil && amount > 0 && (r.PassTo == nil || r.For == nil)
+}
+
+// IsTagged reports whether a transition's tags show the payment that a return with this route gives back.
+func IsTagged(net *format.Network, key format.Key, tags []byte, payee format.Address, asset string, amount uint64, route Route) bool {
+	paid := route.Returns
+	at := int(paid.Index) * ledger.TagBytes
+	route.Returns = nil
+	return at+ledger.TagBytes <= len(tags) && ledger.Tag(tags[at:]) == ledger.TagOf(net, key, paid.Note, payee, asset, amount, &route)
 }

@@ -166,15 +166,22 @@ func (s *Sealer) Bundle(bundle []Unsealed) error {
 // HideMemo returns an output's slip as Bundle seals it. A caller may do that beforehand, on any goroutine.
 func (s *Sealer) HideMemo(out Unsealed) (_ slip.Slip, err error) {
 	t, isTransfer := out.Slip.(*slip.Transfer)
+	deposit, isDeposit := out.Slip.(*slip.Deposit)
+	if isDeposit {
+		t, isTransfer = &deposit.Transfer, true
+	}
 	if !isTransfer || t.Payer != s.key.Address() || t.Payee == out.Note.To || len(t.Memo) == 0 {
 		return out.Slip, nil
 	}
 	hidden := &slip.Transfer{Payment: t.Payment}
 	hidden.Enclosure, err = s.Enclose(t.Payment, t.Memo)
+	if isDeposit {
+		return &slip.Deposit{Transfer: *hidden}, err
+	}
 	return hidden, err
 }
 
 // Direct completes a direct note that holds a slip.
 func (s *Sealer) Direct(note *format.Note, says slip.Slip) error {
-	return s.Bundle([]Unsealed{{note, says}})
+	return s.Bundle([]Unsealed{{note, slip.From(s.key, says)}})
 }

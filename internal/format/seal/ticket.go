@@ -24,6 +24,8 @@ func answered(s slip.Slip) (_ slip.Ref, awaited bool) {
 		}
 	case *slip.Offers:
 		return s.Ref, true
+	case *slip.Report:
+		return s.Ref, true
 	case *slip.Denial:
 		return s.Ref, true
 	}

@@ -30,10 +30,14 @@ const (
 	Offered                  // the verdict on an offer that was made
 	Sold                     // a take has paid for some of the wallet's offer
 	Released                 // what was left of that has come back
+	Settled                  // a bank has paid the wallet's payout outside
 	events
 )
 
-var eventNames = [events]string{"stated", "paid", "refused", "credited", "returned", "taken back", "not recalled", "swept", "traded", "offered", "sold", "released"}
+var eventNames = [events]string{
+	"stated", "paid", "refused", "credited", "returned", "taken back", "not recalled", "swept",
+	"traded", "offered", "sold", "released", "settled",
+}
 
 func (e Event) String() string { return eventNames[e] }
 
@@ -57,7 +61,7 @@ type Advice struct {
 	Amount ledger.Sum // only a sweep's can pass 64 bits
 	Why
 	Terms     Terms  // of the order, in a verdict
-	Trade     *Trade // for Traded what the wallet got, and for Sold what its offer gave
+	Trade     *Trade // for Traded what the wallet got, and for Sold what its offer gave. A refused deal's has no amount.
 	Enclosure []byte
 	Desks     []format.Address // of those that an Inquiry named, the ones that have swept
 }
@@ -67,7 +71,7 @@ func (a *Advice) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Number)
 	c.Bool(&a.Open)
 	a.Balances.Code(c)
-	codec.Uint(c, &a.Event)
+	refusesDeal := a.codeEvent(c)
 	codec.Uint(c, &a.Entry)
 	a.codeRepeat(c)
 	a.Ref.Code(c)
@@ -84,7 +88,7 @@ func (a *Advice) Code(c *codec.Coder) {
 	if a.IsVerdict() {
 		c.Fixed(a.Terms[:])
 	}
-	if a.Event == Traded || a.Event == Sold {
+	if a.Event == Traded || a.Event == Sold || refusesDeal {
 		codec.Ref(c, &a.Trade)
 	}
 	if c.Decoding() {
@@ -94,6 +98,24 @@ func (a *Advice) Code(c *codec.Coder) {
 		require(c, ledger.CheckAsset(a.Asset, a.Amount.Lo|a.Amount.Hi) == nil, "an advice has a bad asset")
 		require(c, len(a.Balances) <= MaxAccountAssets && areHeld(a.Balances), "an advice has bad balances")
 	}
+}
+
+// refusedDeal is how Refused is encoded if a Trade follows.
+const refusedDeal Event = 64
+
+func (a *Advice) codeEvent(c *codec.Coder) (refusesDeal bool) {
+	event := a.Event
+	if event == Refused && a.Trade != nil {
+		event = refusedDeal
+	}
+	codec.Uint(c, &event)
+	if c.Decoding() {
+		a.Event = event
+		if event == refusedDeal {
+			a.Event = Refused
+		}
+	}
+	return event == refusedDeal
 }
 
 // codeRepeat has 0 for news, and for a repeat its First, or else 1.

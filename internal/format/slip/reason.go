@@ -106,10 +106,27 @@ const (
 
 	// Why a member's account makes no deal.
 	FromMember
-)
 
-// IsOfTrades reports a reason that no payment is given.
-func (r Reason) IsOfTrades() bool { return r >= Filled && r <= FromMember }
+	// Why a return is not credited, though the sum that was paid covers it.
+	MayBeRepeat
+
+	// Which recovery key a wallet's home has: the one that was named, another, or none.
+	WordsSet
+	OtherWords
+	NoWords
+
+	// Why a StaffControl is not heeded.
+	StaffKeyEnded
+
+	// Why a deposit is not credited.
+	NotOpen
+	NoAllowance
+	DepositRepeats
+
+	// Why a payout comes back, or cannot be settled.
+	BankReturned
+	NoSuchPayout
+)
 
 var reasonTexts = map[Reason]string{
 	None:             "",
@@ -166,6 +183,16 @@ var reasonTexts = map[Reason]string{
 	ManyOffers:       "the maker has too many offers open",
 	NetworkRecovered: "it is from before the network's recovery",
 	FromMember:       "a member of the treasury trades from its own balance, and not from an account",
+	MayBeRepeat:      "it may repeat a return from before the network's recovery: a further part needs another amount",
+	WordsSet:         "the wallet has these recovery words",
+	OtherWords:       "the wallet has other recovery words, and they cannot be changed",
+	NoWords:          "the wallet has no recovery words, and gets none while it is frozen",
+	StaffKeyEnded:    "the staff key has ended",
+	NotOpen:          "the wallet has never been used, so it has no account to deposit to",
+	NoAllowance:      "the wallet's teller takes no deposits from this bank",
+	DepositRepeats:   "it repeats a deposit that was credited",
+	BankReturned:     "the bank has returned the payout",
+	NoSuchPayout:     "no such payout is on record",
 	Paced:            "too many keys that were never paid have sent orders",
 	Unproved:         "it may bring back a payment of an earlier release, and is in suspense until someone settles it",
 }

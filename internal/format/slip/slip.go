@@ -30,6 +30,8 @@ var kinds = codec.NewUnion(map[uint8]codec.Value{
 	1: new(Order), 2: new(Inquiry), 3: new(Transfer), 4: new(Return), 5: new(Advice),
 	6: new(Recall), 7: new(Denial), 8: new(Declined), 9: new(Sweep), 10: new(Estate), 11: new(Question), 12: new(Control),
 	13: new(Offer), 14: new(Take), 15: new(List), 16: new(Cancel), 17: new(Look), 18: new(Offers),
+	19: new(Mandate), 20: new(Check), 21: new(StaffControl), 22: new(Report),
+	23: new(Deposit), 24: new(Settlement), 25: new(Allowance),
 })
 
 // Any codes a slip of any kind.
@@ -54,6 +56,8 @@ func Named(s Slip) []format.Address {
 		return []format.Address{s.Payee}
 	case *Transfer:
 		return []format.Address{s.Payer, s.Payee}
+	case *Deposit:
+		return []format.Address{s.Payer, s.Payee}
 	case *Return:
 		return []format.Address{s.Payer}
 	case *Advice:
@@ -64,6 +68,8 @@ func Named(s Slip) []format.Address {
 		return []format.Address{s.Payer, s.Payee}
 	case *Denial:
 		return []format.Address{s.Payer}
+	case *Mandate:
+		return append(Named(s.Slip), s.Wallet)
 	}
 	return nil
 }

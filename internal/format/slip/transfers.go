@@ -71,9 +71,9 @@ func (r *Return) Code(c *codec.Coder) {
 
 func (*Return) fits(output bool) bool { return output }
 
-// A Declined tells the sender of a plain note that its amount was not credited. It carries no value.
+// A Declined tells the sender of a plain note or a Deposit that its amount was not credited. It carries no value.
 type Declined struct {
-	Note   format.NoteID
+	Note   format.NoteID // for a deposit its Ref, and then zeros
 	Asset  string
 	Amount uint64
 	Why

@@ -327,6 +327,7 @@ type Health struct {
 	Estimate bool     // Deepest is rounded, or may count a note once for each operator that it was sent through
 	Stalled  ShardSet // in which it takes no write: it does not vote there, or reaches too few other voters
 	Stance   *Stance
+	Tellers  TellerWaits
 
 	// Each of these holds for some node of the operator.
 	VolatileCounter bool // its write counter would not outlast a power cut
@@ -341,15 +342,19 @@ func (m *Health) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Lag)
 	codec.Uint(c, &m.Deepest)
 	codec.Uint(c, &m.RootAge)
-	stalled, stance := len(m.Stalled) > 0, m.Stance != nil
-	codeFlags(c, &m.DiskFull, &m.Estimate, &stalled, &stance, &m.VolatileCounter, &m.ArchiveInData, &m.ArchiveAiling)
+	stalled, stance, tellers := len(m.Stalled) > 0, m.Stance != nil, len(m.Tellers) > 0
+	codeFlags(c, &m.DiskFull, &m.Estimate, &stalled, &stance,
+		&m.VolatileCounter, &m.ArchiveInData, &m.ArchiveAiling, &tellers)
 	if stalled {
 		m.Stalled.Code(c)
 	}
 	if stance {
 		codec.Ref(c, &m.Stance)
 	}
-	if stalled != (len(m.Stalled) > 0) {
+	if tellers {
+		m.Tellers.Code(c)
+	}
+	if stalled != (len(m.Stalled) > 0) || tellers != (len(m.Tellers) > 0) {
 		c.Fail(errors.New("a health report has flags that it does not use"))
 	}
 }

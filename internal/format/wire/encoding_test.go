@@ -104,7 +104,7 @@ func fillFields(t *rapid.T, v reflect.Value) {
 		m.Generation = max(m.Generation, 1)
 	case *Hello:
 		if m.Peer == nil {
-			m.Handover, m.Wants = nil, 0
+			m.Handover = nil
 		}
 	case *Problem:
 		if m.WaitMs != 0 {

@@ -63,6 +63,7 @@ type Feed struct {
 	Lanes    []format.Position // but for those that the receiver has said it reaches
 	Drained  []byte            // bit i%8 of byte i/8 says that the sender holds no run of Lanes[i], since all are consumed
 	Nonce    uint64            // as asked
+	Lineage  Lineage
 }
 
 // AgreesToMerge stands in place of a ticket, which is odd, on a last page that covers every copy on the
@@ -74,6 +75,7 @@ func (m *Feed) Code(c *codec.Coder) {
 	m.After.Code(c)
 	m.Through.Code(c)
 	codec.Uint(c, &m.Nonce)
+	m.Lineage.Code(c)
 	codec.List(c, &m.Chains, MaxFeedItems)
 	codec.List(c, &m.Accounts, MaxFeedItems)
 	c.Bool(&m.Last)

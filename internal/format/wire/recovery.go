@@ -28,3 +28,15 @@ func (m *RecoveryMark) Code(c *codec.Coder) {
 func (m RecoveryMark) Join(other RecoveryMark) RecoveryMark {
 	return RecoveryMark{Last: max(m.Last, other.Last), Fence: max(m.Fence, other.Fence)}
 }
+
+// A Lineage places one copy of a shard among the recoveries. Each field is the Last of a mark.
+type Lineage struct {
+	Voted    uint64 // the copy holds all that was confirmed by then, and that no recovery gave up
+	Admitted uint64 // it holds nothing that a recovery had given up by then
+}
+
+// Code implements codec.Value.
+func (l *Lineage) Code(c *codec.Coder) {
+	codec.Uint(c, &l.Voted)
+	codec.Uint(c, &l.Admitted)
+}

@@ -58,7 +58,6 @@ type Hello struct {
 	Peer    *Peer         // from a node, which TLS has shown to hold that operator's key
 
 	Handover *format.Handover // from a node that is no founder: the one that gave its key the seat
-	Wants    uint32           // from a node: the number of the loop that its mail is for
 }
 
 // Code implements codec.Value.
@@ -69,7 +68,6 @@ func (m *Hello) Code(c *codec.Coder) {
 	codec.Option(c, &m.Peer)
 	if m.Peer != nil {
 		codec.Option(c, &m.Handover)
-		codec.Uint(c, &m.Wants)
 	}
 }
 
@@ -181,7 +179,7 @@ type Requests []Request
 func (f *Requests) Code(c *codec.Coder) { codec.List(c, (*[]Request)(f), MaxPerFrame) }
 
 // A Reply answers the Request with its ID. With ID 0 it is about the connection:
-// a Welcome, the Challenge that a browser asks for, what Follow asks for, or a Problem just before the node closes it. A Problem
+// a Welcome, what Follow asks for, or a Problem just before the node closes it. A Problem
 // with ID 0 and the code Invalid means that nothing in the last frame read was admitted.
 type Reply struct {
 	ID   uint64
@@ -191,7 +189,7 @@ type Reply struct {
 var replyBodies = codec.NewUnion(map[uint8]codec.Value{
 	1: &Welcome{}, 2: &Problem{}, 3: &Pong{}, 4: &Receipts{}, 5: &Page{}, 6: &Claimed{},
 	7: &format.Stretch{}, 8: &History{}, 9: &format.Root{}, 10: &Fate{}, 11: &Health{}, 12: &Redirect{},
-	13: &KeptPage{}, 14: &format.Handovers{}, 15: &Standing{}, 16: &Grant{}, 17: &Found{}, 18: &format.Challenge{},
+	13: &KeptPage{}, 14: &format.Handovers{}, 15: &Standing{}, 16: &Grant{}, 17: &Found{},
 	19: &Stamped{}, 20: &Clock{},
 })
 

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 )
@@ -42,7 +43,7 @@ func Listen(address string, routes http.Handler) (*Server, error) {
 		Handler: sameSiteOnly(host, routes), MaxHeaderBytes: 8 << 10,
 		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute,
 	}}
-	BoundStrangers(&s.http, MostStrangers(OpenFiles()), leastStay)
+	BoundStrangers(&s.http, MostStrangers(files.OpenLimit()), leastStay)
 	return s, nil
 }
 

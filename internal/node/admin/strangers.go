@@ -2,10 +2,8 @@ package admin
 
 import (
 	"context"
-	"math"
 	"net"
 	"net/http"
-	"syscall"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -16,13 +14,6 @@ const leastStay = 100 * time.Millisecond
 
 // MostStrangers is how many connections that have shown no secret an admin port holds, in a process that may open this many files.
 func MostStrangers(files int) int { return min(files/16, 1024) }
-
-// OpenFiles is how many this process may have.
-func OpenFiles() int {
-	var files syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // fails only for bad arguments
-	return int(min(files.Cur, math.MaxInt32))
-}
 
 type vouchKey struct{}
 

@@ -38,8 +38,10 @@ type Conn struct {
 
 	unproven bool // its token is bound, and it has yet to show the key
 	unpaid   int  // what it has cost meanwhile
+	received int  // and since
 	answered bool // by its session
-	finished bool
+	deaf     bool // it takes no more frames
+	finished bool // and has been sent its last
 	ended    bool
 	unread   int64 // bytes of its replies, as last tallied
 
@@ -98,7 +100,7 @@ func (c *Conn) Take(frame []byte) {
 			c.expel(wire.Problemf(wire.Denied, "the access token works only with the key of %v", c.Token.Holder))
 			return
 		}
-		if !c.conn.Seat() {
+		if !c.conn.Seat(c.Token.Delegated()) {
 			c.expel(noPlace())
 			return
 		}
@@ -131,22 +133,26 @@ func (c *Conn) Write(frame []byte) bool {
 	return !c.ended
 }
 
-// Finish follows the session's last frame.
+// Finish follows the session's last frame, and closes the connection once the client has had time to read that.
 func (c *Conn) Finish() {
 	c.stopReading()
+	if !c.finished && !c.ended {
+		c.finished = true
+		c.deadline.Reset(lastWords)
+	}
 	c.conn.SaidAll()
 }
 
-// stopReading takes no more frames, and closes the connection once the client has had time to read why.
+// stopReading takes no more frames. It waits for the session to say why, which at a gateway takes a node's answer.
 func (c *Conn) stopReading() {
-	if c.finished || c.ended {
+	if c.deaf || c.ended {
 		return
 	}
-	c.finished = true
+	c.deaf = true
 	c.conn.Skip()
 	c.conn.Unseat()
 	c.releaseRoom()
-	c.deadline = time.AfterFunc(lastWords, c.Close)
+	c.setDeadline()
 }
 
 // Close ends the connection at once. Any goroutine may call it.

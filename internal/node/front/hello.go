@@ -12,7 +12,7 @@ import (
 	"noterelay.example/noterelay/internal/transport"
 )
 
-// Patience is how long a connection may take over its hello, or over a large frame.
+// Patience is how long a connection may take over its hello, or may stall in a large frame.
 const Patience = 10 * time.Second
 
 // A Hello is a wire.Hello. A gateway's has neither a token nor a peer, and goes on with its appointment.
@@ -57,11 +57,7 @@ func (f *Front) challenge(conn *transport.Conn) format.Challenge {
 	if !direct {
 		_, _ = rand.Read(nonce[:]) // documented never to fail
 	}
-	challenge := format.Challenge{Operator: f.operator, Nonce: nonce}
-	if conn.AsksChallenge() {
-		_ = conn.Write(codec.Encode(&wire.Replies{{Body: &challenge}})) // if that fails, so does the next read
-	}
-	return challenge
+	return format.Challenge{Operator: f.operator, Nonce: nonce}
 }
 
 // check finds the problem with a hello, given any error in decoding it.
@@ -103,7 +99,7 @@ func (g *Greeting) caller(login *format.Credential, pass *door.Checked) (*Caller
 	if err := g.front.prove(caller, login, pass); err != nil {
 		return nil, wire.Problemf(wire.Denied, "%v", err)
 	}
-	if caller.HoldsToken() && !g.conn.Seat() { // a bound token counts only once its key is shown
+	if caller.HoldsToken() && !g.conn.Seat(g.Token.Delegated()) { // a bound token counts only once its key is shown
 		return nil, noPlace()
 	}
 	return caller, nil

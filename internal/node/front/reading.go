@@ -37,6 +37,7 @@ func (c *Conn) Charge(cost int) {
 		c.unpaid += cost
 		return
 	}
+	c.received += cost
 	c.Spend(cost)
 	c.tally(int64(c.conn.Unsent()))
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/transport"
 )
 
 const (
@@ -43,8 +44,28 @@ func (c *Conn) acquireRoom(bytes int64) bool {
 	if !c.front.frames.acquire(&c.place, bytes, c.counter.Clock()) {
 		return false
 	}
-	c.setDeadline()
+	if c.deadline == nil {
+		c.awaitProgress()
+	}
 	return true
+}
+
+// awaitProgress closes the connection once its large frame has stalled. A slow line may need minutes for one.
+func (c *Conn) awaitProgress() {
+	var timer *time.Timer
+	before := c.received
+	timer = time.AfterFunc(Patience, func() {
+		c.counter.Post(func() {
+			switch {
+			case c.deadline != timer:
+			case c.received-before >= transport.LeastProgress:
+				c.awaitProgress()
+			default:
+				c.Close()
+			}
+		})
+	})
+	c.deadline = timer
 }
 
 // setDeadline closes the connection, unless it has sent a whole frame in time.

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"errors"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
@@ -66,7 +67,7 @@ func (v *visitor) Take(frame []byte) {
 	c := v.counter.newConn(v.conn, caller, open)
 	c.greeting = v.host.Greet(checked, v.Door.Now())
 	if !v.host.Asked() { // the wallet turns to another operator unless it hears a sign of life soon
-		_ = c.greet() // if that fails, so does the next read
+		_ = errors.Join(c.greet(), v.conn.Flush()) // if that fails, so does the next read
 	}
 	v.conn.Hand(c)
 }
@@ -83,11 +84,11 @@ func (v *visitor) dismiss(why *wire.Problem) {
 	time.AfterFunc(lastWords, func() { _ = v.conn.Close() })
 }
 
-// greet sends a visit's first frame.
+// greet writes a visit's first frame ahead of the next.
 func (c *Conn) greet() (err error) {
 	greeting := c.greeting
 	c.greeting = nil
-	codec.Borrow(greeting.Code, func(frame []byte) { err = c.conn.Write(frame) })
+	codec.Borrow(greeting.Code, func(frame []byte) { err = c.conn.WriteAhead(frame) })
 	return err
 }
 
@@ -96,10 +97,5 @@ func (c *Conn) send(frame []byte) error {
 	if c.greeting == nil {
 		return c.conn.Write(frame)
 	}
-	return c.conn.Gather(func() error {
-		if err := c.greet(); err != nil {
-			return err
-		}
-		return c.conn.Write(frame)
-	})
+	return errors.Join(c.greet(), c.conn.Write(frame))
 }

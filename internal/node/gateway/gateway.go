@@ -39,6 +39,8 @@ type Config struct {
 	Nodes       []string
 	QueueBytes  int64
 	Log         *slog.Logger
+
+	SilentAfter time.Duration // for tests
 }
 
 // A Gateway is its connections, and its links.

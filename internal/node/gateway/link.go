@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -44,7 +45,7 @@ func (l *link) silence() time.Duration {
 	return 0
 }
 
-func (l *link) answers() bool { return l.silence() < silentAfter }
+func (l *link) answers() bool { return l.silence() < cmp.Or(l.gateway.SilentAfter, silentAfter) }
 
 // burden is least for the link that suits a new session best.
 func (l *link) burden() int64 {

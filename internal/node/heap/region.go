@@ -39,6 +39,7 @@ func (r region) advise(advice uintptr) {
 // Filling and freeing objects would not do: Go hands such pages back. These it takes to be handed back already.
 // Go fills the gaps that earlier garbage left before it takes new pages, so those are warmed too. They lie above
 // the ballast, which the process allocated before that garbage, and which stays untouched.
+// What is live among them moves to huge pages too. In a virtual machine, finding a small page costs over a microsecond.
 func Warm(size int64, ballast []byte) {
 	whole := reserve(2 * size)
 	region{whole.start, uintptr(size)}.populate()
@@ -53,7 +54,11 @@ func (r region) populate() {
 	share := (r.size / cores) &^ (hugePage - 1)
 	var touching sync.WaitGroup
 	for i := range cores {
-		touching.Go(func() { region{r.start + i*share, share}.advise(unix.MADV_POPULATE_WRITE) })
+		touching.Go(func() {
+			for _, advice := range []uintptr{unix.MADV_HUGEPAGE, unix.MADV_POPULATE_WRITE, unix.MADV_COLLAPSE} {
+				region{r.start + i*share, share}.advise(advice)
+			}
+		})
 	}
 	touching.Wait()
 }

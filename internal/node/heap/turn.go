@@ -44,12 +44,29 @@ func (t Turn) collectInTurn(ctx context.Context) {
 		if t.isAt(time.Now()) {
 			since = allocated[0]
 		}
-		live := read("/gc/heap/live:bytes")
-		garbage := read("/memory/classes/heap/objects:bytes") - live
-		if due(garbage, read("/gc/heap/goal:bytes")-live, now-since) {
-			collectNow()
-		}
+		collectIfDue(now - since)
 		allocated = append(allocated[1:], now)
+	}
+}
+
+// CollectEarly starts each collection while there is room for so long's garbage, until ctx ends.
+//
+// Go's own start comes too late if the last collections found the process idle.
+// Every goroutine that allocates must then stop and mark.
+func CollectEarly(ctx context.Context, lead time.Duration) {
+	allocated := slices.Repeat([]int64{read("/gc/heap/allocs:bytes")}, int(lead/turnLength)+1)
+	for pause.For(ctx, turnLength) {
+		now := read("/gc/heap/allocs:bytes")
+		collectIfDue(now - allocated[0])
+		allocated = append(allocated[1:], now)
+	}
+}
+
+func collectIfDue(lately int64) {
+	live := read("/gc/heap/live:bytes")
+	garbage := read("/memory/classes/heap/objects:bytes") - live
+	if due(garbage, read("/gc/heap/goal:bytes")-live, lately) {
+		collectNow()
 	}
 }
 

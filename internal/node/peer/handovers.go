@@ -117,8 +117,11 @@ func (p *Peers) AdoptFirstFrame(conn *transport.Conn, within time.Duration) {
 	defer time.AfterFunc(within, func() { _ = conn.Close() }).Stop()
 	conn.SetReadLimit(maxHandoversFrame)
 	frame, err := conn.Read()
-	var e wire.Envelope
-	if err != nil || codec.Decode(frame, &e) != nil || len(e.Messages) != 1 {
+	if err != nil {
+		return
+	}
+	_, e, err := new(wire.Stream).Read(frame)
+	if err != nil || len(e.Messages) != 1 {
 		return
 	}
 	var offered format.Handovers
@@ -148,7 +151,7 @@ func (w *writer) tellHandovers() error {
 	}
 	w.told = len(known)
 	notice := &wire.Notice{Topic: topicHandovers, Data: codec.Encode(&known)}
-	if err := w.writeEnvelope(wire.Envelope{Messages: []wire.Message{{Body: notice}}}); err != nil {
+	if err := w.writeEnvelope(w.route, wire.Envelope{Messages: []wire.Message{{Body: notice}}}); err != nil {
 		return err
 	}
 	if !net.InOffice(format.Address(w.conn.PeerKey())) {

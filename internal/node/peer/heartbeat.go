@@ -32,10 +32,11 @@ func (p *Peers) newHearing(from wire.NodeID) *hearing {
 }
 
 // beat is called for each frame that is read.
-func (h *hearing) beat(conn *transport.Conn, l *loop.Loop) {
+func (h *hearing) beat(conn *transport.Conn, loops loop.House) {
 	now := time.Now()
 	last := h.lastFrame.Swap(&now)
-	if last != nil && now.Sub(*last) < inUseWithin && now.Sub(h.lastBeat) >= heartbeatEvery && l.Stalled() < downAfter {
+	inUse := last != nil && now.Sub(*last) < inUseWithin
+	if inUse && now.Sub(h.lastBeat) >= heartbeatEvery && loops.Stalled() < downAfter {
 		h.lastBeat = now
 		_ = conn.Write(nil) // the next read fails too
 	}
@@ -47,7 +48,7 @@ func (w *writer) Take(frame []byte) {
 		w.dismissed(frame)
 		_ = w.conn.Close()
 	} else if w.peers.hears(w.to) { // a peer whose own link is cut is of no use
-		w.sender().Post(func(core *protocol.Core) { core.Alive(w.to) })
+		w.tellSenders((*protocol.Core).Alive)
 	}
 }
 
@@ -59,7 +60,8 @@ func (l *link) dismissed(frame []byte) {
 		return
 	}
 	if l.refusal.Swap(problem.Detail) != problem.Detail {
-		l.peers.cfg.Log.Warn("a peer turns this node away", "operator", l.to.Operator, "node", l.to.Node().Index, "it_says", problem.Detail)
+		l.peers.cfg.Log.Warn("a peer turns this node away",
+			"operator", l.to.Operator, "node", l.to.Index, "it_says", problem.Detail)
 	}
 	_ = l.peers.Adopt(handovers...) // any that do not hold change nothing
 }

@@ -33,8 +33,8 @@ func (l *link) carry(to *loop.Loop, inside *turn.Link) {
 	p := l.peers
 	var batch turn.Batch
 	defer to.Deliver(&batch)
-	for e := l.next(); e != nil; e = l.next() {
-		own, err := p.handOver(e)
+	for item := l.next(); item.envelope != nil; item = l.next() {
+		own, err := p.handOver(item.envelope)
 		if err != nil {
 			p.cfg.Log.Error("dropped a bad message between two loops", "from", l.from, "error", err)
 			continue
@@ -45,7 +45,7 @@ func (l *link) carry(to *loop.Loop, inside *turn.Link) {
 				return
 			}
 		}
-		to.Receive(&batch, inside, l.sender().Self, own, int64(sizeOf(e)))
+		to.Receive(&batch, inside, p.cfg.Self.Loop(l.from), own, int64(item.bytes))
 	}
 }
 

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
@@ -23,6 +24,7 @@ type outbox struct {
 }
 
 type queued struct {
+	route    route
 	envelope *wire.Envelope
 	bytes    int
 	since    time.Time
@@ -30,9 +32,13 @@ type queued struct {
 
 // Send queues an envelope of this node's kth loop, which must not change afterwards. It never blocks on the peer.
 func (p *Peers) Send(k int, to wire.NodeID, e *wire.Envelope) {
-	l, item := p.get(route{k, to}), queued{e, sizeOf(e), time.Now()}
+	item := queued{route{k, to}, e, sizeOf(e), time.Now()}
+	l := p.get(item.route)
 	l.working.Store(true)
 	l.mu.Lock()
+	if !slices.Contains(l.routes, item.route) {
+		l.routes = append(l.routes, item.route)
+	}
 	l.dropStale(item.since)
 	if int64(l.bytes) < min(maxQueued, p.cfg.QueueBytes) {
 		l.mail = append(l.mail, item)
@@ -48,7 +54,7 @@ func (p *Peers) Notify(to wire.NodeID, topic Topic, data []byte) {
 	l := p.get(route{to: to.Node()})
 	l.mu.Lock()
 	if len(l.notices) < maxNotices {
-		l.notices = append(l.notices, queued{envelope: e, since: time.Now()})
+		l.notices = append(l.notices, queued{route: l.route, envelope: e, since: time.Now()})
 	}
 	l.mu.Unlock()
 	l.stir()
@@ -84,19 +90,19 @@ func (l *link) expire() bool {
 	return len(l.mail)+len(l.notices) > 0
 }
 
-// next takes the next envelope to write, or nil.
-func (l *link) next() *wire.Envelope {
+// next takes the next envelope to write, which is nil if there is none.
+func (l *link) next() queued {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
 	case len(l.notices) > 0:
-		return shift(&l.notices).envelope
+		return shift(&l.notices)
 	case len(l.mail) > 0:
 		item := shift(&l.mail)
 		l.bytes -= item.bytes
-		return item.envelope
+		return item
 	}
-	return nil
+	return queued{}
 }
 
 func shift(list *[]queued) (first queued) {

@@ -32,15 +32,15 @@ func TestNoticesOvertakeAFullQueueThatKeepsItsOrder(t *testing.T) {
 		p.Send(0, wire.NodeID{}, appendOf(clock, 256<<10))
 	}
 	p.Notify(wire.NodeID{}, TopicHealth, nil)
-	if _, notice := l.next().Messages[0].Body.(*wire.Notice); !notice {
+	if _, notice := l.next().envelope.Messages[0].Body.(*wire.Notice); !notice {
 		t.Fatal("the notice waited")
 	}
 	for clock := range uint64(4) {
-		if e := l.next(); e.Clock != clock {
+		if e := l.next().envelope; e.Clock != clock {
 			t.Fatalf("envelope %d came in place of %d", e.Clock, clock)
 		}
 	}
-	if l.next() != nil || l.bytes != 0 {
+	if l.next().envelope != nil || l.bytes != 0 {
 		t.Error("the queue passed its limit")
 	}
 }

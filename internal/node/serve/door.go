@@ -21,6 +21,7 @@ func (s *Server) Receptions() (all []transport.Reception) {
 		place := func() (func(*front.Conn) front.Session, *wire.Problem) { return open, nil }
 		reception := st.Reception(front.Visits{Door: s.Door, Holds: s.awaitsLists, Place: place})
 		reception.Full = func() bool { return admit.Crowded(st.queues) }
+		reception.Sheds = s.Peers.Losses.Sheds
 		all = append(all, reception)
 	}
 	return all

@@ -27,6 +27,7 @@ func (n *Node) view(w wish) (*web.View, outlook.Network) {
 	reports, network := n.networkReport(n.life, w)
 	own := reports[n.Self.Operator]
 	var total meter.Traffic
+	var waits []wire.TellerWaits
 	for i, report := range reports {
 		operator := web.Operator{Name: n.Network.Seat(i).Name, Answers: report != nil, Voting: n.votes(report)}
 		if report != nil {
@@ -37,10 +38,12 @@ func (n *Node) view(w wish) (*web.View, outlook.Network) {
 			operator.Comparing = w.guards && report.checking()
 			operator.Advancing = w.guards && report.advancing
 			total.Add(&report.traffic)
+			waits = append(waits, report.Tellers)
 		}
 		view.Operators = append(view.Operators, operator)
 	}
 	view.Refusals, view.Unvouched = network.Refusals(), n.unvouched(n.life)
+	view.Tellers = outlook.Tellers(n.Network, waits)
 	view.Saved, view.Paid, view.Committed = total.Saved(), total.Paid(), total.Committed()
 	view.AckP50, view.AckP99 = total.AckMillis(0.5), total.AckMillis(0.99)
 	view.Counted = n.votes(own) && !own.partial && !own.unsure && !view.Operators[view.Operator].Unsteady

@@ -58,6 +58,10 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("lag_entries", "Lane entries that peers are known to hold, and this node lacks.", float64(s.Lag), nil)
 	gauge("deepest_mailbox_notes", "Notes waiting in this node's fullest mailbox. Past a few thousand, it is an estimate.", float64(s.Deepest), nil)
 	gauge("root_age_seconds", "How long the oldest commit that is not in a root has waited.", float64(s.RootAge)/1000, nil)
+	for _, wait := range s.Tellers {
+		gauge("oldest_order_seconds", "How long the oldest note in a teller's mailbox has waited at this node.",
+			float64(wait.Millis)/1000, prometheus.Labels{"teller": wait.Teller.String()})
+	}
 	stored := s.storage
 	gauge("store_bytes", "The size of the store, which holds what is live or recent.", float64(stored.hot), nil)
 	gauge("archive_bytes", "The size of this node's packs.", float64(stored.archived), nil)

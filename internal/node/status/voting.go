@@ -114,8 +114,9 @@ func (n *Node) LogWaits(ctx context.Context) error {
 	var last string
 	var loggedAt time.Time
 	var unvouched *web.Unvouched
+	var givenUp int
 	for pause.For(ctx, time.Second) {
-		unvouched = n.logUnvouched(ctx, unvouched)
+		unvouched, givenUp = n.logUnvouched(ctx, unvouched), n.logGivenUp(ctx, givenUp)
 		w := n.wait(ctx)
 		if w != nil && (w.Text != last || time.Since(loggedAt) >= remindEvery) {
 			n.Log.Warn("cannot vote yet", "waits_for", w.For, "why", w.Text, "what_to_do", w.Advice)

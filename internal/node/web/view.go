@@ -15,6 +15,7 @@ type View struct {
 	Shards    int        `json:"shards"`
 	Operators []Operator `json:"operators"`
 	outlook.Refusals
+	Tellers []outlook.Teller `json:"tellers"`
 
 	Saved     float64  `json:"saved_per_s"`
 	Paid      float64  `json:"paid_per_s"` // notes that transitions send

@@ -22,7 +22,7 @@ var page embed.FS
 // livePolicy lets the live page load only its own files. The wallet states its own.
 const livePolicy = "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; require-trusted-types-for 'script'"
 
-// OwnAnswer is the header by which the page tells the node's refusals from those of a proxy whose node is gone.
+// OwnAnswer is the header by which a node's answers are told from those of a proxy whose node is gone.
 const OwnAnswer = "Noterelay-Node"
 
 // The routes that a running node answers.
@@ -42,8 +42,8 @@ type operatorCard struct {
 func Handler(network *format.Network, figures http.Handler) http.Handler {
 	live, _ := fs.Sub(page, "page") // fails only for a malformed name
 	mux := http.NewServeMux()
-	mux.Handle("GET /", withHeader("Content-Security-Policy", livePolicy, http.FileServerFS(live)))
-	mux.Handle("GET /wallet/", http.FileServerFS(ts.Wallet))
+	mux.Handle("GET /", withHeader("Content-Security-Policy", livePolicy, fileServer(live)))
+	mux.Handle("GET /wallet/", withHeader(OwnAnswer, "1", fileServer(ts.Wallet)))
 	mux.Handle(ViewRoute, withHeader(OwnAnswer, "1", figures))
 	mux.Handle(TicketRoute, figures)
 	mux.HandleFunc("GET /network.json", func(w http.ResponseWriter, _ *http.Request) {

@@ -15,6 +15,8 @@ type peerState struct {
 	ticket uint64
 	lanes  []format.Position // less some that this replica is known to reach
 
+	lineage wire.Lineage
+
 	epochs format.Epochs
 	mark   wire.MarkState
 	rival  bool // has spent this replica's mark there
@@ -42,7 +44,10 @@ func (u *CatchUp) askAround(r *shard, answers *host.Tally[*peerState], ask func(
 func (u *CatchUp) onLastPage(r *shard, from host.Source, m *wire.Feed) {
 	if r.claimed == r.Mine() && (from.Epochs[u.h.Self.Operator] == r.Mine() || r.Mine() == 0) {
 		u.lanes.SkipDrained(r.Replica, m.Lanes, m.Drained)
-		r.vouched.Add(from, &peerState{node: from.NodeID, epoch: m.Through.Epoch, kind: m.Kind, ticket: m.Ticket, lanes: m.Lanes, agrees: m.Ticket == wire.AgreesToMerge})
+		r.vouched.Add(from, &peerState{
+			node: from.NodeID, epoch: m.Through.Epoch, kind: m.Kind, ticket: m.Ticket, lanes: m.Lanes,
+			lineage: m.Lineage, agrees: m.Ticket == wire.AgreesToMerge,
+		})
 	}
 }
 

@@ -22,9 +22,9 @@ const (
 
 // sources returns the nodes to share a long fetch between: one that is known to
 // hold it all, and the prompt voters, which most likely do. Each serves only about
-// a page a round, so one alone would set the pace.
+// a page a round, so one alone would set the pace. A holder that is apart has nothing else to do.
 func (u *CatchUp) sources(r *shard, holder wire.NodeID) []wire.NodeID {
-	if !u.h.Others(holder.Operator) {
+	if !u.h.Others(holder.Operator) || u.h.IsApart(holder) {
 		return []wire.NodeID{holder}
 	}
 	nodes := u.h.Prompt(r.Replica)

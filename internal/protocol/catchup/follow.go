@@ -39,6 +39,7 @@ type CatchUp struct {
 	comparing  bool          // with a majority
 	comparedAt time.Duration // when that began
 	behind     bool          // it is not level until that ends
+	rejoining  bool          // it has stayed apart, and this comparison is its last
 	lostTouch  bool          // some shard has
 	unchecked  bool          // the last comparison found none for some shard
 	awaiting   bool          // a timer will look for one
@@ -52,6 +53,7 @@ type CatchUp struct {
 	lists       nodeLists
 	unvouched   Unvouched
 	unvouchedAt time.Duration
+	givenUp     wire.ShardSet
 }
 
 // windows limit the questions that are out to one operator.
@@ -89,6 +91,7 @@ type shard struct {
 	company    []uint32         // and those that they have on their lists
 	undecided  wire.OperatorSet // the peers whose consent that merge lacks
 	doubted    wire.OperatorSet // too many disks that it relies on, and that nothing vouches for
+	ourVoted   uint64           // the latest mark that a peer says this operator has voted under
 }
 
 // A question is a node's request for a page.
@@ -105,6 +108,7 @@ type reading struct {
 	mark         *wire.FeedMark // as on disk, once it has been read
 	skimmed      *wire.FeedMark // further on, past chains that a full disk left out; never saved
 	voter        *host.Count    // likewise, the node that last voted for the peer
+	voted        *host.Count    // and the latest mark that its operator has voted under
 }
 
 // New starts following the peers' feeds.
@@ -164,10 +168,15 @@ func (u *CatchUp) of(s *host.Replica) *shard {
 func (u *CatchUp) gossip(s *host.Replica, home wire.NodeID) {
 	u.noteVoter(u.of(s), home)
 	u.noteCut(u.of(s))
+	u.followMark(u.of(s))
+	u.AwaitsVerdict(s, home)
 	u.tellOwnNodes(home)
 	u.tellDoubts(u.of(s))                                                          // of a mark that it has spent
 	if r := u.of(s); r.peers[home.Operator].skimmed != nil && !u.lanes.Frugal(s) { // the peer takes it all for read
 		u.ask(r, home)
+	}
+	if u.h.Unhurried(s, home) { // its feed lists only what that peer has sent it
+		return
 	}
 	read, known := u.of(s).readers.Get(s, home.Operator)
 	if end := u.feeds.End(s); (end.Seq > 0 && read.After != end || known && read.from != home) && u.h.Reach(home) {
@@ -178,7 +187,9 @@ func (u *CatchUp) gossip(s *host.Replica, home wire.NodeID) {
 // OnChanged reads on in a peer's feed. It is also an heir's first word.
 func (u *CatchUp) OnChanged(from host.Source, _ *wire.Changed) {
 	u.noteVoter(u.of(from.Shard), from.NodeID)
-	u.ask(u.of(from.Shard), from.NodeID)
+	if !u.h.Unhurried(from.Shard, from.NodeID) {
+		u.ask(u.of(from.Shard), from.NodeID)
+	}
 }
 
 func (u *CatchUp) markKey(r *shard, operator uint8) host.Key {
@@ -205,9 +216,13 @@ func (u *CatchUp) readFrom(r *shard, operator uint8) wire.FeedMark {
 func (u *CatchUp) ask(r *shard, node wire.NodeID) {
 	reading := &r.peers[node.Operator]
 	u.windows[node.Operator].pages.Ask(&reading.slot, func() bool {
-		if reading.page != nil || r.Erased() || r.Mine() == 0 && u.h.Others(node.Operator) || !u.h.Reach(node) {
+		if reading.page != nil || r.Erased() || r.Mine() == 0 && u.h.Others(node.Operator) {
 			return false
 		}
+		if !u.h.ReachForPages(r.Replica, node) {
+			return false
+		}
+		u.AwaitsVerdict(r.Replica, node) // which then comes before the page
 		m := &wire.AskFeed{After: u.readFrom(r, node.Operator), Nonce: r.recheck.nonce}
 		if r.copied && !u.h.Others(node.Operator) {
 			m.Ticket = r.Ticket()
@@ -223,16 +238,19 @@ func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 	if u.h.Others(from.Operator) {
 		r.readers.Add(from, q)
 	}
+	if u.h.Votes(from.NodeID, s.ID) && u.h.HoldsUpWrites(from.NodeID) { // it would get few of the chains, and asks again
+		return
+	}
 	if slices.Contains(r.queued, q) || len(r.queued) >= maxQueued { // serving a repeat would only lengthen the wait
 		return
 	}
 	r.queued = append(r.queued, q)
-	u.h.Background(func() (cost int) {
+	u.h.ForPeer(func() (cost int) {
 		r.queued = r.queued[1:]
 		if s.Erased() {
 			return 0
 		}
-		page := &wire.Feed{After: m.After, Through: wire.FeedMark{Epoch: s.Last()}, Nonce: m.Nonce}
+		page := &wire.Feed{After: m.After, Through: wire.FeedMark{Epoch: s.Last()}, Nonce: m.Nonce, Lineage: s.Lineage()}
 		if head := u.feeds.Head(s); head > m.After.Seq {
 			page.Chains = make([]wire.Summary, 0, min(head-m.After.Seq, wire.MaxFeedItems))
 		}
@@ -273,9 +291,18 @@ func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 func (u *CatchUp) OnFeed(from host.Source, m *wire.Feed) {
 	r := u.of(from.Shard)
 	reading := &r.peers[from.Operator]
-	if r.gathering.awaits(from, m) {
-		reading = &r.gathering.reading
-	} else if m.After != u.readFrom(r, from.Operator) || m.Through.Epoch == 0 { // a copy that never had an epoch has nothing to hand over
+	var takes bool
+	switch {
+	case r.gathering.awaits(from, m):
+		reading, takes = &r.gathering.reading, u.takesFromCopy(r, m.Lineage)
+	case m.After != u.readFrom(r, from.Operator):
+	case m.Through.Epoch == 0: // a copy that never had an epoch has nothing to hand over
+	case u.h.Others(from.Operator):
+		takes = u.takesFromPeer(r, from, m.Lineage)
+	default:
+		takes = u.takesFromSource(r, from, m)
+	}
+	if !takes {
 		return
 	}
 	for i := range m.Accounts {

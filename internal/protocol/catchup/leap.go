@@ -44,6 +44,7 @@ func (u *CatchUp) OnAskRecord(from host.Source, m *wire.AskRecord) {
 	}
 	u.h.SendShard(r.Replica, from.NodeID, &wire.Record{
 		Kind: r.Kind(), Mark: r.markState(), SpentByRival: u.spentByRival(r, from, m), Counted: r.Counted(),
+		AskerVoted: u.votedBy(r, from.Operator),
 	})
 }
 
@@ -51,6 +52,7 @@ func (u *CatchUp) OnAskRecord(from host.Source, m *wire.AskRecord) {
 func (u *CatchUp) OnRecord(from host.Source, m *wire.Record) {
 	r := u.of(from.Shard)
 	u.windows[from.Operator].records.Done(&r.peers[from.Operator].record)
+	u.hearLineage(r, from.NodeID, m)
 	if r.claimed == r.Mine() && from.Epochs[u.h.Self.Operator] == r.Mine() {
 		if !r.Current() { // the last peer may answer after it has begun to vote
 			r.company = sortedSet(r.company, u.listedBy(from.NodeID))

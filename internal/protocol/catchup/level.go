@@ -78,11 +78,16 @@ func (u *CatchUp) checkLevel() {
 	}
 	u.comparing = left > 0
 	if u.comparing {
+		u.stayApartIfFar()
 		u.h.After(checkEvery*time.Duration(1+left/shardsInCheck), u.checkLevel)
 		return
 	}
+	if u.h.Apart() {
+		u.compareOnward()
+		return
+	}
 	if u.behind {
-		u.behind = false
+		u.behind, u.rejoining = false, false
 		u.h.Levelled()
 	}
 	u.awaitMajority()

@@ -20,6 +20,7 @@ const (
 // A recheck is one such comparison of a replica.
 type recheck struct {
 	nonce        uint64 // 0 unless it is under way
+	mark         uint64 // of the last recovery, as it began
 	began, ended time.Duration
 	prior        time.Duration // once it has passed: when the one that passed before it began
 	listed       host.Tally[*peerState]
@@ -27,22 +28,27 @@ type recheck struct {
 
 // Uncompared returns the voting replicas that are not known to hold all that was saved before a question, which was asked so long ago. It has them compared.
 func (u *CatchUp) Uncompared(ago time.Duration) (shards wire.ShardSet) {
-	u.askedAt = u.h.Now
 	for s := range u.h.Shards {
 		r := u.of(s)
 		if last := r.rechecked; !s.Current() || last.ended != 0 && last.began >= u.h.Now-ago {
 			continue
 		}
 		shards.Add(s.ID)
-		if r.recheck.nonce == 0 {
-			r.recheck = recheck{nonce: u.h.Nonce(), began: u.h.Now}
-		}
+		u.beginRecheck(r)
 	}
-	if shards.Len() > 0 && !u.rechecking {
+	return shards
+}
+
+// beginRecheck begins one, unless one is under way.
+func (u *CatchUp) beginRecheck(r *shard) {
+	u.askedAt = u.h.Now
+	if r.recheck.nonce == 0 {
+		r.recheck = recheck{nonce: u.h.Nonce(), mark: u.h.Mark().Last, began: u.h.Now}
+	}
+	if !u.rechecking {
 		u.rechecking = true
 		u.h.After(0, u.advanceRechecks)
 	}
-	return shards
 }
 
 // Advancing reports whether a recheck that such a question needs has just begun or passed. Those for later questions do not count, or it might never end.
@@ -67,6 +73,7 @@ func (u *CatchUp) advanceRechecks() {
 		if !s.Current() || u.h.Now-u.askedAt >= recheckLasts {
 			r.recheck = recheck{}
 		} else if held, _ := u.holdsListed(r, &r.recheck.listed); held >= u.h.Net.Majority() {
+			u.onCompared(r, r.recheck.mark)
 			r.recheck, r.rechecked = recheck{}, recheck{began: r.recheck.began, ended: u.h.Now, prior: r.rechecked.began}
 		} else {
 			left++

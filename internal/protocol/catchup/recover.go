@@ -12,6 +12,7 @@ import (
 const (
 	askEvery  = 100 * time.Millisecond
 	shortPass = 150 * time.Millisecond // over a shard that is moving here
+	briefPass = 500 * time.Millisecond // the longest that may come before the freeze in an optional move
 )
 
 // An Order is what placement wants of this node in one shard.
@@ -19,6 +20,7 @@ type Order struct {
 	Hold bool
 	From *uint32 // the node of this operator to take it over from, in a planned move
 
+	Optional bool // that move only evens out the load, so it may never stop the shard for long
 	Once     bool // the order lapses if another claim outranks this node's, so that two nodes never duel
 	Replaces bool // the holder is silent, and is better left unfenced until there are peers to catch up from
 	Stuck    bool // without Hold: the node would replace the holder, if there were such peers
@@ -85,6 +87,10 @@ func (u *CatchUp) recover(r *shard, order Order) {
 		}
 		return
 	}
+	if r.Suspect() {
+		u.judge(r)
+		return
+	}
 	if r.Marked() {
 		u.resume(r)
 		return
@@ -132,19 +138,20 @@ func (u *CatchUp) inherit(r *shard, source wire.NodeID) {
 		if u.h.Now-r.pass.began >= shortPass {
 			r.vouched, r.pass = host.Tally[*peerState]{}, pass{}
 		}
-	case r.Ticket() == 0 && r.pass.again(u.h.Now):
+	case r.Ticket() == 0 && u.copiesAgain(r):
 		r.vouched = host.Tally[*peerState]{}
 		u.ask(r, source)
 	case v.ticket == 0 || v.ticket != r.Ticket():
-		// A ticket from before a reboot inherits less. While the source is not frozen, no ticket has been used.
-		if r.Ticket() == 0 || r.HeirKind() != wire.Current && v.ticket == 0 && v.kind != wire.Bad {
+		// A ticket from before a reboot or a clean stop inherits less.
+		// While the source is not frozen, no ticket has been used.
+		if r.Ticket() == 0 || !r.Inherits() && v.ticket == 0 && v.kind != wire.Bad {
 			r.DrawTicket()
 		}
 		r.copied, r.vouched = true, host.Tally[*peerState]{}
 		u.ask(r, source)
 	default:
 		// A source with nothing to leave may have a healthy heir elsewhere, which a claim would outrank.
-		r.Inherit(v.epoch, v.kind)
+		r.Inherit(v.epoch, v.kind, v.lineage)
 		r.forgetNamed()
 		r.trusted = r.trusted && v.kind == wire.Current && r.Kind() == wire.Unproven // the statement is not about the source's disk
 		if r.Mine() == 0 && u.orders[r.ID].Once {
@@ -159,13 +166,13 @@ func (u *CatchUp) inherit(r *shard, source wire.NodeID) {
 // A pass is one copying of a source to its end. What reaches a busy shard meanwhile is left for the next.
 type pass struct{ began, last time.Duration }
 
-// again ends a pass, and reports whether another should come before the freeze. The source is frozen for
-// the last pass, and the heir then lacks all that came during it. So they go on while they get shorter.
-func (p *pass) again(now time.Duration) bool {
-	took := now - p.began
-	again := took > shortPass && (p.last == 0 || took < p.last*9/10)
-	*p = pass{began: now, last: took}
-	return again
+// copiesAgain ends a pass, and reports whether another should come before the freeze. The source is frozen for
+// the last pass, and the heir then lacks all that came during it. So they go on while they get shorter,
+// and in an optional move until one is brief.
+func (u *CatchUp) copiesAgain(r *shard) bool {
+	took, last := u.h.Now-r.pass.began, r.pass.last
+	r.pass = pass{began: u.h.Now, last: took}
+	return took > shortPass && (last == 0 || took < last*9/10 || u.orders[r.ID].Optional && !u.within(briefPass, took))
 }
 
 // TrustDisk is the administrator's statement that no unproven replica has forgotten anything.

@@ -14,7 +14,7 @@ const (
 	// A node goes on voting through its roll call, so peers that stop at about the same time see each other.
 	shortRollCall = 300 * time.Millisecond
 	longRollCall  = time.Second     // while too few have answered, or a mark from the last stop is half spent
-	longestMove   = 5 * time.Second // that a stop waits for a shard that is between two nodes
+	longestStop   = 5 * time.Second // while a shard is between two nodes, or a peer that is needed may only be slow
 	callEvery     = 50 * time.Millisecond
 )
 
@@ -40,9 +40,12 @@ func (u *CatchUp) CallRoll(marks bool) {
 	s := &stop{began: u.h.Now, present: make([]wire.OperatorSet, shards), leaving: make([]wire.OperatorSet, shards)}
 	u.stop, u.h.Stopping = s, true
 	step := func() bool {
-		complete := u.noteWhoIsPresent()
+		complete, awaited := u.noteWhoIsPresent()
 		waited, moving := u.h.Now-s.began, u.handsOver()
-		if !s.wanted || waited < shortRollCall || !complete && waited < longRollCall || moving && waited < longestMove {
+		if !s.wanted || waited < shortRollCall || !complete && waited < longRollCall {
+			return true
+		}
+		if (moving || awaited) && waited < longestStop {
 			return true
 		}
 		s.ended = true
@@ -63,7 +66,8 @@ func (u *CatchUp) Stop() { u.stop.wanted = true }
 func (u *CatchUp) Stopped() bool { return u.stop != nil && u.stop.saved }
 
 // noteWhoIsPresent probes the peers, and reports whether nothing is worth waiting for.
-func (u *CatchUp) noteWhoIsPresent() (complete bool) {
+// It also reports whether a shard that has too few of them may yet hear from another.
+func (u *CatchUp) noteWhoIsPresent() (complete, awaited bool) {
 	complete = true
 	for s := range u.h.Shards {
 		u.h.ProbeAll(s)
@@ -77,14 +81,30 @@ func (u *CatchUp) noteWhoIsPresent() (complete bool) {
 				*leaving = leaving.With(operator)
 			}
 		}
-		if s.Spending() || s.Current() && present.Len()+1 < u.h.Net.Majority() {
-			complete = false
+		if s.Spending() || takesMark(s) && present.Len()+1 < u.h.Net.Majority() {
+			complete, awaited = false, awaited || u.awaitsPeer(s)
 		}
 	}
-	return complete
+	return complete, awaited
 }
 
-// handsOver reports whether a shard may be frozen on its source, and not yet current on its heir. Neither could then mark it.
+func takesMark(s *host.Replica) bool { return s.Current() || s.Inherits() }
+
+// awaitsPeer reports whether a peer has yet to answer the roll call, and has not been seen to go. It may be slow,
+// or this node may be. A guess could then name a dead one, since an idle link is heard only now and then.
+func (u *CatchUp) awaitsPeer(s *host.Replica) bool {
+	for operator := range wire.AllOperators(u.h.Net).Without(u.h.Self.Operator).All {
+		at, ever := u.h.LastHeard(operator, s.ID)
+		silent := ever && at < u.stop.began || !ever && u.h.Linked(operator) // its home may be new
+		if silent && !u.h.Left(u.h.Home(operator, s.ID), longestStop) {
+			return true
+		}
+	}
+	return false
+}
+
+// handsOver reports whether a shard may be frozen on its source, and not yet current on its heir.
+// The move could then end only once both nodes are back.
 func (u *CatchUp) handsOver() (moving bool) {
 	for s := range u.h.Shards {
 		if from := u.orders[s.ID].From; from != nil && s.Ticket() != 0 {
@@ -105,7 +125,7 @@ func (u *CatchUp) handsOver() (moving bool) {
 	return moving
 }
 
-// markAll marks the current replicas, but for those whose peers are all stopping too.
+// markAll marks the replicas that vote or are about to inherit a vote, unless their peers are all stopping too.
 //
 // Such a replica stays as a crash leaves it. It votes at once if its write counter proves it, so any
 // majority that has not rebooted can resume. No mark could then be honoured: a minority
@@ -113,8 +133,12 @@ func (u *CatchUp) handsOver() (moving bool) {
 func (u *CatchUp) markAll() {
 	for s := range u.h.Shards {
 		allStop := u.stop.leaving[s.ID].Len() == len(u.h.Net.Operators)-1
-		if referees := u.chooseReferees(s); s.Current() && referees != 0 && !allStop {
-			s.MarkStop(referees)
+		if referees := u.chooseReferees(s); referees != 0 && !allStop {
+			if s.Current() {
+				s.MarkStop(referees)
+			} else if s.Inherits() {
+				s.MarkTicket(referees)
+			}
 		}
 	}
 }

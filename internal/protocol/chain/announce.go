@@ -40,7 +40,10 @@ func (c *chain) announce() {
 	if !n.untold {
 		return
 	}
-	keepsUp := func(operator uint8) bool { return c.h.Others(operator) && c.h.KeepsUp(c.h.Home(operator, c.shard.ID)) }
+	keepsUp := func(operator uint8) bool {
+		home := c.h.Home(operator, c.shard.ID)
+		return c.h.Others(operator) && c.h.KeepsUp(home) && !c.h.StaysApart(c.shard, home)
+	}
 	m := &wire.Commit{Certificate: c.Certificate, Delivered: n.delivered, Claim: c.Claim}
 	if c.spares.entry == nil {
 		c.h.Broadcast(c.shard, keepsUp, m)

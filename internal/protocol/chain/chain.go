@@ -86,7 +86,7 @@ type Chains struct {
 	tips     host.Polls[format.Ballot]
 	claims   host.Polls[format.Claim]
 	tops     tops
-	due      due
+	due      map[format.Address]uint32 // as in Due
 	errands  errands
 	verdicts *verdicts
 
@@ -163,6 +163,7 @@ func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, feeds *feed.Feed
 		h: h, boxes: boxes, lanes: lanes, feeds: feeds, outputs: outputs,
 		loaded: map[format.Address]*chain{}, closed: map[format.Address]bool{}, leaving: map[format.Address]bool{},
 		tokenBytes: map[format.TokenID]int{}, pulls: host.Window{Host: h, Size: 1024},
+		due: map[format.Address]uint32{},
 	}
 	cs.atHand = newAtHand(h)
 	cs.resting, cs.bindings, cs.verdicts = newResting(h, cs.atHand), newBindings(), newVerdicts()
@@ -218,12 +219,12 @@ func (cs *Chains) get(s *host.Replica, name format.Address) *chain {
 	return c
 }
 
-// recent reports whether it is too soon to unload the chain. A rest is kept only in memory.
+// recent reports whether it is too soon to unload the chain. A rest and a pace are kept only in memory.
 func (c *chain) recent() bool {
 	if !c.Plain && c.h.Now-c.used < longestTurn && c.h.Disk.Segments().Bound() { // unloading would write its spent pages again
 		return true
 	}
-	return c.h.Now-c.used < unloadAfter || c.h.Now < c.restUntil
+	return c.h.Now-c.used < unloadAfter || c.h.Now < c.restUntil || c.pace.running(c.h.Now)
 }
 
 func (c *chain) stayLoaded() bool {

@@ -41,8 +41,11 @@ func unreadable() *wire.Problem {
 
 // Forest returns what the archive has of a chain, and what it is owed.
 func (cs *Chains) Forest(name format.Address) (f pack.Forest) {
-	cs.h.Disk.Load(cs.key(host.TableForest, name), &f)
-	return f.Through(cs.peek(name).Cold.Archived)
+	archived := cs.peek(name).Cold.Archived
+	if archived > 0 {
+		cs.h.Disk.Load(cs.key(host.TableForest, name), &f)
+	}
+	return f.Through(archived)
 }
 
 // Recall comes before a read of committed transitions from a number on. If the store has them, it calls then at once, with no block.

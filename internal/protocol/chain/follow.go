@@ -95,7 +95,7 @@ func (cs *Chains) want(s *host.Replica, from wire.NodeID, theirs *wire.Summary, 
 	}
 	c := cs.get(s, theirs.Tail.Partition)
 	cs.pulls.Ask(&c.pull, func() bool {
-		if c.gone || cs.Covers(theirs) || c.putsOff(theirs.Tail.Number) || !cs.h.Reach(from) {
+		if c.gone || cs.Covers(theirs) || c.putsOff(theirs.Tail.Number) || !cs.h.ReachForPages(s, from) {
 			return false
 		}
 		question := c.ask()

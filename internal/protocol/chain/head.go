@@ -52,7 +52,7 @@ func (c *chain) setHead(t *format.Transition) {
 	c.Plain = h.plain()
 	if !c.Plain {
 		c.keepHead(h)
-	} else if t.Public().Snapshot == t.Number { // the store no longer needs what came before
+	} else if t.Number > 1 && t.Public().Snapshot == t.Number { // the store no longer needs what came before
 		c.Cold.Untidy = true
 	}
 }

@@ -97,6 +97,7 @@ func (c *chain) push(e *entry) {
 	c.outputs.Store(c.name, e.Number, e.Outputs)
 	c.storeSources(e.Transition)
 	c.tail = append(c.tail, e)
+	c.pace.ownerRuns(c.h.Now)
 	if e.Binding != nil {
 		c.account = nil
 	}
@@ -210,6 +211,7 @@ func (c *chain) promise(term format.Term) {
 func (c *chain) claim(claim format.Claim) {
 	if claim.Compare(c.Claim) > 0 {
 		c.Claim = claim
+		c.pace.ownerRuns(c.h.Now)
 		c.listIfClosed(c.name, claim)
 		c.changed()
 	}

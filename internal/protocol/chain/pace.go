@@ -11,10 +11,13 @@ import (
 // So while that recipient is behind, its mailbox takes such notes only as fast as it consumes. Every replica
 // sees all arrivals and all commits, so each judges alone. See journal/surge.md.
 const (
-	// lateAfter is how long a note may wait in the mailbox of an owner that keeps up.
-	lateAfter = 500 * time.Millisecond
-	// pacedFor is how long a commit shows that its owner runs. Only commits show that it is behind, so an absent one never is.
+	// lateAfter is how long a note may wait in the mailbox of an owner that keeps up. That includes its fetch, signing
+	// and commit, however short the queue. An owner whose round takes longer is held below what it could finish.
+	lateAfter = time.Second
+	// pacedFor is how long a write shows that its owner runs. An absent owner is never behind.
 	pacedFor = 2 * time.Second
+	// longestExcuse bounds how far an overload prolongs that, since it may be keeping the owner's writes out.
+	longestExcuse = 30 * time.Second
 	// leastWaiting always fit, so that a slow owner, or one that has just begun, can get quicker.
 	leastWaiting = 128
 	// maxLandings bounds the memory for an owner that has gone. Later runs count as part of the last.
@@ -30,7 +33,12 @@ type pace struct {
 	finished   float64 // notes consumed, each fading over lateAfter
 	finishedAt time.Duration
 
-	until    time.Duration // the end of the pacing
+	wrote     time.Duration // when the owner last did
+	runsUntil time.Duration // it counts as running
+	looked    time.Duration // at the operators' strain
+
+	paced    bool          // while the owner runs
+	calmAt   time.Duration // from when a commit that is on time ends that
 	declined bool          // since the last commit
 }
 
@@ -50,11 +58,22 @@ func (cs *Chains) KeepsUp(name format.Address) bool {
 		c.pace = new(pace)
 	}
 	p, now := c.pace, cs.h.Now
-	if now >= p.until || p.waiting < leastWaiting+int(p.finishedLately(now)) {
+	if cs.h.Strained(c.shard) {
+		p.excuse(now)
+	}
+	p.looked = now
+	// A node that is cut off has a better reason to decline.
+	if !p.pacing(now) || cs.h.CutOff(c.shard) || p.waiting < leastWaiting+int(p.finishedLately(now)) {
 		return true
 	}
 	p.declined = true
 	return false
+}
+
+// SawWrite reports whether a mailbox's owner has just written. If not, this replica's own strain may be hiding its commits.
+func (cs *Chains) SawWrite(name format.Address) bool {
+	c := cs.loaded[name]
+	return c != nil && c.pace != nil && cs.h.Now < c.pace.wrote+pacedFor
 }
 
 // OnArrival is told of the run that was last added to any mailbox.
@@ -86,12 +105,47 @@ func (c *chain) keepPace(e *entry) {
 		p.waiting, p.ahead = p.waiting-p.ahead[0].notes, p.ahead[1:]
 	}
 	p.finished, p.finishedAt = p.finishedLately(now)+float64(len(e.Consumed)), now
-	if p.declined || len(p.ahead) > 0 && now-p.ahead[0].at > lateAfter { // an owner may keep up only because of the pacing
-		if now >= p.until && !p.declined {
-			p.forgive()
-		}
-		p.until, p.declined = now+pacedFor, false
+	p.ownerRuns(now)
+	switch {
+	case p.declined: // an owner may keep up only because of the pacing
+		p.paced, p.calmAt, p.declined = true, now+pacedFor, false
+	case p.late(now):
+		p.begin(now)
+	case now >= p.calmAt:
+		p.paced = false
 	}
+}
+
+// ownerRuns follows a write of the owner's, even one that is yet to commit. p may be nil.
+func (p *pace) ownerRuns(now time.Duration) {
+	if p != nil {
+		p.paced, p.wrote, p.runsUntil = p.pacing(now), now, now+pacedFor
+	}
+}
+
+// excuse follows a time of strain, in which an owner that was running is taken to be held up, and not gone.
+func (p *pace) excuse(now time.Duration) {
+	if !p.running(now) {
+		return
+	}
+	p.runsUntil = min(p.runsUntil+now-p.looked, now+pacedFor, p.wrote+longestExcuse)
+	if p.late(now) {
+		p.begin(now)
+	}
+}
+
+// running reports whether the owner counts as running. p may be nil.
+func (p *pace) running(now time.Duration) bool { return p != nil && now < p.runsUntil }
+
+func (p *pace) pacing(now time.Duration) bool { return p.paced && p.running(now) }
+
+func (p *pace) late(now time.Duration) bool { return len(p.ahead) > 0 && now-p.ahead[0].at > lateAfter }
+
+func (p *pace) begin(now time.Duration) {
+	if !p.paced {
+		p.forgive()
+	}
+	p.paced, p.calmAt = true, now+pacedFor
 }
 
 // forgive keeps what waits already from filling the room. It may have come while the owner was away, and so it does not show

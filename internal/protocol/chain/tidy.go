@@ -1,8 +1,10 @@
 package chain
 
 import (
+	"bytes"
 	"cmp"
 	"math"
+	"slices"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -13,35 +15,38 @@ import (
 
 // This is what package tier does to a chain. It works on one at a time, and nothing else changes a stored forest.
 
-// due lists the chains that have enough to archive, or something to tidy. A start finds them again.
-type due struct {
-	listed map[format.Address]bool
-	shards map[format.Shard][]format.Address
+// A Due is a chain that has enough to archive, or something to tidy. A start finds them again.
+type Due struct {
+	Name format.Address
+	New  uint32 // about how many of its transitions are not archived
 }
 
 func (cs *Chains) listIfDue(name format.Address, s *state) {
-	t, d := &cs.h.Tiers, &cs.due
-	if t.Window == 0 || !s.Cold.Untidy && s.committed()-s.Cold.Archived < t.Run || d.listed[name] {
-		return
+	t, unarchived := &cs.h.Tiers, s.committed()-s.Cold.Archived
+	if t.Window > 0 && (s.Cold.Untidy || unarchived >= t.Run) {
+		cs.due[name] = uint32(min(unarchived, math.MaxUint32))
 	}
-	if d.listed == nil {
-		*d = due{map[format.Address]bool{}, map[format.Shard][]format.Address{}}
-	}
-	shard := cs.h.Net.ShardOf(name)
-	d.listed[name], d.shards[shard] = true, append(d.shards[shard], name)
 }
 
 // KnowsDue reports whether the start has found all the chains that are due.
 func (cs *Chains) KnowsDue() bool { return cs.tops.walk.Passed(format.Shard(cs.h.Net.Shards - 1)) }
 
-// TakeDue returns the chains of a shard that are due, and begins a new list.
-func (cs *Chains) TakeDue(shard format.Shard) []format.Address {
-	names := cs.due.shards[shard]
-	delete(cs.due.shards, shard)
-	for _, name := range names {
-		delete(cs.due.listed, name)
+// TakeDue begins a new list, and returns a function that gives the old one. Any goroutine may call that.
+// It is in the order of the store's keys, so that neighbours share its blocks.
+func (cs *Chains) TakeDue() func() []Due {
+	taken, net := cs.due, cs.h.Net
+	cs.due = map[format.Address]uint32{}
+	return func() []Due {
+		shards := make([][]Due, net.Shards)
+		for name, unarchived := range taken {
+			shard := &shards[net.ShardOf(name)]
+			*shard = append(*shard, Due{name, unarchived})
+		}
+		for _, shard := range shards {
+			slices.SortFunc(shard, func(a, b Due) int { return bytes.Compare(a.Name[:], b.Name[:]) })
+		}
+		return slices.Concat(shards...)
 	}
-	return names
 }
 
 // Tiers returns past which transition the store has all of a chain, and how far that is archived and committed.
@@ -87,7 +92,15 @@ func (cs *Chains) SetForest(s *host.Replica, name format.Address, f pack.Forest)
 
 // Tidy deletes what the store no longer needs of a chain, in as many rounds as that takes, and then calls done:
 // its archived transitions up to a number, which consumed no id from reach on, and its archived ids below a rank.
-func (cs *Chains) Tidy(s *host.Replica, name format.Address, upTo uint64, reach, below pack.Rank, done func()) {
+// It gives its jobs to queue.
+func (cs *Chains) Tidy(
+	s *host.Replica, name format.Address, upTo uint64, reach, below pack.Rank, queue func(job func() int), done func(),
+) {
+	if state := cs.peek(name); !s.Erased() && state.Cold.canWait(upTo) {
+		cs.listIfDue(name, state)
+		done()
+		return
+	}
 	t := &tidying{upTo: upTo, reach: reach, below: below, recent: map[format.NoteID]bool{}}
 	var step func() int
 	step = func() int {
@@ -99,7 +112,7 @@ func (cs *Chains) Tidy(s *host.Replica, name format.Address, upTo uint64, reach,
 		cost, more := c.tidy(t)
 		c.touch()
 		if more {
-			cs.h.Background(step)
+			queue(step)
 			return cost
 		}
 		c.Cold.Untidy = upTo < c.Cold.Archived || c.merging || c.Cold.Remnant > 0 || c.Gap.Next > 0
@@ -107,7 +120,13 @@ func (cs *Chains) Tidy(s *host.Replica, name format.Address, upTo uint64, reach,
 		done()
 		return cost + sweepPast*host.KeyCost // for oldestWaiting
 	}
-	cs.boxes.WhenWarm(name, 0, func() { cs.h.Background(step) })
+	cs.boxes.WhenWarm(name, 0, func() { queue(step) })
+}
+
+// canWait reports whether there is nothing to drop up to a number, and the next pass has to come back in any case.
+// It then forgets the old ids too, so that one look at the mailbox and the spent set does for both.
+func (k *cold) canWait(upTo uint64) bool {
+	return k.Untidy && k.Remnant == 0 && upTo <= k.Dropped && upTo < k.Archived
 }
 
 type tidying struct {

@@ -14,11 +14,13 @@ import (
 // flow is the work that this node has put in flight, and how it and the majority keep up.
 type flow struct {
 	unsent     int           // the cost of this round's work, which no peer has been charged for yet
+	offeredAt  time.Duration // its last write
 	shortUntil time.Duration // writes have lately waited for a laggard
 	watching   bool          // for overdue answers
 
 	gapped   bool // this node holds runs past a gap, and cannot sign for those
 	inDebt   bool // it has missed much, and is not level yet. A slow disk may go seconds without finding more.
+	apart    bool // it asks to be sent no writes
 	onBehind func()
 
 	// As of measured, unless an answer has come or a round has left since.
@@ -74,6 +76,9 @@ func (h *Host) Backlog() time.Duration {
 	return h.flow.backlog
 }
 
+// Queues reports whether that is as long as credit lets it become.
+func (h *Host) Queues() bool { return h.Backlog() >= creditSpan }
+
 // RoundTrip is how long the majority has lately taken to answer.
 func (h *Host) RoundTrip() time.Duration {
 	h.measure()
@@ -125,8 +130,7 @@ func ofOperators[T cmp.Ordered](h *Host, value func(*peer) T, counts func(*peer)
 	for _, peers := range h.peers {
 		var worst *peer
 		for _, p := range peers {
-			takesWrites := p.asked != 0 && (len(p.unechoed) > 0 && p.asked >= p.unechoed[0] || h.Now-p.asked < silentAfter)
-			if takesWrites && h.alive(p) && counts(p) && (worst == nil || value(p) > value(worst)) {
+			if h.takesWrites(p) && h.alive(p) && counts(p) && (worst == nil || value(p) > value(worst)) {
 				worst = p
 			}
 		}
@@ -136,4 +140,11 @@ func ofOperators[T cmp.Ordered](h *Host, value func(*peer) T, counts func(*peer)
 	}
 	h.flow.counted = counted
 	return counted
+}
+
+// takesWrites reports whether a peer was offered this node's latest writes, or has yet to answer earlier ones.
+// A pause changes nothing: the node may be waiting for a slow peer, while the prompt ones have nothing to answer.
+func (h *Host) takesWrites(p *peer) bool {
+	unanswered := len(p.unechoed) > 0 && p.asked >= p.unechoed[0]
+	return p.asked != 0 && (unanswered || h.flow.offeredAt-p.asked < silentAfter)
 }

@@ -82,7 +82,7 @@ type Host struct {
 	gates           []gate
 	probing         bool // for the gates
 	timers          timerHeap
-	jobs            []func() int
+	jobs            background
 	pages           pages
 	listening       listening
 	round           round

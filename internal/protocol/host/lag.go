@@ -60,7 +60,7 @@ func (h *Host) missesMuch() bool { return h.repairs.until > h.Now+lagsOver }
 
 // Lagging reports whether the node has missed much and is not level yet, or has just woken.
 // It still votes, but another operator would serve a client much sooner.
-func (h *Host) Lagging() bool { return h.flow.inDebt || h.missesMuch() || h.waking() }
+func (h *Host) Lagging() bool { return h.flow.inDebt || h.flow.apart || h.missesMuch() || h.waking() }
 
 // LacksRuns reports whether the node is lagging, or has a gap in a lane.
 func (h *Host) LacksRuns() bool { return h.Lagging() || h.flow.gapped }

@@ -51,7 +51,7 @@ func (h *Host) Forsakes(s *Replica) *wire.Problem {
 	if !h.makeMajority(s, func(p *peer) bool { return p.connected && h.quiet(p) < frozenAfter-probeEvery }) {
 		h.ProbeAll(s)
 	}
-	if h.cutOff(s) {
+	if h.CutOff(s) {
 		return h.Unavailable(s)
 	}
 	return nil

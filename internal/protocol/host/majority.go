@@ -22,12 +22,14 @@ func (h *Host) HasMajority(s *Replica) bool {
 // Answering counts the other operators whose replicas can vote, and have just answered.
 func (h *Host) Answering(s *Replica) int {
 	return h.countVoters(s, func(p *peer) bool {
-		return p.answered != 0 && h.Now-p.answered <= justAnswered+p.delay && !p.knowsMore
+		return p.answered != 0 && h.Now-p.answered <= justAnswered+p.delay && !p.knowsMore && !p.meeting.leavesUnjudged(s)
 	})
 }
 
 // Reachable reports whether a majority of a shard's voting replicas is alive, however slow.
-func (h *Host) Reachable(s *Replica) bool { return h.makeMajority(s, h.alive) }
+func (h *Host) Reachable(s *Replica) bool {
+	return h.makeMajority(s, func(p *peer) bool { return h.alive(p) && !p.meeting.leavesUnjudged(s) })
+}
 
 // NeedsLaggard reports whether a shard has a majority only with a peer that is fetching what it missed.
 func (h *Host) NeedsLaggard(s *Replica) bool {
@@ -39,6 +41,17 @@ func (h *Host) level(p *peer) bool { return h.mayBeThere(p) && !p.lagging && !h.
 // IsSpare reports whether this node lags, and a shard's other replicas have a level majority without it.
 func (h *Host) IsSpare(s *Replica) bool {
 	return h.Lagging() && h.countVoters(s, h.level) >= h.Net.Majority()
+}
+
+// OthersSuffice reports whether each shard that votes here has a level majority without this node.
+// If the other operators are too few for that, all of them are enough.
+func (h *Host) OthersSuffice() bool {
+	for s := range h.Shards {
+		if s.Current() && h.countVoters(s, h.level) < min(h.Net.Majority(), int(h.Operators())-1) {
+			return false
+		}
+	}
+	return true
 }
 
 // NeedsVote reports whether a shard has no majority of level replicas without a node.
@@ -117,20 +130,20 @@ func (h *Host) frozen(p *peer) bool {
 // Beat takes a sign, from outside the protocol's mail, that a node runs and hears this one.
 func (h *Host) Beat(id wire.NodeID) { h.peer(id).showLife(h.Now) }
 
-// cutOff reports whether too many of a shard's voters are gone, through no fault of this node.
-func (h *Host) cutOff(s *Replica) bool { return !h.makeMajority(s, h.mayBeThere) && !h.wasStuck() }
+// CutOff reports whether too many of a shard's voters are gone, through no fault of this node.
+func (h *Host) CutOff(s *Replica) bool { return !h.makeMajority(s, h.mayBeThere) && !h.wasStuck() }
 
 // Hopeless reports whether a write that was admitted at a time is to be answered as in doubt.
 // Once the majority is gone, its caller needs the time for other operators.
 func (h *Host) Hopeless(s *Replica, admitted time.Duration) bool {
 	waited := h.Now - admitted
-	return waited >= wire.DoubtAfter || waited >= wire.DeclineAfter && h.cutOff(s)
+	return waited >= wire.DoubtAfter || waited >= wire.DeclineAfter && h.CutOff(s)
 }
 
 // Unavailable returns the reply to a call that has waited too long for a shard's peers.
 func (h *Host) Unavailable(s *Replica) *wire.Problem {
 	switch {
-	case h.cutOff(s):
+	case h.CutOff(s):
 		return wire.Problemf(wire.NoMajority, "this operator cannot reach a majority of the operators")
 	case s.Current() && !h.Reachable(s):
 		return wire.Problemf(wire.NotReady, "this operator has lost touch with the others for a moment")
@@ -145,12 +158,15 @@ func NotReady() *wire.Problem {
 	return wire.Problemf(wire.NotReady, "this operator is catching up")
 }
 
-// Prompt returns the other operators' voting replicas, but for those that lag, or answer far more slowly than the best.
+// Prompt returns the other operators' voting replicas, but for those that lag, defer this node,
+// or answer far more slowly than the best.
 func (h *Host) Prompt(s *Replica) (nodes []wire.NodeID) {
 	best := silentAfter
 	for operator := range h.Operators() {
 		home := h.Home(operator, s.ID)
-		if p := h.peer(home); h.Others(operator) && h.Votes(home, s.ID) && !p.lagging && p.answered != 0 && h.Now-p.answered < silentAfter {
+		p := h.peer(home)
+		answers := p.answered != 0 && h.Now-p.answered < silentAfter
+		if h.Others(operator) && h.Votes(home, s.ID) && !p.lagging && answers && !h.putOffBy(s, p) {
 			nodes, best = append(nodes, home), min(best, p.delay)
 		}
 	}
@@ -235,4 +251,9 @@ func (h *Host) openGates() {
 			h.gates = append(h.gates, g)
 		}
 	}
+}
+
+// Strained reports whether a shard's majority answers so late that any client may be held up, or does not answer.
+func (h *Host) Strained(s *Replica) bool {
+	return !h.makeMajority(s, func(p *peer) bool { return p.lateness(h.Now) < p.base+2*usualQueue })
 }

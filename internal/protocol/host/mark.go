@@ -39,3 +39,22 @@ func (h *Host) LearnMark(told wire.RecoveryMark) {
 		h.OnMark()
 	}
 }
+
+// A meeting is what this process has learnt of marks from one process of a peer.
+type meeting struct {
+	mark   uint64        // on its first envelope
+	judged wire.ShardSet // where it has since told what mark this operator has voted under
+}
+
+// Unjudged reports whether a voting replica is from before a mark that a peer had when they met, and lacks that peer's verdict.
+// It was away for that recovery, and may be a disk that it gave up, with an epoch that nothing outranks.
+func (h *Host) Unjudged(s *Replica, by wire.NodeID) bool {
+	return h.Others(by.Operator) && h.peer(by).meeting.leavesUnjudged(s)
+}
+
+func (m *meeting) leavesUnjudged(s *Replica) bool {
+	return s.Current() && s.Before(m.mark) && !m.judged.Has(s.ID)
+}
+
+// NoteJudged follows that verdict.
+func (h *Host) NoteJudged(s *Replica, by wire.NodeID) { h.peer(by).meeting.judged.Add(s.ID) }

@@ -11,20 +11,25 @@ import (
 	"noterelay.example/noterelay/internal/sim/disk"
 )
 
-// firstOfThree returns a node, and its two peers, which have just answered it.
-func firstOfThree(t *testing.T) (*Host, []wire.NodeID) {
+func firstOfThree(t *testing.T) (*Host, []wire.NodeID) { return firstOf(t, 3) }
+
+// firstOf returns a node, and its peers, which have just answered it.
+func firstOf(t *testing.T, count uint8) (*Host, []wire.NodeID) {
 	key := format.GenerateKey()
-	net, err := format.NewNetwork("n", 1, []format.Operator{
-		{Name: "a", Key: key.Address()}, {Name: "b", Key: format.GenerateKey().Address()}, {Name: "c", Key: format.GenerateKey().Address()},
-	})
+	operators := []format.Operator{{Name: "a", Key: key.Address()}}
+	var peers []wire.NodeID
+	for i := uint8(1); i < count; i++ {
+		operators = append(operators, format.Operator{Name: string(rune('a' + i)), Key: format.GenerateKey().Address()})
+		peers = append(peers, wire.NodeID{Operator: i})
+	}
+	net, err := format.NewNetwork("n", 1, operators)
 	if err != nil {
 		t.Fatal(err)
 	}
 	h := New(net, key, wire.NodeID{}, new(disk.Disk), rand.New(rand.NewPCG(1, 0)))
 	h.Advance(time.Second)
-	peers := []wire.NodeID{{Operator: 1}, {Operator: 2}}
 	for _, id := range peers {
-		h.Offer(id)
+		h.Offer(nil, id)
 		h.peer(id).hearEcho(h.Now, h.Now)
 	}
 	return h, peers
@@ -35,7 +40,7 @@ func TestAPeerThatIsLeftOutCountsAsLaggingBeforeItSaysSo(t *testing.T) {
 	h, peers := firstOfThree(t)
 	stuck, other := h.peer(peers[0]), h.peer(peers[1])
 	stuck.spent, stuck.unechoed = mostCredit, []time.Duration{0}
-	if h.Offer(peers[0]) {
+	if h.Offer(nil, peers[0]) {
 		t.Fatal("it is not left out")
 	}
 	other.lagging, h.flow.stale = true, true
@@ -77,7 +82,8 @@ func TestAPageThatAVoteAwaitsGoesFirstAndAsAWrite(t *testing.T) {
 }
 
 func TestABusyNodeRestsBetweenPagesThatNoClientWaitsFor(t *testing.T) {
-	const rounds, gap = 20, 5 * time.Millisecond
+	const rounds, gap = 20, longestRest / 8
+	const rested = rounds / 4 // on two cores, a rest is four gaps
 	for name, c := range map[string]struct {
 		busy        float64
 		laggards    int
@@ -86,7 +92,7 @@ func TestABusyNodeRestsBetweenPagesThatNoClientWaitsFor(t *testing.T) {
 		"with time to spare":           {restsFrom, 1, rounds, rounds},
 		"for a peer that is level":     {1, 0, rounds, rounds},
 		"for a laggard that is needed": {1, 2, rounds, rounds},
-		"for one that is not":          {1, 1, rounds / 4, rounds/4 + 2},
+		"for one that is not":          {1, 1, rested, rested + 2},
 	} {
 		h, peers := firstOfThree(t)
 		h.SetBusy(c.busy, 2)
@@ -135,7 +141,7 @@ func TestTheOneLaggardThatSignsSetsThePace(t *testing.T) {
 	h.LeaveLanes()
 	h.Passed(peers[1], 0)
 	signer.spent, signer.unechoed, h.flow.stale = mostCredit, []time.Duration{0}, true
-	if !h.Offer(peers[0]) || h.Fill(0) < 1 {
+	if !h.Offer(nil, peers[0]) || h.Fill(0) < 1 {
 		t.Error("it is left out, or writes do not wait for it")
 	}
 	signer.returned, signer.granted, h.flow.stale = mostCredit, mostCredit, true
@@ -148,11 +154,11 @@ func TestALaggardThatIsNotNeededOwesLittleMoreThanItFinishes(t *testing.T) {
 	h, peers := firstOfThree(t)
 	p := h.peer(peers[0])
 	p.spent, p.unechoed = mostCredit, []time.Duration{h.Now - 200*time.Millisecond}
-	if !h.Offer(peers[0]) {
+	if !h.Offer(nil, peers[0]) {
 		t.Error("a level peer is left out for one slow round")
 	}
 	p.lagging, h.flow.stale = true, true
-	if h.Offer(peers[0]) {
+	if h.Offer(nil, peers[0]) {
 		t.Error("a laggard is sent more")
 	}
 }
@@ -200,11 +206,11 @@ func TestAPageIsWarmedOnceAndShortlyBeforeItsTurn(t *testing.T) {
 
 func TestABusyNodeLevelsOneLaggardFirstAndKeepsTheOtherWaiting(t *testing.T) {
 	h, peers := firstOfThree(t)
-	h.SetBusy(1, 2)
+	h.SetBusy(1, 1)
 	served := map[wire.NodeID]int{}
 	for _, id := range peers {
-		h.peer(id).lagging, h.peer(id).granted = true, mostCredit
-		for question := range 100 {
+		h.peer(id).lagging, h.peer(id).granted, h.peer(id).asked = true, mostCredit, 0 // no write waits for either
+		for question := range 200 {
 			h.ServePage(id, [2]any{id, question}, func() int {
 				served[id]++
 				return RoundBudget
@@ -216,8 +222,53 @@ func TestABusyNodeLevelsOneLaggardFirstAndKeepsTheOtherWaiting(t *testing.T) {
 		h.Close()
 		h.Synced()
 		h.Advance(h.Now + 5*time.Millisecond)
+		h.peer(peers[0]).returned = h.peer(peers[0]).spent
 	}
 	if first, second := served[peers[0]], served[peers[1]]; second < int(time.Second/pagesWithin) || first < 5*second {
 		t.Errorf("in a second it served %d and %d pages", first, second)
+	}
+}
+
+// A full link shows in no core's time.
+func TestPagesRestWhileWritesWaitInTheMajoritysQueues(t *testing.T) {
+	const rounds, gap, backlog = 20, 5 * time.Millisecond, 40 * time.Millisecond
+	h, peers := firstOfThree(t)
+	laggard, voter := h.peer(peers[0]), h.peer(peers[1])
+	laggard.lagging, laggard.granted = true, mostCredit
+	served := 0
+	for question := range rounds {
+		h.ServePage(peers[0], question, func() int {
+			served++
+			return RoundBudget
+		})
+	}
+	for range rounds {
+		voter.unechoed, h.flow.stale = []time.Duration{h.Now - backlog}, true
+		h.RunBackground()
+		h.Close()
+		h.Synced()
+		h.Advance(h.Now + gap)
+	}
+	if rests := int(rounds * gap / (backlog / 2)); served < rests || served > rests+2 {
+		t.Errorf("it served %d pages in the time of %d rests", served, rests)
+	}
+}
+
+func TestPagesAndChoresDoNotWaitForEachOther(t *testing.T) {
+	const rounds = 10
+	h, peers := firstOfThree(t)
+	h.peer(peers[0]).granted = mostCredit
+	chores, pages := 0, 0
+	for question := range 100 {
+		h.Background(func() int { chores++; return RoundBudget })
+		h.ServePage(peers[0], question, func() int { pages++; return RoundBudget })
+	}
+	for range rounds {
+		h.RunBackground()
+		h.Close()
+		h.Synced()
+	}
+	if chores != rounds/2 || pages != rounds/2 {
+		t.Errorf("in %d rounds it did %d chores, and served %d pages", rounds, chores, pages)
 	}
 }

@@ -32,6 +32,7 @@ type pace struct {
 
 	lastSign  time.Duration // when it last showed that it hears this node, however late
 	connected bool          // it has done so since its connection last ended
+	lost      bool          // its connection has ended, and it has not done so since
 
 	timed bool          // it has answered a question
 	delay time.Duration // of its answers, smoothed
@@ -46,7 +47,9 @@ func (p *pace) lateness(now time.Duration) time.Duration {
 	return now - p.unechoed[0]
 }
 
-func (p *pace) showLife(now time.Duration) { p.lastSign, p.connected = max(now, 1), true }
+func (p *pace) showLife(now time.Duration) {
+	p.lastSign, p.connected, p.lost = max(now, 1), true, false
+}
 
 // hearEcho takes the peer's echo of a time.
 func (p *peer) hearEcho(sent, now time.Duration) {
@@ -99,6 +102,12 @@ func (h *Host) Probe(id wire.NodeID) {
 // Silent reports whether a node has sent nothing at all since a probe, long ago.
 func (h *Host) Silent(id wire.NodeID) bool { return h.peer(id).silent(h.Now) }
 
+// Left reports whether a node's connection has ended, or it has sent nothing for so long since a probe.
+func (h *Host) Left(id wire.NodeID, patience time.Duration) bool {
+	p := h.peer(id)
+	return p.lost || p.owesSince != 0 && h.Now-p.owesSince >= patience
+}
+
 func (p *peer) silent(now time.Duration) bool {
 	return p.owesSince != 0 && now-p.owesSince > silentAfter
 }
@@ -139,11 +148,12 @@ func (h *Host) Reach(id wire.NodeID) bool {
 }
 
 // Offer is Reach for a write. The nodes that are offered writes set the pace of admission.
-func (h *Host) Offer(id wire.NodeID) bool {
-	reached := h.Reach(id)
+func (h *Host) Offer(s *Replica, id wire.NodeID) bool {
+	reached := h.Reach(id) && !h.StaysApart(s, id)
 	if h.Others(id.Operator) {
 		p := h.peer(id)
 		p.asked, p.offered = max(h.Now, 1), p.offered || reached
+		h.flow.offeredAt = h.Now
 		if !reached { // it has a gap now, and may be seconds from finding that out
 			p.lagging, p.fresh, p.leftOut = true, false, h.Now
 		}
@@ -183,9 +193,9 @@ func (h *Host) AskAhead(s *Replica, wanted func(operator uint8) bool, body codec
 func (h *Host) offerVote(s *Replica, operator uint8) bool {
 	home := h.Home(operator, s.ID)
 	if !h.Votes(home, s.ID) { // it may have caught up by the time that this arrives
-		return h.Reach(home)
+		return h.Reach(home) && !h.StaysApart(s, home)
 	}
-	return h.Offer(home)
+	return h.Offer(s, home)
 }
 
 // AskAgain is Ask for the nodes that have Received the last request, and so have lost it or cannot act on it.

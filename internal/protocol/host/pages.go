@@ -14,12 +14,14 @@ const maxPages = 1 << 16
 
 const pagesWithin = 500 * time.Millisecond
 
-// Pages at full speed take half a core. So a node whose cores are filling rests between them, until they take
-// about a sixteenth of its time. But a debt grows while it is paid, so slow pages cost more in all. See journal/returns.md.
+// Pages at full speed take half a core, and can fill a link. So a node rests between them: as its cores fill, until
+// they take about a sixth of a loop, and for half as long as its writes wait in the majority's queues, which is how
+// a full link or disk shows.
+// But a debt grows while it is paid, so slow pages cost more in all. See journal/returns.md.
 const (
 	restsFrom   = 0.5 // of its cores in use
 	restsMostAt = 0.85
-	longestRest = 40 * time.Millisecond // with one core
+	longestRest = 10 * time.Millisecond // with one core
 )
 
 // pages is the pages that peers wait for.
@@ -28,7 +30,7 @@ type pages struct {
 	asked   map[any]bool
 	serving bool // servePages will run
 
-	rest      time.Duration // that a round's budget of pages for laggards must be followed by
+	rest      time.Duration // for the sake of the cores, after a round's budget of pages for laggards
 	restUntil time.Duration
 }
 
@@ -113,13 +115,20 @@ func (h *Host) PageSize(to wire.NodeID) int { return min(h.pageCredit(h.peer(to)
 // But a laggard that keeps writes waiting gets a page only when it owes nothing. Another laggard cannot see that, and goes by its slowness.
 func (h *Host) pageCredit(p *peer) int {
 	credit := h.credit(p)
-	if p.lagging && (h.needs(p) && h.Now < h.flow.shortUntil || h.Lagging() && p.slow(h.Now)) {
+	if h.holdsUpWrites(p) || p.lagging && h.Lagging() && p.slow(h.Now) {
 		return leastCredit / 8
 	}
 	if h.needs(p) {
 		return max(credit/2-2*p.written.left(h.Now, silentAfter), credit/8)
 	}
 	return credit
+}
+
+// HoldsUpWrites reports whether a node lags, and writes have lately waited for it.
+func (h *Host) HoldsUpWrites(id wire.NodeID) bool { return h.holdsUpWrites(h.peer(id)) }
+
+func (h *Host) holdsUpWrites(p *peer) bool {
+	return p.lagging && h.needs(p) && h.Now < h.flow.shortUntil
 }
 
 // needs reports whether the majority waits for a peer. If it waits for one that lags, any other such may be the one that signs.
@@ -129,16 +138,22 @@ func (h *Host) needs(p *peer) bool {
 
 // SetBusy says what share of its cores the node has lately used.
 func (h *Host) SetBusy(share float64, cores int) {
-	h.pages.rest = time.Duration(float64(longestRest) / float64(cores) * min(max(share-restsFrom, 0)/(restsMostAt-restsFrom), 1))
+	h.jobs.shortage = min(max(share-restsFrom, 0)/(restsMostAt-restsFrom), 1)
+	h.pages.rest = time.Duration(float64(longestRest) / float64(cores) * h.jobs.shortage)
 }
 
 // canWait reports whether no client waits for a peer's pages. A node that lags serves none.
 func (h *Host) canWait(p *peer) bool { return p.lagging && !h.needs(p) }
 
+// pageRest is how long such pages rest after a round's budget of them.
+// It is short enough that their askers know of no loss.
+func (h *Host) pageRest() time.Duration { return min(max(h.pages.rest, h.Backlog()/2), pagesWithin/4) }
+
 // restAfter has the pages that can wait do so, for as long as their last one has earned.
 func (h *Host) restAfter(cost int) {
 	all := &h.pages
-	all.restUntil = max(all.restUntil, h.Now-all.rest) + all.rest*time.Duration(cost)/RoundBudget
+	rest := h.pageRest()
+	all.restUntil = max(all.restUntil, h.Now-rest) + rest*time.Duration(cost)/RoundBudget
 	if all.restUntil <= h.Now {
 		return
 	}
@@ -161,14 +176,14 @@ func (h *Host) takesPage(p *peer) bool {
 func (h *Host) wakePages(p *peer) {
 	if !h.pages.serving && h.takesPage(p) {
 		h.pages.serving = true
-		h.Background(h.servePages)
+		h.ForPeer(h.servePages)
 	}
 }
 
 // givesWay reports whether a busy node's next page is for another laggard. All serve the lowest operator first: it is then level
 // in half the time, and helps with the clients and with the other's pages. That one gets just enough to show that its questions are not lost.
 func (h *Host) givesWay(id wire.NodeID) bool {
-	if p := h.peer(id); h.pages.rest == 0 || !h.canWait(p) || h.Now-p.servedAt >= pagesWithin/2 {
+	if p := h.peer(id); h.pageRest() == 0 || !h.canWait(p) || h.Now-p.servedAt >= pagesWithin/2 {
 		return false
 	}
 	return slices.ContainsFunc(h.pages.askers, func(other wire.NodeID) bool {
@@ -208,10 +223,11 @@ func (h *Host) servePages() (spent int) {
 		h.charge(id, p, cost)
 		if next.rank != awaited && h.canWait(p) {
 			h.restAfter(cost)
+			h.deferOthers(id)
 		}
 		spent += cost
 	}
-	h.AfterSync(func() { h.Background(h.servePages) })
+	h.AfterSync(func() { h.ForPeer(h.servePages) })
 	return spent
 }
 

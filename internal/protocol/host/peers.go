@@ -34,6 +34,8 @@ type peer struct {
 	servedAt  time.Duration // when it was last sent one
 	pagedAt   time.Duration // when it last sent one
 	keeping   keeping
+	meeting   meeting
+	apartness
 	pace
 	account
 }
@@ -57,6 +59,7 @@ func (h *Host) address(l Letter) {
 	e.Full, e.Lagging, e.Listening, e.Stopping = h.Full, h.LacksRuns(), h.Listening(), h.Stopping
 	e.Clock, e.Echo, e.Unready = h.clock(), h.peer(l.To).clock, h.unready()
 	e.Time, e.Mark = h.wallTime(), h.mark
+	e.Apart, e.Defers = h.Apart(), h.defers(h.peer(l.To))
 	e.Credit = h.grant(h.peer(l.To))
 	if h.Revoked != (format.Hash{}) {
 		e.Revoked = new(h.Revoked)
@@ -80,13 +83,13 @@ func (h *Host) Hear(from wire.NodeID, e *wire.Envelope) bool {
 		h.dropPages(p)
 	}
 	if e.Session != p.session {
-		p.received = e.Credit.Spent
+		p.received, p.meeting = e.Credit.Spent, meeting{mark: e.Mark.Last}
 	}
 	h.hearSpent(p, e.Credit.Spent)
 	if e.Session != p.session || e.Clock >= p.clock {
 		p.session, p.stamp, p.clock = e.Session, e.Stamp, e.Clock
 		p.full, p.lagging, p.stopping = e.Full, e.Lagging || p.leftOut > p.echoed, e.Stopping
-		p.listening = e.Listening
+		p.listening, p.apart, p.defers = e.Listening, e.Apart, e.Defers
 		p.unready = append(p.unready[:0], e.Unready...) // a copy, which lets the frame go
 		h.keepStamp(from, p, e)
 	}
@@ -114,7 +117,7 @@ func (h *Host) Recent(e *wire.Envelope) bool { return h.clock()-e.Echo < uint64(
 // Lose voids a node's last answer, so that no write is admitted on the word of one that has just died.
 func (h *Host) Lose(id wire.NodeID) {
 	p := h.peer(id)
-	p.answered, p.connected, h.flow.stale = 0, false, true
+	p.answered, p.connected, p.lost, h.flow.stale = 0, false, true, true
 }
 
 // HearStale acts on a peer's word that this start found an old disk, or a second first one.

@@ -173,7 +173,8 @@ func (h *Host) Urgent() Mail { return h.round.now.take() }
 // Pending reports whether a Close would do anything.
 func (h *Host) Pending() bool {
 	r := &h.round
-	return h.Disk.wrote || h.flow.unsent > 0 || len(r.later.Peers)+len(r.later.Answers)+len(r.own)+len(r.afterSync)+len(h.jobs) > 0
+	return h.Disk.wrote || h.flow.unsent > 0 || h.jobs.pending() ||
+		len(r.later.Peers)+len(r.later.Answers)+len(r.own)+len(r.afterSync) > 0
 }
 
 // Close ends the round. It must not be called again before Synced.

@@ -11,13 +11,16 @@ import (
 
 // signs reports whether a peer can be counted on for this node's next run.
 func (h *Host) signs(p *peer) bool {
-	return !p.lagging || p.fresh && p.lateness(h.Now) < wire.DoubtAfter
+	return !p.lagging || p.fresh && h.inTime(p)
 }
+
+// inTime reports whether a peer's queue is short enough for its signature to be of use.
+func (h *Host) inTime(p *peer) bool { return p.lateness(h.Now) < wire.DoubtAfter }
 
 // NeedsNewLanes reports whether a shard has a majority only with a peer that has a gap in this node's lanes.
 func (h *Host) NeedsNewLanes(s *Replica) bool {
 	now := func(p *peer) bool { return h.mayBeThere(p) && h.signs(p) }
-	then := func(p *peer) bool { return h.mayBeThere(p) && (h.signs(p) || !p.fresh) }
+	then := func(p *peer) bool { return h.mayBeThere(p) && (h.signs(p) || !p.fresh && h.inTime(p)) }
 	return !h.makeMajority(s, now) && h.makeMajority(s, then)
 }
 

@@ -11,3 +11,8 @@ func (h *Host) InTouch() (operators int) {
 	}
 	return operators
 }
+
+// Linked reports whether some node of an operator has answered on a connection that still stands.
+func (h *Host) Linked(operator uint8) bool {
+	return slices.ContainsFunc(h.peers[operator], func(p *peer) bool { return p.connected })
+}

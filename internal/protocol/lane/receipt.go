@@ -81,7 +81,7 @@ func (l *Lanes) send(b *batch, began time.Duration) {
 
 func (l *Lanes) offer(b *batch, wanted func(wire.NodeID) bool) {
 	for _, node := range b.route {
-		if l.h.Others(node.Operator) && !b.counts(node.Operator) && wanted(node) && l.h.Offer(node) {
+		if l.h.Others(node.Operator) && !b.counts(node.Operator) && wanted(node) && l.h.Offer(b.shards[0], node) {
 			l.h.SendAhead(node, wire.Message{Body: &b.Append})
 		}
 	}

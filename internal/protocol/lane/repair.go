@@ -59,7 +59,9 @@ func (l *Lanes) OnLengths(from host.Source, m *wire.Lengths) {
 
 func (l *Lanes) compare(from host.Source, lengths []format.Position) {
 	l.of(from.Shard).hear(from, lengths)
-	l.Want(from.Shard, from.NodeID, lengths...)
+	if !l.h.Unhurried(from.Shard, from.NodeID) {
+		l.Want(from.Shard, from.NodeID, lengths...)
+	}
 }
 
 // Want fetches the entries up to these positions from a node that holds them.
@@ -108,7 +110,7 @@ func (l *Lanes) pullPages(ln *lane, pages int) {
 			return false
 		}
 		source := l.sourceOf(ln)
-		if !l.h.Reach(source) {
+		if !l.h.ReachForPages(ln.shard.Replica, source) {
 			return false
 		}
 		if !l.h.SendsPages(source) { // otherwise the question may only be in a long queue
@@ -129,7 +131,8 @@ func (l *Lanes) sourceOf(ln *lane) wire.NodeID {
 		return *ln.asked
 	}
 	passedOver := ln.unanswered / questionsToOnePeer
-	if passedOver == 0 && (ln.scarce || s.Current() && !l.h.Lagging()) || !l.h.Others(ln.source.Operator) {
+	suffices := ln.scarce || s.Current() && !l.h.Lagging() || l.h.IsApart(ln.source)
+	if passedOver == 0 && suffices || !l.h.Others(ln.source.Operator) {
 		return ln.source
 	}
 	if prompt := l.h.Prompt(s); len(prompt) > 0 {

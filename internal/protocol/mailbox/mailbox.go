@@ -34,6 +34,7 @@ type Boxes struct {
 	limits   Limits
 	arrivals host.Count // numbers the runs in the order that they reached this node, with gaps
 	saved    host.Count // what the disk has of that
+	ages     ages
 	quota    quota
 	lately   [8]format.Address // the mailboxes of some runs that were just filed
 	deepest  format.Address
@@ -116,7 +117,7 @@ func (l *Limits) deepRuns() int { return 2 * l.pageRows() }
 func New(h *host.Host, limits Limits, secret [16]byte) *Boxes {
 	b := &Boxes{h: h, limits: limits, diskFree: math.MaxUint64, blocks: map[uint64]*block{}, shelves: map[uint64]*shelf{}}
 	h.Disk.Load(host.TableArrivals.Key(0), &b.arrivals)
-	b.saved = b.arrivals
+	b.saved, b.ages = b.arrivals, ages{{b.Arrived(), h.Now}}
 	h.Disk.Evict = b.evict
 	b.loadShards()
 	b.startQuota(limits.Quota)
@@ -142,6 +143,7 @@ func (b *Boxes) Pending() bool { return len(b.dirty)+len(b.segments.changed) > 0
 func (b *Boxes) Flush() {
 	if b.saved != b.arrivals {
 		b.saved = b.arrivals
+		b.ages.add(milestone{b.Arrived(), b.h.Now})
 		b.h.Disk.Save(host.TableArrivals.Key(0), &b.arrivals)
 	}
 	b.saveBlocks()

@@ -28,7 +28,8 @@ type Part struct {
 // Write stores a pack and reads it back. It returns each part's new forest.
 // The nonce gives the pack a new name, in case an earlier one with the same parts is damaged.
 func (a *Archive) Write(parts []Part, nonce uint64) (Pack, []Forest, error) {
-	w := writer{net: a.net, data: binary.BigEndian.AppendUint64([]byte(magic), nonce)}
+	w := writer{net: a.net, data: append(make([]byte, 0, roomFor(parts)), magic...)}
+	w.data = binary.BigEndian.AppendUint64(w.data, nonce)
 	forests := make([]Forest, len(parts))
 	for i, part := range parts {
 		var err error
@@ -49,6 +50,18 @@ func (a *Archive) Write(parts []Part, nonce uint64) (Pack, []Forest, error) {
 		err = a.Verify(p)
 	}
 	return p, forests, err
+}
+
+// roomFor is about the size of a pack, and mostly more. To grow into it would copy a pack five times.
+func roomFor(parts []Part) int {
+	const certificateBytes = 1 << 10
+	bytes := int(headBytes)
+	for _, part := range parts {
+		for _, b := range part.Blocks {
+			bytes += b.Size() + certificateBytes
+		}
+	}
+	return bytes
 }
 
 type writer struct {

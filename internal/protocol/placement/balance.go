@@ -67,14 +67,15 @@ type Balancer struct {
 type report struct {
 	at    time.Duration
 	loads []Load
+	full  bool
 }
 
-// Hear takes a node's latest loads.
-func (b *Balancer) Hear(now time.Duration, node uint32, loads []Load) {
+// Hear takes a node's latest loads, and whether it was overloaded all that while.
+func (b *Balancer) Hear(now time.Duration, node uint32, loads []Load, full bool) {
 	if b.reports == nil {
 		b.reports = map[uint32]report{}
 	}
-	b.reports[node] = report{now, loads}
+	b.reports[node] = report{now, loads, full}
 }
 
 // Disregard forgets the load so far, since a node is catching up. That one lacks its clients and drops transitions,
@@ -92,7 +93,7 @@ func (b *Balancer) Step(now time.Duration, p *Planner) bool {
 			delete(b.reports, node)
 		}
 	}
-	if !b.Busy() || p.rearranging() {
+	if !b.Busy() || p.rearranging() || b.overloaded(p) {
 		b.Disregard()
 	}
 	if b.sum == nil { // by the next step, every node has reported on the same traffic
@@ -113,6 +114,12 @@ func (b *Balancer) Step(now time.Duration, p *Planner) bool {
 		return b.lasting.levelLoops(p, work, now-b.began)
 	}
 	return p.Pins.Merge(p.Pins.Next(union(nodesOf(p.nodes)), s.homes))
+}
+
+// overloaded reports whether every live node is. No move would help, and the loads show only what gets through.
+func (b *Balancer) overloaded(p *Planner) bool {
+	hasRoom := func(loop uint32) bool { return !p.isSilent(loop) && !b.reports[wire.NodeOf(loop)].full }
+	return !slices.ContainsFunc(p.nodes, hasRoom)
 }
 
 // Copy takes another operator's newer pins, if they are for the same nodes and do no harm here. It reports whether it did.

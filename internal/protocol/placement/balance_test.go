@@ -8,6 +8,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/catchup"
 	"noterelay.example/noterelay/internal/protocol/host"
 )
 
@@ -16,6 +17,7 @@ type operator struct {
 	Balancer
 	planner Planner
 	members map[uint32]Member
+	full    map[uint32]bool // the nodes that are overloaded
 	now     time.Duration
 }
 
@@ -48,7 +50,7 @@ func (o *operator) carry(work []float64, d time.Duration) (changes int) {
 		}
 		for node := range o.members {
 			if loads := Loads(spent[node], time.Second); loads != nil {
-				o.Hear(o.now, node, loads)
+				o.Hear(o.now, node, loads, o.full[node])
 			}
 		}
 		if o.Step(o.now, &o.planner) {
@@ -211,6 +213,46 @@ func TestANodeThatLagsFollowsPinsOnlyOnceItIsLevel(t *testing.T) {
 	b.lagging = false
 	b.after(time.Millisecond)
 	b.expect("once it is level", moved, own[:1])
+}
+
+func TestAMoveByLoadThatHasFrozenNothingEndsWhenTroubleBegins(t *testing.T) {
+	b, own := newBench(t, 1, 2), share(0, 0, 1)
+	b.after(0)
+	b.after(settle)
+	b.Pins.Merge(Pins{Version: 1, List: []Pin{{own[0], 0, 1}}})
+	b.after(time.Millisecond)
+	optional := func(o catchup.Order) bool { return o.Optional }
+	b.expect("after the pin", optional, own[:1])
+	b.lagging = true
+	b.after(time.Millisecond)
+	b.expect("in trouble", moved, nil)
+	b.lagging = false
+	b.after(time.Millisecond)
+	b.expect("afterwards", optional, own[:1])
+}
+
+func TestPinsFromBeforeAStartWaitForAGoodTimeToo(t *testing.T) {
+	b, own := newBench(t, 1, 2), share(0, 0, 1)
+	b.lagging, b.Pins = true, Pins{Version: 1, List: []Pin{{own[0], 0, 1}}}
+	b.after(0)
+	b.after(time.Minute)
+	b.expect("while it lags", moved, nil)
+	b.lagging = false
+	b.after(time.Millisecond)
+	b.expect("once it is level", moved, own[:1])
+}
+
+func TestAnOverloadMovesShardsOnlyIfSomeNodeHasRoom(t *testing.T) {
+	o, work := newOperator(1024, 2), desks(0, 1e6)
+	hot := o.planner.Table[0].Node
+	o.full = map[uint32]bool{0: true, 1: true}
+	if o.carry(work, time.Minute) > 0 {
+		t.Fatal("it moved shards between nodes that are all full")
+	}
+	o.full = map[uint32]bool{hot: true}
+	if o.carry(work, 10*time.Second) == 0 {
+		t.Error("it did not relieve the one full node")
+	}
 }
 
 func TestANodeThatLagsStillRelievesOneThatRetires(t *testing.T) {

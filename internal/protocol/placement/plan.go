@@ -40,7 +40,7 @@ type Replicas interface {
 	Prospect(format.Shard) catchup.Prospect
 	Company(format.Shard) catchup.Company
 	LastSpoken(format.Shard) format.Epoch
-	Level() bool
+	MayPause() bool
 }
 
 // A Planner works out what one node should take and give up. It does no I/O.
@@ -60,11 +60,13 @@ type Planner struct {
 	nodes     []uint32                 // that should hold shards
 	since     time.Duration            // when those last changed
 	wanted    []uint32
+	unpinned  []uint32                       // what that would be with no pins
 	heirs     []uint32                       // the nodes that would, were the silent ones to stay away
 	fallsTo   []uint32                       // and the one for each shard
 	pinned    uint64                         // the version of the pins in that
 	turnsEnd  map[format.Shard]time.Duration // when this operator has waited for every earlier one to follow the pins that moved it
 	waiting   bool                           // at the last Step, a move did wait for them
+	mayPause  bool                           // and the replicas said so
 	usurped   bool
 	moving    map[format.Shard]*move
 	vacancies map[format.Shard]*vacancy
@@ -83,6 +85,7 @@ func (p *Planner) Step(now time.Duration, members map[uint32]Member, replicas Re
 	p.followFirst()
 	p.count(now, members, replicas)
 	p.waiting, p.usurped, p.cramped, p.ordered = false, false, false, wire.ShardSet{}
+	p.mayPause = replicas.MayPause()
 	for id := range format.Shard(len(p.Table)) {
 		s := replicas.Shard(id)
 		p.note(id, s)
@@ -225,7 +228,8 @@ func (p *Planner) over(id format.Shard, s *host.Replica, m *move) bool {
 		return true
 	}
 	// A source that is catching up has nothing to leave, and each ticket would freeze it again.
-	return !promised(s) && (p.wanted[id] != p.Self || !p.Table[id].Current || s != nil && s.Mine() != 0)
+	unwanted := p.wanted[id] != p.Self || p.putsOff(id)
+	return !promised(s) && (unwanted || !p.Table[id].Current || s != nil && s.Mine() != 0)
 }
 
 // promised reports whether a source may have frozen for this replica, which alone can then go on without peers.
@@ -275,7 +279,7 @@ func (p *Planner) count(now time.Duration, members map[uint32]Member, replicas R
 			p.turnsEnd[format.Shard(id)] = turnsEnd
 		}
 	}
-	p.pinned, p.wanted = p.Pins.Version, wanted
+	p.pinned, p.wanted, p.unpinned = p.Pins.Version, wanted, new(Pins).Homes(len(p.Table), sorted)
 }
 
 // countAbsent returns the holders that are not members, and those of them that keep their shards.
@@ -330,7 +334,7 @@ func (p *Planner) hasTurn(now time.Duration, id format.Shard, replicas Replicas)
 			turnAt -= turn
 		}
 	}
-	if now < turnAt || p.ByLoad(id) && !replicas.Level() { // what a node has missed comes before a better balance
+	if now < turnAt {
 		p.waiting = true
 		return false
 	}
@@ -344,7 +348,7 @@ func (p *Planner) order(now time.Duration, members map[uint32]Member, id format.
 	s, held := replicas.Shard(id), p.Table[id]
 	hold := catchup.Order{Hold: true, Once: true}
 	if m := p.moving[id]; m != nil {
-		hold.From = &m.source
+		hold.From, hold.Optional = &m.source, p.optional(id)
 		return hold
 	}
 	claimed := s != nil && s.Mine() != 0
@@ -369,6 +373,8 @@ func (p *Planner) order(now time.Duration, members map[uint32]Member, id format.
 			p.watch(now, id, replicas)
 		}
 		return catchup.Order{}
+	case p.putsOff(id):
+		return catchup.Order{}
 	case !mine || !held.Current || !member || len(p.moving) >= movesAtOnce || !p.hasTurn(now, id, replicas):
 		return catchup.Order{}
 	case p.isMate(held.Node) && !p.affordsMoveInside(id):
@@ -376,6 +382,6 @@ func (p *Planner) order(now time.Duration, members map[uint32]Member, id format.
 	case !p.makeRoom(id, s): // one huge shard here must not keep all others away
 		return catchup.Order{}
 	}
-	p.moving[id], hold.From = &move{source: held.Node}, &held.Node
+	p.moving[id], hold.From, hold.Optional = &move{source: held.Node}, &held.Node, p.optional(id)
 	return hold
 }

@@ -46,7 +46,7 @@ func (b *bench) Word(node uint32, _ format.Shard) host.Word {
 func (b *bench) Prospect(format.Shard) catchup.Prospect { return b.prospect }
 func (b *bench) Company(format.Shard) catchup.Company   { return b.company }
 func (b *bench) LastSpoken(format.Shard) format.Epoch   { return 0 }
-func (b *bench) Level() bool                            { return !b.lagging }
+func (b *bench) MayPause() bool                         { return !b.lagging }
 
 func (b *bench) Outrank(id format.Shard, epoch format.Epoch) {
 	b.shards[id].LearnEpoch(0, epoch)
@@ -58,7 +58,7 @@ func (b *bench) becomeCurrent(id format.Shard, epoch format.Epoch) {
 		AfterSync: func(then func()) { then() }, OnEpoch: func(*host.Replica, uint8) {},
 	}, id, 1)
 	s.LearnEpoch(0, epoch)
-	s.Inherit(epoch-1, wire.Current)
+	s.Inherit(epoch-1, wire.Current, wire.Lineage{})
 	b.shards[id] = s
 }
 
@@ -189,7 +189,7 @@ func TestARestartedHeirKeepsAShardThatItHasYetToAnnounce(t *testing.T) {
 		AfterSync: func(then func()) { syncs = append(syncs, then) }, OnEpoch: func(*host.Replica, uint8) {},
 	}, id, 1)
 	s.LearnEpoch(0, format.FirstEpoch+1)
-	s.Inherit(format.FirstEpoch, wire.Current)
+	s.Inherit(format.FirstEpoch, wire.Current, wire.Lineage{})
 	s.Distrust(wire.Unproven)
 	b.shards[id] = s
 	b.after(0)

@@ -142,8 +142,8 @@ func (as *Awaits) park(a *await) {
 	if open := as.open[a.Mailbox]; len(open) < wire.MaxAwaiting {
 		as.open[a.Mailbox] = append(open, a)
 	}
-	as.watch(a.shard, wire.AwaitFor)
-	as.h.After(wire.AwaitFor, func() {
+	as.watch(a.shard, a.Held())
+	as.h.After(a.Held(), func() {
 		if !a.found && !a.ended {
 			as.h.ReplyNow(a.caller, &wire.Page{})
 		}

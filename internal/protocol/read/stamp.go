@@ -1,12 +1,14 @@
 package read
 
 import (
+	"slices"
+
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/mailbox"
 )
 
-// Stamp replies with the payer's latest transition that has a note in the next span of a mailbox.
+// Stamp replies with the payer's transitions that have a note in the next span of a mailbox.
 // Only the payer's key in force is told, since the answer shows whom it has paid.
 func (rs *Reads) Stamp(s *host.Replica, caller host.Caller, payer Reader, m *wire.AskStamp) {
 	read := func(span wire.Cursor) {
@@ -42,11 +44,13 @@ func (rs *Reads) readStamps(s *host.Replica, caller host.Caller, payer Reader, m
 		notes, bytes = notes+len(r.Notes), bytes+r.Size()
 		for i := range r.Notes {
 			if stamp := r.Notes[i].Stamp; stamp != nil && stamp.Partition == payer.Address {
-				answer.Number = max(answer.Number, stamp.Number)
+				made := uint64(r.Notes[i].ID.Time().UnixMilli())
+				answer.Paid = append(answer.Paid, wire.PaidBy{Number: stamp.Number, Time: made})
 			}
 		}
 		return true
 	})
+	answer.Paid = slices.Compact(answer.Paid)
 	rs.built += bytes
 	rs.chains.Copied(bytes)
 	rs.h.Reply(caller, answer)

@@ -42,13 +42,15 @@ func (r *Replica) draw(step uint64) format.Epoch {
 // Claim starts a new life of a replica that is not current. The peers must record it before it votes.
 func (r *Replica) Claim() {
 	r.assert(!r.Current(), "a current replica claims no epoch")
+	r.lineage.suspect = r.kind == wire.Bad && !r.Blank() && (r.lineage.suspect || r.mine == 0)
 	r.take(r.draw(1))
 	r.claimedSinceStart = true
 }
 
 func (r *Replica) take(epoch format.Epoch) {
 	r.become(epoch)
-	r.ticket, r.heir, r.claimedSinceStart = 0, 0, false
+	r.setTicket(0)
+	r.heir, r.claimedSinceStart = 0, false
 	r.unsaved++
 	r.save()
 	r.node.AfterSync(func() { r.unsaved-- })

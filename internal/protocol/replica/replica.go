@@ -35,13 +35,15 @@
 // A replica that hears of a higher epoch of its own operator is outranked: some
 // other disk has spoken for the operator since. It turns bad, and has no epoch
 // until it claims one. Only if that disk cannot have voted yet is it unproven instead.
+// After that claim its copy is suspect, until its peers have shown that no recovery gave it up: see lineage.
 //
 // These always hold, and are checked at each step:
 //
 //	Mine is 0, or it is both Last and the operator's entry in Epochs.
-//	A replica with no epoch is bad.
+//	A replica with no epoch is bad, and so is a suspect one.
 //	A replica that has a mark, or is counted, is unproven.
 //	A replica that is frozen for an heir has no epoch, and no ticket of its own.
+//	A ticket's mark goes with the ticket.
 package replica
 
 import (
@@ -81,6 +83,9 @@ type Replica struct {
 	erased    bool
 	mark      stopMark
 	counted   format.Epoch // that it had when its durable counter matched after a reboot, or 0
+	lineage   lineage
+
+	ticketReferees wire.OperatorSet // that a clean stop named for the ticket; stored only if there are any
 
 	claimedSinceStart bool         // by this process, so a catch-up in that epoch owes nothing to the disk's past
 	drewTicket        bool         // in this process, so a move for that ticket owes nothing to it either
@@ -93,6 +98,7 @@ type Replica struct {
 // New makes and saves an empty replica.
 func New(node *Node, id format.Shard, operators int) *Replica {
 	r := &Replica{ID: id, node: node, kind: wire.Bad, epochs: slices.Repeat(format.Epochs{format.FirstEpoch}, operators)}
+	r.lineage.Admitted = blank
 	r.save()
 	return r
 }
@@ -101,7 +107,7 @@ func New(node *Node, id format.Shard, operators int) *Replica {
 // One with a nil node can only be read.
 func Blank(node *Node, id format.Shard) *Replica { return &Replica{ID: id, node: node, kind: wire.Bad} }
 
-// Code implements codec.Value. A record ends early if the rest is zero, as those of earlier releases do.
+// Code implements codec.Value. The records of earlier releases end early.
 func (r *Replica) Code(c *codec.Coder) {
 	codec.Uint(c, &r.kind)
 	codec.Uint(c, &r.mine)
@@ -112,11 +118,20 @@ func (r *Replica) Code(c *codec.Coder) {
 	codec.Uint(c, &r.heirKind)
 	codec.Uint(c, &r.inherited)
 	c.Bool(&r.erased)
-	if r.Returning() || c.More() {
+	more := func() bool { return !c.Decoding() || c.More() }
+	if more() {
 		r.mark.code(c)
 	}
-	if r.Counted() || c.More() {
+	if more() {
 		codec.Uint(c, &r.counted)
+	}
+	if more() {
+		r.lineage.code(c)
+	} else { // nothing says which recoveries it has been through
+		r.lineage = lineage{suspect: r.kind == wire.Bad}
+	}
+	if r.ticketReferees != 0 || c.Decoding() && c.More() {
+		codec.Uint(c, &r.ticketReferees)
 	}
 }
 
@@ -145,6 +160,7 @@ func (r *Replica) Saved() bool { return r.unsaved == 0 }
 func (r *Replica) Found() {
 	r.assert(r.last == 0, "only a new replica is founded")
 	r.kind, r.mine, r.last = wire.Current, format.FirstEpoch, format.FirstEpoch
+	r.lineage = lineage{}
 	r.save()
 }
 
@@ -163,7 +179,7 @@ func (r *Replica) Distrust(kind wire.Kind) {
 	r.kind = max(r.kind, kind)
 	// Every image of a frozen source holds all that it had when it froze, so a reboot casts no doubt on that.
 	frozenWhole := r.heir != 0 && kind == wire.Unproven
-	if (r.ticket == 0 || !r.drewTicket) && !frozenWhole { // the source may be frozen for a new ticket already, and has all that this disk lacks
+	if !r.DrewTicket() && !frozenWhole { // the source may be frozen for a new ticket already, and has all that this disk lacks
 		r.heirKind = max(r.heirKind, kind)
 	}
 	r.counted = 0
@@ -176,7 +192,8 @@ func (r *Replica) Distrust(kind wire.Kind) {
 
 // Erase gives the replica up for good.
 func (r *Replica) Erase() {
-	r.kind, r.mine, r.ticket, r.heir, r.erased = wire.Bad, 0, 0, 0, true
+	r.kind, r.mine, r.heir, r.erased = wire.Bad, 0, 0, true
+	r.setTicket(0)
 	r.mark, r.counted = stopMark{}, 0
 	r.save()
 }
@@ -184,7 +201,9 @@ func (r *Replica) Erase() {
 func (r *Replica) save() {
 	r.assert(r.mine == 0 || r.mine == r.last && r.mine == r.epochs[r.node.Operator], "its epoch is its operator's newest")
 	r.assert(r.mine != 0 || r.kind == wire.Bad, "with no epoch it is bad")
+	r.assert(!r.Suspect() || r.kind == wire.Bad, "a suspect one is bad")
 	r.assert(r.heir == 0 || r.mine == 0 && r.ticket == 0, "once frozen it has no epoch and no ticket")
+	r.assert(!r.TicketMarked() || r.ticket != 0, "a ticket's mark goes with the ticket")
 	r.assert(!r.Returning() || r.kind == wire.Unproven, "marked or counted, it is unproven")
 	record := *r
 	if r.mine != 0 && r.leap != 0 {

@@ -4,21 +4,24 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/protocol/chain"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/lane"
 	"noterelay.example/noterelay/internal/protocol/pack"
 )
 
-// A pass visits each chain that is due, in the order of their shards.
+// A pass visits each chain that is due, in the order of their shards. It is spread over the window.
 type pass struct {
 	*Keeper
 	began int64 // by the time of day
 	found bool  // any chain that was due
-	shard int   // the next to take the chains of
-	left  []format.Address
+	left  []chain.Due
 	at    *visit // whose transitions are being read
 	batch *batch
 	tidy  []*visit // once the batch is stored
+
+	// What is still to do: transitions to read, and chains to tidy.
+	unread, untidied int
 
 	limit    int   // bytes, of the batch
 	borrowed int64 // bytes that it has written beyond the spare room
@@ -43,8 +46,12 @@ func (k *Keeper) passDue() bool {
 	if k.hurried() || k.unwritten != nil {
 		every = k.pause()
 	}
-	since := time.Duration(k.h.Clock()-int64(k.record.Passed)) * time.Millisecond
+	since := k.sincePass()
 	return k.chains.KnowsDue() && (since >= every || since < 0)
+}
+
+func (k *Keeper) sincePass() time.Duration {
+	return time.Duration(k.h.Clock()-int64(k.record.Passed)) * time.Millisecond
 }
 
 // pass follows a check, so that nothing is dropped for a pack that has gone since it was written.
@@ -55,7 +62,33 @@ func (k *Keeper) pass() {
 	}
 	p := &pass{Keeper: k, began: k.h.Clock(), batch: new(batch)}
 	p.measure(0)
-	k.h.Background(p.step)
+	window := k.h.Tiers.Window
+	late := max(k.sincePass()-window, 0) // counts as spent, or a node that restarts often would never end a pass
+	k.queue = (&host.Spread{Host: k.h, Began: k.h.Now - late, Period: window, Left: p.costLeft}).Background
+	list := k.chains.TakeDue()
+	k.h.Tiers.Beside(func() { p.left = list() }, func() {
+		p.found, p.untidied = len(p.left) > 0, len(p.left)
+		for _, due := range p.left {
+			p.unread += int(due.New)
+		}
+		k.queue(p.step)
+	})
+}
+
+// What a chain costs a pass. Most are wallets, which no cache has.
+const (
+	visitCost      = 8 * host.KeyCost
+	tidyCost       = 24 * host.KeyCost
+	transitionCost = 3 * host.KeyCost // to read one, and to drop one of the window before
+)
+
+// costLeft is 0 while the disk is low or the archive needs care, since the keeper does one thing at a time.
+func (p *pass) costLeft() int {
+	doubts := !p.checked || p.glance.alarms || len(p.gone)+len(p.suspects) > 0
+	if doubts || p.hurried() || p.mendDue() || p.survey != nil {
+		return 0
+	}
+	return len(p.left)*visitCost + p.untidied*tidyCost + max(p.unread, 0)*transitionCost
 }
 
 // measure fits the next pack to the room, after one of so many bytes. A store gives room back only some seconds after a drop.
@@ -73,23 +106,24 @@ func (p *pass) measure(written int) {
 func (p *pass) step() (cost int) {
 	switch {
 	case p.batch.bytes >= p.limit:
-		p.flush(func() { p.h.Background(p.step) })
+		p.flush(func() { p.queue(p.step) })
 		return 0
 	case p.at != nil:
 		cost = p.read(p.at)
 	case len(p.left) > 0:
-		p.at, p.left = p.visit(p.left[0]), p.left[1:]
-		cost = 8 * host.KeyCost // most are wallets, which no cache has
-	case p.shard < p.h.Net.Shards:
-		for ; len(p.left) == 0 && p.shard < p.h.Net.Shards; p.shard++ {
-			p.left = p.chains.TakeDue(format.Shard(p.shard))
-			p.found = p.found || len(p.left) > 0
+		due := p.left[0]
+		p.at, p.left, cost = p.visit(due.Name), p.left[1:], visitCost
+		p.unread -= int(due.New)
+		if p.at == nil {
+			p.untidied--
+		} else {
+			p.unread += int(p.at.goal - p.at.was)
 		}
 	default:
 		p.flush(p.finish)
 		return 0
 	}
-	p.h.Background(p.step)
+	p.queue(p.step)
 	return cost
 }
 
@@ -120,6 +154,7 @@ func (p *pass) read(v *visit) (cost int) {
 	}
 	block := p.chains.HotBlock(v.name, v.next)
 	p.batch.add(v.part, block)
+	p.unread -= len(block.Transitions)
 	v.next = block.Certificate.Number + 1
 	return block.Size() + len(block.Transitions)*host.KeyCost
 }
@@ -161,15 +196,18 @@ func (p *pass) tidyUp(then func()) {
 		if _, archived, _ := p.chains.Tiers(v.name); archived < v.goal { // to prune its ids would read all the rest
 			below = 0
 		}
-		if len(p.gone)+len(p.suspects) > 0 {
+		if p.glance.alarms || len(p.gone)+len(p.suspects) > 0 { // the check before a long pass is old by now
 			upTo, below = 0, 0
 		}
-		p.chains.Tidy(v.shard, v.name, upTo, reach, below, next)
+		if v != p.at {
+			p.untidied--
+		}
+		p.chains.Tidy(v.shard, v.name, upTo, reach, below, p.queue, next)
 	}, then)
 }
 
 func (p *pass) finish() {
-	p.record.Passed = uint64(p.began)
+	p.record.Passed, p.queue = uint64(p.began), p.h.Background
 	if p.found { // an idle node writes nothing
 		p.h.Disk.Save(recordKey(), &p.record)
 	}

@@ -50,6 +50,7 @@ type Keeper struct {
 	chains *chain.Chains
 	lanes  *lane.Lanes
 	record record
+	queue  func(job func() int) // for the work under way
 
 	busy    bool
 	checked bool             // since the start
@@ -119,7 +120,7 @@ func New(h *host.Host, chains *chain.Chains, lanes *lane.Lanes) *Keeper {
 		verifyFrom: packKey(pack.ID{byte(h.Session >> 8), byte(h.Session >> 16)}), // so that frequent starts do not read the same ones
 		mendFrom:   host.TableOwed.Key(0), asked: map[wire.AskPast]*question{}, lenders: map[format.Shard]wire.NodeID{},
 		strays: map[format.Shard]*strays{}, skimmed: map[format.Address]uint64{}, resumeAt: map[format.Address]uint64{},
-		refills: refills{listed: map[format.Address]bool{}},
+		refills: refills{listed: map[format.Address]bool{}}, queue: h.Background,
 	}
 	h.Disk.Load(recordKey(), &k.record)
 	var owed []format.Address
@@ -255,7 +256,7 @@ func (k *Keeper) each(count int, do func(i int, next func()), done func()) {
 			done()
 			return
 		}
-		k.h.Background(func() int {
+		k.queue(func() int {
 			do(i, func() { from(i + 1) })
 			return 4 * host.KeyCost
 		})

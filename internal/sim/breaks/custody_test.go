@@ -25,5 +25,5 @@ var custody = []breakage{
 	broken("a signer needs no word from the recovery key", "TestAStrangersRecoveryKeySignsNothing", "not a *wire.Problem",
 		edit{"format/custody.go", "net.Verify(k.Recovery, grant, k.ByRecovery) &&", ""}),
 	broken("a signer needs no word from the desk's address", "TestAStrangersRecoveryKeySignsNothing", "not a *wire.Problem",
-		edit{"format/custody.go", "net.Verify(desk, grant, k.ByAddress)", "true"}),
+		edit{"format/custody.go", "net.Verify(owner, grant, k.ByAddress)", "true"}),
 }

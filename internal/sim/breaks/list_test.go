@@ -3,7 +3,8 @@ package breaks
 import "slices"
 
 var breaks = slices.Concat(clients, visits, notes, ahead, kept, stored, chains, resumed, spares, archived, announced, outputs, roots,
-	disks, reboots, gathering, named, moves, takeovers, loops, overload, credit, room, custody, members, seats, revocations, recoveries, tiers, skips, moneyRules, closing, standbys)
+	disks, reboots, gathering, named, moves, takeovers, loops, overload, credit, room, custody, members, seats, revocations, recoveries, tiers, skips, moneyRules, closing, standbys,
+	givenUpCopies, lateRows)
 
 var notes = []breakage{
 	broken("a quorum of two", "TestTwoCopiesEarnNoReceipt", "note lost",
@@ -210,7 +211,7 @@ var moves = []breakage{
 	broken("a late ticket freezes", "TestALateTicketFromALostDiskFreezesNobody", "the source goes on",
 		edit{"protocol/peers.go", " && c.h.Recent(e)", ""}),
 	broken("a move makes any disk current", "TestAMoveDoesNotLaunderAnUnprovenDisk", "note lost",
-		edit{"protocol/replica/move.go", "0, ticket, r.kind", "0, ticket, wire.Current"}),
+		edit{"protocol/replica/move.go", "= ticket, r.kind", "= ticket, wire.Current"}),
 	broken("an outranked node goes on", "TestAReplacedNodeThatStillRunsIsFenced", "the old node stops",
 		edit{"protocol/replica/epochs.go", "r.kind, r.mine = wire.Bad, 0", "r.epochs[operator] = max(r.mine, format.FirstEpoch)\n_ = wire.Bad"}),
 	broken("a silent node is replaced at once", "TestASilentNodeKeepsItsShardWhileThereIsNobodyToCatchUpFrom", "not a *wire.Receipts",

@@ -14,7 +14,7 @@ func atALimit(name, test, symptom, file, old, replacement string) breakage {
 
 const awaitsItsTicket = "TestAnAwaitGetsOnlyTheRecentOutputWithItsTicket"
 
-var moneyRules = slices.Concat(tellerRules, retailRules, tradeRules, reachRules)
+var moneyRules = slices.Concat(tellerRules, retailRules, tradeRules, wordsRules, bankRules, reachRules)
 
 var tellerRules = []breakage{
 	// Route
@@ -70,14 +70,18 @@ var tellerRules = []breakage{
 	inEconomy("a late repeat is called expired", "rewritten", "teller.go", "first, found := d.verdictOn(a, o.Ref); found {", "first, found := d.verdictOn(a, o.Ref); found && d.facts.Now <= o.Deadline {"),
 
 	// Tell
-	inEconomy("an advice goes to a full mailbox", "a note stops its recipient", "teller.go", "if !d.facts.Full(*to) {", "if true {"),
-	inEconomy("a full mailbox's account is credited", "changed untold", "teller.go", "if d.facts.Full(*cmp.Or(payee.Holder, &t.Payee)) {", "if false {"),
-	inEconomy("a full mailbox's order is taken up", "changed untold", "teller.go", "if d.facts.Full(from) {", "if false {"),
+	inEconomy("an advice goes to a full mailbox", "a note stops its recipient", "teller.go", "!d.facts.Full(mailbox) {",
+		"true {"),
+	inEconomy("a full mailbox's account is credited", "changed untold", "teller.go",
+		"if d.facts.Full(payee.mailbox(t.Payee)) {", "if false {"),
+	inEconomy("a full mailbox's order is taken up", "changed untold", "teller.go", "if d.facts.Full(note.signer()) {",
+		"if false {"),
 	inEconomy("a return's advice is omitted", "not told", "teller.go", "} else if advice.Entry > 0 {", "} else if false {"),
-	inEconomy("a held advice states an old balance", "false advice", "returns.go", "d.account(slip.WalletOf(held.To)).stateIn(advice)", ""),
+	inEconomy("a held advice states an old balance", "false advice", "returns.go", "a.stateIn(advice)", ""),
 	inEconomy("advices are not numbered", "not told", "teller.go", "\ta.Number++\n", ""),
 	inEconomy("strangers are not paced", "strangers are not paced", "teller.go", "if d.Strangers >= d.facts.Strangers {", "if false {"),
-	inEconomy("a wallet believes any advice", "wrong view", "wallet.go", "if !d.facts.Counts(note.Stamp) {", "if false {"),
+	inEconomy("a wallet believes any advice", "wrong view", "wallet.go", "if !d.facts.Believes(note.Stamp, a) {",
+		"if false {"),
 	inEconomy("a late advice replaces a newer one", "wrong view", "wallet.go", "case a.Number < v.Number, a.Number", "case a.Number"),
 	broken("an await takes any note", awaitsItsTicket, "a wrong await", edit{"protocol/read/await.go", "r.Notes[i].Bears(a.Ticket)", "true"}),
 	broken("an await misses the output that has just come", awaitsItsTicket, "a wrong await", edit{"protocol/read/await.go", "unseen: as.recent", "unseen: as.boxes.Arrived()"}),
@@ -122,7 +126,8 @@ var tellerRules = []breakage{
 	inEconomy("anyone asks about a payment", "false answer", "question.go", "q.Payer != note.From || ", ""),
 	inEconomy("a question's answer ignores the period", "false answer", "question.go", "d.barToRecall(&q.Recall, credit)", "d.barToRecall(&q.Recall, unclaimed{by: credit.by})"),
 	inEconomy("a question is answered under the payment's ref", "false answer", "question.go", "Ref: q.Asked", "Ref: q.Ref"),
-	inEconomy("a question's answer goes to a full mailbox", "a note stops its recipient", "question.go", "!d.facts.Full(note.From)", "true"),
+	inEconomy("a question's answer goes to a full mailbox", "a note stops its recipient", "question.go",
+		"!d.facts.Full(note.signer())", "true"),
 
 	// Sweep
 	inEconomy("another treasury's desk ignores an earlier payment", "stuck", "foreign.go", "!d.facts.isForeign(r.Treasury) ||", "true ||"),
@@ -151,7 +156,9 @@ var tellerRules = []breakage{
 	atALimit("a bank moves its earlier debt to a wallet", "TestABankCannotMoveItsEarlierDebtToAWallet", "want suspended", "earlier.go", "r.Asset))):\n\t\treturn d.undoPayout(note, r)", "r.Asset))):\nreturn d.undoPayment(r)"),
 	atALimit("a desk keeps an auditor's money", "TestADeskDoesNotKeepAnAuditorsReturnedPayment", "owes the auditor", "returns.go", " && d.isElder(r.Payer)", ""),
 	atALimit("a later sweep counts for an earlier one", "TestALaterSweepDoesNotStandInForAnEarlierOne", "has swept", "sweep.go", "last || sent.total > 0", "last"),
-	atALimit("a teller holds any number of answers", "TestAStrangerWithAFullMailboxCannotFillATeller", "want read", "returns.go", "case !d.isCourtesy(s):", "case true:"),
+	atALimit("a teller holds any number of answers",
+		"TestAStrangerWithAFullMailboxCannotFillATeller", "want read", "returns.go",
+		"case !d.isCourtesy(to, s):", "case true:"),
 	atALimit("a desk keeps settled money", "TestSettledMoneyThatComesBackIsStillItsOwners", "want suspended", "returns.go", "case settled:", "case false && settled:"),
 	inEconomy("a removed bank's return is credited", "forgery credited", "returns.go", "if d.facts.hasRemoved(note, r) {", "if false {"),
 

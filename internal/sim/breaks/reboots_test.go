@@ -60,7 +60,7 @@ var reboots = []breakage{
 	broken("an old disk spoils the shard that has moved onto it", "TestAShardThatMovesOntoAnOldDiskStaysCurrent", "the heir votes on",
 		edit{"protocol/replica/move.go", "r.renewed = r.drewTicket", ""}),
 	broken("an old disk spoils a new ticket", "TestAnOldDiskThatIsFoundOutAfterTheFreezeStillInherits", "never happened: n0.1 votes",
-		edit{"protocol/replica/replica.go", "r.ticket == 0 || !r.drewTicket", "true"}),
+		edit{"protocol/replica/replica.go", "!r.DrewTicket() &&", "true &&"}),
 	broken("a start lists a closed chain whose shard has left", "TestAStartSkipsAClosedChainWhoseShardHasLeft", "nil pointer",
 		edit{"protocol/chain/tops.go", "cs.h.ShardOf(name) != nil", "true"}),
 	broken("a stop of all leaves marks", "TestAnyThreeRestartAfterAllStopTogether", "never happened",

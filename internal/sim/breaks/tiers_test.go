@@ -45,6 +45,8 @@ var tiers = []breakage{
 		edit{"protocol/tier/mend.go", "k.strays[s.ID] != nil || k.cause(s, name) == strayed", "false"}),
 	broken("a pass with no room drops nothing", "TestAPassThatFindsNoRoomDropsWhatIsArchived", "gives their room back",
 		edit{"protocol/tier/pass.go", "err != nil && !p.hurried()", "err != nil"}),
+	broken("a pass drops after a glance's alarm", "TestAPassStopsDroppingOnceItsArchiveIsSeenToBeEmptied", "next glance",
+		edit{"protocol/tier/pass.go", "if p.glance.alarms || len", "if len"}),
 	broken("history that does not fit frees no note", "TestANodeWithNoRoomForHistoryStillFreesTheNotesThatThatConsumed", "deleted the notes",
 		edit{"protocol/tier/mend.go", "d.skim(from)", "d.putOff()"}),
 	broken("a search judges only a few runs", "TestOneSearchJudgesManyNotesOfASkippedDrain", "deleted them all",

@@ -18,7 +18,8 @@ var tradeRules = []breakage{
 	inTrades("anybody takes an offer that names its taker", mustRefuse, "takes.go", "!o.isFor(taker, isDesk)", "taker == o.Maker || !isDesk && o.Made == 0"),
 	inTrades("a late take is filled", mustRefuse, "takes.go", "d.facts.Now > t.Deadline", "false"),
 	inTrades("a take does not check the expiry", mustRefuse, "takes.go", "ended != slip.None {", "ended != slip.None && ended != slip.OfferExpired {"),
-	inTrades("a take is filled for a full mailbox", mustRefuse, "takes.go", "case d.facts.Full(o.Maker):", "case false:"),
+	inTrades("a take is filled for a full mailbox", mustRefuse, "takes.go", "case d.facts.Full(d.mailboxOf(&o)):",
+		"case false:"),
 
 	// Both legs
 	inTrades("a desk's leg is a transfer", "wrong route", "takes.go", "d.payDesk(d.makersLeg(taker, t, got))",

@@ -33,6 +33,8 @@ type account struct {
 	guarded  []guardedPayment
 
 	allowance allowance
+	custody   format.Custody
+	key       *party // that has replaced the holder's
 }
 
 type verdict struct {
@@ -83,11 +85,11 @@ func (j judge) move(a *account, event slip.Event, asset string, amount int64) *s
 
 // told returns the advice that the step must have sent, and checks it. It is nil if that must be held.
 func (j judge) told(a *account, event slip.Event, entry uint64) *slip.Advice {
-	if a.holder.full {
-		if event == slip.Credited || j.arrival != nil && j.arrival.stamp == nil && j.arrival.from == a.holder {
+	if a.mailbox().full {
+		if event == slip.Credited || j.arrival != nil && j.arrival.stamp == nil && j.arrival.signer() == a.mailbox() {
 			fail("changed untold", "%v books %q for %v, whose mailbox is full", j.p, event, a.holder)
 		}
-		j.e.counts["advice held"]++
+		j.e.counts[map[bool]string{false: "advice held", true: "a recovered wallet's advice is held"}[a.key != nil]]++
 		if entry == a.number() {
 			a.untold[entry] = event
 		}
@@ -95,7 +97,8 @@ func (j judge) told(a *account, event slip.Event, entry uint64) *slip.Advice {
 	}
 	for _, l := range j.outputs {
 		advice, is := l.slip.(*slip.Advice)
-		if !is || l.to != a.holder || advice.Event != event || advice.Number != a.number() {
+		if !is || l.to != a.mailbox() || advice.Event != event || advice.Number != a.number() ||
+			a.key != nil && event == slip.Stated && advice.Entry != entry { // a recovery is stated before the inquiry that brings it
 			continue
 		}
 		if advice.Entry != entry || advice.Open != a.open || !maps.Equal(sumsOf(advice.Balances), a.balances()) {
@@ -109,7 +112,12 @@ func (j judge) told(a *account, event slip.Event, entry uint64) *slip.Advice {
 
 // released judges an advice that was held. It tells of its own change, and of the account as that is now.
 func (j judge) released(to *party, advice *slip.Advice) {
-	a := j.account(j.p, to.address)
+	a := j.account(j.p, to.wallet().address)
+	if to != a.mailbox() {
+		fail("false advice", "%v releases %+v to %v, which was replaced", j.p, advice, to)
+	} else if a.key != nil && advice.Entry < a.holder.shutOuts[j.p.treasury] {
+		j.e.counts["a held advice follows a new key"]++
+	}
 	if event, waits := a.untold[advice.Entry]; !waits || event != advice.Event {
 		fail("false advice", "%v releases %+v to %v, and owes it %v", j.p, advice, to, a.untold)
 	}
@@ -149,6 +157,12 @@ func (j judge) bookedAtTeller() {
 		j.recall(s)
 	case *slip.Control:
 		j.control(s)
+	case *slip.StaffControl:
+		j.staffControl(s)
+	case *slip.Check:
+		if a := j.admitted(); a != nil {
+			j.checked(a, s)
+		}
 	case *slip.Question:
 		j.question(s)
 	case *slip.Sweep:
@@ -196,7 +210,7 @@ func (j judge) question(q *slip.Question) {
 	from, a := j.arrival.from, j.account(j.p, q.Payee)
 	c, allowed := a.credits[q.Recall], []slip.Reason{slip.Unclaimed}
 	switch {
-	case from.address != q.Payer || from.full || j.verdict.Reason == slip.Paced && (c == nil || a.open):
+	case from.address != q.Payer || j.arrival.signer().full || j.verdict.Reason == slip.Paced && (c == nil || a.open):
 		if len(j.outputs) > 0 {
 			fail("false answer", "%v answers %v", j.p, from)
 		}
@@ -213,7 +227,8 @@ func (j judge) question(q *slip.Question) {
 		allowed = []slip.Reason{slip.TooSoon}
 	}
 	for _, l := range j.outputs {
-		if answer, is := l.slip.(*slip.Denial); is && l.to == from && answer.Ref == q.Asked && slices.Contains(allowed, answer.Reason) {
+		if answer, is := l.slip.(*slip.Denial); is && l.to == j.arrival.signer() && answer.Ref == q.Asked &&
+			slices.Contains(allowed, answer.Reason) {
 			j.e.counts["question answered: "+answer.Reason.String()]++
 			return
 		}
@@ -236,7 +251,9 @@ func (j judge) isDue(c *credit) bool {
 func (j judge) admitted() *account {
 	a := j.account(j.p, j.arrival.from.address)
 	switch {
-	case !j.p.keeps(a.holder.address), a.holder.full && j.verdict.Reason == slip.PayeeFull, !a.funded && j.verdict.Reason == slip.Paced:
+	case !j.p.keeps(a.holder.address), j.arrival.signer().full && j.verdict.Reason == slip.PayeeFull,
+		!a.funded && j.verdict.Reason == slip.Paced,
+		j.arrival.forged && j.arrival.mandate != nil && j.verdict.Reason == slip.Unreadable:
 		if len(j.outputs) > 0 || j.verdict.Outcome != money.Read {
 			fail("answered without a record", "%v answers %v", j.p, a.holder)
 		}
@@ -246,6 +263,9 @@ func (j judge) admitted() *account {
 		if j.facts.Strangers < 0 {
 			fail("strangers are not paced", "%v answers %v", j.p, a.holder)
 		}
+	}
+	if !j.heeded(a) {
+		return nil
 	}
 	return a
 }
@@ -261,6 +281,9 @@ func (j judge) order(a *account, o *slip.Order) {
 	case !repeat:
 		j.newOrder(a, o, paid)
 		return
+	}
+	if first.entry > 0 && first.entry < a.holder.shutOuts[j.p.treasury] {
+		j.e.counts["a repeat crosses a recovery"]++
 	}
 	event := map[bool]slip.Event{true: slip.Paid, false: slip.Refused}[first.reason == slip.None]
 	if advice := j.told(a, event, first.entry); advice != nil && (advice.Reason != first.reason || !advice.Repeat || advice.First != first.at || !advice.Answers(o)) {
@@ -445,10 +468,16 @@ func (o *oracle) checkViews(wallet *party, latest bool) {
 	for _, t := range []*treasury{o.e.home, o.e.abroad, o.e.sham} {
 		view, a := draft.View(t.id), &account{history: []sums{{}}}
 		if _, trusted := wallet.trusted[t.id]; trusted && len(t.Tellers.Addresses) > 0 {
-			a = o.account(o.e.homeOf(t, wallet.address), wallet.address)
+			a = o.account(o.e.homeOf(t, wallet.wallet().address), wallet.wallet().address)
+		}
+		if end := wallet.shutOuts[t]; end > 0 && view.Number >= end {
+			if view.Number > end || len(view.Balances) > 0 {
+				fail("wrong view", "%v was replaced at %d, and knows %+v of %s", wallet, end, view, t.Name)
+			}
+			continue
 		}
 		if view.Number > a.number() || !maps.Equal(sumsOf(view.Balances), a.history[view.Number]) || view.Open && !a.open || view.Number < o.seen[seenName{wallet, t}] ||
-			latest && view.Number != a.number() {
+			latest && a.mailbox() == wallet && view.Number != a.number() {
 			fail("wrong view", "%v believes %+v of %s, and its history is %v", wallet, view, t.Name, a.history)
 		}
 		o.seen[seenName{wallet, t}] = view.Number

@@ -109,7 +109,8 @@ func (e *economy) somePayee() *party {
 	if e.chance(0.4) {
 		return pick(e, e.wallets)
 	}
-	return pick(e, slices.Concat(e.parties, e.home.members, []*party{e.bank, e.bank, e.shadyBank, e.newcomer}, e.abroad.members))
+	return pick(e, slices.Concat(e.parties, e.home.members, []*party{e.bank, e.bank, e.shadyBank, e.newcomer},
+		e.abroad.members)).wallet()
 }
 
 func (e *economy) newRef(p *party) (ref slip.Ref) {
@@ -146,7 +147,7 @@ func (e *economy) payFromBalance() {
 func (e *economy) order() {
 	wallet, t := pick(e, e.wallets[:4]), pick(e, []*treasury{e.home, e.home, e.abroad}) // the others stay unclaimed for longer
 	if e.chance(0.05) {
-		wallet = pick(e, e.parties)
+		wallet = pick(e, e.parties).wallet()
 	}
 	teller, payee := e.homeOf(t, wallet.address), e.somePayee()
 	if teller == nil || wallet.isTeller() {

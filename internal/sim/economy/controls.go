@@ -79,7 +79,7 @@ func (e *economy) spendAcrossMidnight() {
 	e.quiesce()
 }
 
-// stealAFrozenKey has a frozen wallet's key join a treasury of its own, turn its credit down, and give its account up.
+// stealAFrozenKey has a frozen wallet's key turn against its account.
 func (e *economy) stealAFrozenKey() {
 	thief := e.newParty("thief")
 	home := e.homeOf(e.home, thief.address)
@@ -91,6 +91,11 @@ func (e *economy) stealAFrozenKey() {
 	freeze.Tag = money.ControlTag(seal.DeskOutputKey(e.net, home.key), e.agent.address, *freeze)
 	e.post(&letter{from: e.agent, to: home, slip: freeze})
 	e.quiesce()
+	e.turnAgainst(thief, home)
+}
+
+// turnAgainst has a wallet's key join a treasury of its own, turn its credits down, and give its account up.
+func (e *economy) turnAgainst(thief, home *party) {
 	e.amend(e.sham, func(r *format.Roster) { r.Joined = append(r.Joined, thief.address) })
 	e.sham.members = append(e.sham.members, thief)
 	e.join(thief, e.sham)
@@ -111,8 +116,11 @@ func (j judge) evadesControls(s slip.Slip) bool {
 	if !j.p.keeps(key.address) || j.isColleague(key) {
 		return false
 	}
-	a := j.account(j.p, key.address).allowance
-	return a.Frozen || len(a.Limits) > 0
+	a := j.account(j.p, key.address)
+	if a.key != nil {
+		j.e.counts["a replaced key's chain moves nothing"]++
+	}
+	return a.allowance.Frozen || len(a.allowance.Limits) > 0 || a.key != nil
 }
 
 func (j judge) movesNothing() {
@@ -123,9 +131,14 @@ func (j judge) movesNothing() {
 }
 
 func (j judge) control(c *slip.Control) {
+	if c.Tag == money.ControlTag(j.facts.OutputKey, j.arrival.from.address, *c) {
+		j.setControls(c)
+	}
+}
+
+func (j judge) setControls(c *slip.Control) {
 	a := &j.account(j.p, c.Wallet).allowance
 	switch {
-	case c.Tag != money.ControlTag(j.facts.OutputKey, j.arrival.from.address, *c):
 	case c.Version == a.Version+1:
 		a.Controls = c.Controls
 	case c.Version == a.Version && c.Frozen && !c.LimitsOnly && !a.Frozen:

@@ -31,6 +31,10 @@ type Config struct {
 	Roles bool
 	// Trades adds offers, takes, lists and cancels.
 	Trades bool
+	// Words adds recovery words, recovered wallets and staff keys.
+	Words bool
+	// Banks adds deposits from a bank's chain, and its answers to payouts.
+	Banks bool
 	// Trace, if set, gets each transition that the rules make.
 	Trace io.Writer
 	// OnBook, if set, sees each note just before a draft books it.
@@ -78,6 +82,8 @@ type party struct {
 	heir      *party
 	closed    bool
 
+	guardianship
+
 	generation byte // of its key
 	inherited  sums // in an earlier release's notes that have bounced to it, which no flow has counted
 }
@@ -112,6 +118,7 @@ type economy struct {
 	oracle     *oracle
 	closes     closes
 	recoveries recoveries
+	banking    banking
 	now        time.Duration
 	calm       bool // the faults have ended
 	counts     map[string]int
@@ -144,12 +151,13 @@ func Run(config Config) (counts map[string]int, err error) {
 			panic(cause)
 		}
 	}()
-	e.oracle, e.relay, e.net = newOracle(e), model{e}, new(format.Network)
+	e.oracle, e.relay, e.net = newOracle(e), model{e}, new(format.Network).Afresh()
 	if config.OnProtocol {
 		e.startProtocol()
 	}
 	e.closes = closes{rand: rand.New(rand.NewPCG(config.Seed, 3)), last: map[*party]*books.Cut{}, openings: map[*party]sums{}}
 	e.recoveries = recoveries{rand.New(rand.NewPCG(config.Seed, 4)), map[*party]*twin{}}
+	e.banking = newBanking()
 	if config.Retail {
 		e.now, e.sales, e.limited.Limits = retailStart, map[saleName]*sale{}, deskLimits
 	}
@@ -169,6 +177,12 @@ func Run(config Config) (counts map[string]int, err error) {
 		if config.Trades {
 			e.actInTrades()
 		}
+		if config.Words {
+			e.actInWords()
+		}
+		if config.Banks {
+			e.actInBanks()
+		}
 		e.tendClose()
 	}
 	e.settle()
@@ -180,6 +194,9 @@ func Run(config Config) (counts map[string]int, err error) {
 	if config.Retail {
 		e.spendAcrossMidnight()
 		e.stealAFrozenKey()
+	}
+	if config.Words {
+		e.stealARecoveredKey()
 	}
 	e.cashOut()
 	e.askAfterRecalls()

@@ -70,6 +70,9 @@ func (j judge) checkRoute(to *party, t *slip.Transfer) {
 
 // began judges a step that the writer began.
 func (j judge) began() {
+	if j.returned != nil {
+		j.gaveBack(j.returned)
+	}
 	if j.deal != nil || j.requote != nil {
 		j.beganTrading()
 	}
@@ -124,6 +127,9 @@ func (j judge) booked() {
 		j.plain(a.plain)
 		return
 	}
+	if j.banked() {
+		return
+	}
 	switch s := a.slip.(type) {
 	case *slip.Transfer:
 		switch {
@@ -136,7 +142,7 @@ func (j judge) booked() {
 			}
 		case credited && j.p.isTeller():
 			j.creditWallet(a.from, s.Payment)
-		case j.p.isTeller() && j.verdict.Reason == slip.PayeeFull && j.e.byAddress[s.Payee].full:
+		case j.p.isTeller() && j.verdict.Reason == slip.PayeeFull && j.account(j.p, s.Payee).mailbox().full:
 		case credited && s.Payee == j.p.address:
 			j.creditOwn(s.Asset, s.Amount)
 		case credited || j.isColleague(a.from) && j.verdict.Reason != slip.TurnedDown:

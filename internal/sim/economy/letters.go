@@ -20,6 +20,8 @@ type letter struct {
 	stamp    *format.Stamp
 	slip     slip.Slip
 	plain    *seal.Content
+	by       *party // that signed it, if one of the sender's keys was chosen
+	mandate  *slip.Mandate
 	forged   bool    // no rule made it
 	worth    []worth // that the oracle counts as in flight
 }
@@ -31,7 +33,7 @@ func (l *letter) String() string {
 	if l.plain != nil {
 		says = l.plain
 	}
-	return longNames.ReplaceAllString(fmt.Sprintf("from %v to %v: %T%+v", l.from, l.to, says, says), "$1")
+	return longNames.ReplaceAllString(fmt.Sprintf("from %v to %v: %T%+v", l.signer(), l.to, says, says), "$1")
 }
 
 // An arrival is a letter in a mailbox, or its bounce.
@@ -76,7 +78,8 @@ func (e *economy) lettersFor(p *party) []*letter {
 
 // post sends a direct note, unless operators would refuse it.
 func (e *economy) post(l *letter) {
-	if !l.to.full && !l.to.closed && l.to.heir == nil {
+	if !l.to.full && !l.to.closed && l.to.heir == nil && l.from.actsFor == nil {
+		e.chooseKey(l)
 		e.relay.send(l)
 		e.moving = append(e.moving, l)
 	}
@@ -94,7 +97,7 @@ func (m model) send(l *letter) {
 func (m model) waiting(p *party, _ bool) (all []arrival) {
 	for _, l := range m.lettersFor(p) {
 		_, stamp := placeOf(l)
-		note := money.Note{ID: l.id, Stamp: stamp, From: l.from.address, Slip: asRead(l), Plain: l.plain}
+		note := money.Note{ID: l.id, Stamp: stamp, From: l.signer().address, Slip: asRead(l), Plain: l.plain}
 		if stamp.IsBounce() {
 			note.From, note.Slip, note.ID[0] = stamp.Partition, nil, ^l.id[0]
 			note.Bounce = &money.Bounce{Paid: *l.stamp, Open: func(key seal.OutputKey) slip.Slip {
@@ -115,7 +118,8 @@ func asRead(l *letter) slip.Slip {
 		return nil
 	}
 	var read slip.Any
-	if err := codec.Decode(codec.Encode(&slip.Any{Slip: l.slip}), &read); err != nil || !slip.Fits(read.Slip, l.stamp) {
+	if err := codec.Decode(codec.Encode(&slip.Any{Slip: l.signed()}), &read); err != nil ||
+		!slip.Fits(read.Slip, l.stamp) {
 		if !l.forged {
 			fail("malformed output", "%v made %T%+v: %v", l.from, l.slip, l.slip, err)
 		}

@@ -268,6 +268,8 @@ func (o *oracle) checkSettled() {
 		}
 	}
 	for _, wallet := range e.wallets {
-		o.checkViews(wallet, true)
+		for _, key := range append([]*party{wallet}, wallet.keys...) {
+			o.checkViews(key, true)
+		}
 	}
 }

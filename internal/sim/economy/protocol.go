@@ -83,11 +83,11 @@ func (r *protocol) seal(letters []*letter) []format.Note {
 		if l.plain != nil {
 			must(seal.Seal(r.net, l.from.key, &notes[i], *l.plain))
 		} else {
-			slips = append(slips, seal.Unsealed{Note: &notes[i], Slip: l.slip})
+			slips = append(slips, seal.Unsealed{Note: &notes[i], Slip: l.signed()})
 		}
 	}
 	for _, bundle := range seal.Bundles(slips) {
-		from := letters[0].from.key
+		from := letters[0].signer().key
 		must(seal.NewSealer(r.net, from).Bundle(bundle))
 	}
 	for i, l := range letters {

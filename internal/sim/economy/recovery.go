@@ -38,6 +38,9 @@ func (e *economy) tendTwin(p *party, t *transition) {
 	case w != nil:
 		w.lost = append(w.lost, t)
 		e.recover(p, &twin{w.copy(), w.lost})
+		if p.isTeller() {
+			e.giveUpOnDesks(&twin{w.copy(), w.lost})
+		}
 	case p.treasury != nil && !p.forges && !p.recovered && p.register[money.FlowTable] != nil && r.rand.IntN(4) == 0:
 		r.twins[p] = &twin{party: p.copy()}
 	}
@@ -57,7 +60,12 @@ func canLose(p *party, s step) bool {
 		return s.batch != nil || s.deal != nil || len(s.outputs) > 0 && len(parcelsOf(s)) == len(s.outputs)
 	}
 	note, paid := &s.arrival.note, len(survivorsOf(s)) > 0
-	switch note.Slip.(type) {
+	says := note.Slip
+	if m, is := says.(*slip.Mandate); is && paid &&
+		!slices.ContainsFunc(s.outputs, isStatement) { // so it has replaced no key
+		says = m.Slip
+	}
+	switch says.(type) {
 	case *slip.Take: // rebooking ends a wallet's offers, and a real teller's all end before a take could be judged anew
 		legs, isFill := len(survivorsOf(s)), s.verdict.Reason == slip.None
 		return note.Stamp == nil && (paid || s.verdict.Outcome == money.Refused) || isFill && legs == 2 || !isFill && paid && s.verdict.Reason != slip.PayeeFull
@@ -71,6 +79,11 @@ func canLose(p *party, s step) bool {
 		return note.Bounce == nil && (s.verdict.Outcome == money.Credited || paid && !p.isTeller())
 	}
 	return note.Plain != nil && note.Stamp == nil
+}
+
+func isStatement(l *letter) bool {
+	advice, is := l.slip.(*slip.Advice)
+	return is && advice.Event == slip.Stated
 }
 
 func survivorsOf(s step) (all []money.Survivor) {
@@ -170,6 +183,9 @@ func (e *economy) recover(p *party, w *twin) {
 			case *slip.Offer, *slip.List: // which must find the offers that they did
 				t = &transition{facts: new(*t.facts)}
 				t.facts.Now -= lateness
+			}
+			if s.arrival.mandate != nil {
+				e.counts["a mandate is booked again"]++
 			}
 			again := w.step(t, func(d *money.Draft) money.Verdict { return d.Book(new(s.arrival.note)) })
 			if s.verdict.Outcome == money.Paid && again.Reason != slip.None {

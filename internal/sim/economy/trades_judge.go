@@ -201,7 +201,7 @@ func (j judge) match(taker *party, t *slip.Take) (got uint64, bar string) {
 		{got < t.Least, "its least"},
 		{got > s.Amount, "what is left"},
 		{s.Whole && got != s.Amount, "the offer being whole"},
-		{s.maker.full, "a full mailbox"},
+		{j.account(j.p, t.Maker).mailbox().full, "a full mailbox"},
 	} {
 		if c.bars {
 			return 0, c.bar
@@ -298,7 +298,8 @@ func (j judge) cancelled(a *account, c *slip.Cancel) {
 func (j judge) looked(l *slip.Look) {
 	asker := j.arrival.from
 	isDesk := j.facts.Account.Index(asker.address) >= 0
-	if asker.full || j.verdict.Reason == slip.Paced {
+	isAdmitted := j.arrival.mandate != nil || !isDesk && j.p.keeps(asker.address)
+	if isAdmitted && j.admitted() == nil || !isAdmitted && (asker.full || j.verdict.Reason == slip.Paced) {
 		return
 	}
 	var open []slip.Offer
@@ -315,7 +316,7 @@ func (j judge) looked(l *slip.Look) {
 func (j judge) checkAnswer(ref slip.Ref, want []slip.Offer) {
 	if !slices.ContainsFunc(j.outputs, func(l *letter) bool {
 		answer, is := l.slip.(*slip.Offers)
-		return is && l.to == j.arrival.from && answer.Ref == ref && slices.Equal(answer.Offers, want)
+		return is && l.to == j.arrival.signer() && answer.Ref == ref && slices.Equal(answer.Offers, want)
 	}) {
 		fail("false answer", "%v does not tell %v of just %+v", j.p, j.arrival.from, want)
 	}

@@ -22,16 +22,17 @@ type transition struct {
 
 // A step is a note that a draft booked, or else something that its writer began.
 type step struct {
-	arrival *arrival
-	batch   []money.Payment
-	settled *slip.Payment // out of suspense
-	vacated *party
-	deal    slip.Deal
-	requote *money.Requote // a zero one withdraws all
-	tidied  *party         // the maker whose ended offers it releases
-	release bool           // of what was held
-	verdict money.Verdict
-	outputs []*letter
+	arrival  *arrival
+	batch    []money.Payment
+	settled  *slip.Payment // out of suspense
+	vacated  *party
+	returned *cashOut
+	deal     slip.Deal
+	requote  *money.Requote // a zero one withdraws all
+	tidied   *party         // the maker whose ended offers it releases
+	release  bool           // of what was held
+	verdict  money.Verdict
+	outputs  []*letter
 }
 
 func (t *transition) String() string {
@@ -64,7 +65,8 @@ func (e *economy) draft(p *party) *transition {
 		Full:      func(a format.Address) bool { return e.byAddress[a].full },
 		MayReturn: func(format.Address, bool) bool { return !paced },
 	}
-	facts.SignerKey = e.signerKey(p)
+	facts.Net, facts.Wallet, facts.SignerKey = e.net, p.wallet().address, e.signerKey(p)
+	facts.Bank = e.Banks && p == e.bank
 	if p == e.home.members[0] {
 		facts.Limits = e.limited.Limits
 	}

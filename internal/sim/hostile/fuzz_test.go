@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"flag"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -16,10 +17,12 @@ import (
 	"noterelay.example/noterelay/internal/sim/scene"
 )
 
+var seeds = flag.Uint64("seeds", 20, "how many histories to play")
+
 // FuzzCheckedInput plays an honest history, and then repeats its messages and calls
 // with fields changed. Lies may break the promises, but must never crash a node.
 func FuzzCheckedInput(f *testing.F) {
-	for seed := range uint64(20) {
+	for seed := range *seeds {
 		f.Add(seed)
 	}
 	f.Add(uint64(204)) // a node gives a note another entry

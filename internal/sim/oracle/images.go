@@ -24,7 +24,10 @@ func (r *Replica) holdsOldMark(shard format.Shard) bool {
 // operator had voted again must never vote by its mark, whether or not it lacks anything.
 func (r *Replica) checkMark(shard format.Shard, old *host.Replica, reborn bool) {
 	s := &r.shards[shard]
-	if s.Marked() && old.Current() {
+	if s.Marked() && old.TicketMarked() { // an image of a move's target takes the same mark again
+		s.oldImage = r.holdsOldMark(shard)
+	}
+	if s.Marked() && (old.Current() || old.TicketMarked()) {
 		r.stops = append(r.stops, stop{shard: shard, epoch: s.StoppedIn()})
 	}
 	if reborn && old.Marked() && s.oldImage {

@@ -13,6 +13,7 @@ type note struct {
 	rewrites int    // of those, by a node that held it already
 	refused  bool   // its sender was told so by the client
 	saved    bool   // it has a receipt, or was delivered
+	givenUp  bool   // by a recovery
 	bounce   *note  // in which a node has sent it back
 	consumer uint64 // the committed transition that consumed it
 }
@@ -60,6 +61,11 @@ func (o *Oracle) Stored(id format.NoteID) bool { return o.notes[id] != nil && o.
 func (o *Oracle) arrived(r *Replica, run *format.Run) {
 	if len(run.Notes) == 0 {
 		return
+	}
+	for i := range run.Notes {
+		if n := o.notes[run.Notes[i].ID]; n != nil && n.givenUp {
+			Fail("given-up note is back", "node %v stores note %s", r.id, Short(n.ID))
+		}
 	}
 	at, content := entry{o.net.ShardOf(run.Mailbox()), run.Position}, (&wire.Append{Runs: []format.Run{*run}}).Tree().Root()
 	first, seen := o.entries[at]

@@ -12,6 +12,7 @@
 //	calls.go    replies: proofs hold, and reads are linearizable
 //	told.go     a call gets one answer for each of its notes
 //	images.go   the image of a stopped machine does not vote again
+//	givenup.go  what a recovery has lost, which no node may store again
 //	mail.go     peer messages: what they attest is durable
 //	outcomes.go what clients report: saved and refused are true, and a key pays once
 //	archive.go  history leaves a store only for a pack, and what an archive loses comes back

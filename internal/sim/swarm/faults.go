@@ -6,6 +6,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol"
+	"noterelay.example/noterelay/internal/protocol/access"
 	"noterelay.example/noterelay/internal/protocol/lane"
 	"noterelay.example/noterelay/internal/sim"
 )
@@ -56,6 +57,23 @@ func (r *run) strike() {
 		if o := pick(r.Rand, r.operators...); r.storm && len(chosen) > 0 {
 			pick(r.Rand, chosen...)(o, pick(r.Rand, o.nodes...))
 		}
+	})
+}
+
+// markRecoveries raises the mark now and then, so that replicas which are outranked meanwhile are given up.
+func (r *run) markRecoveries() {
+	if !r.plan.Marks {
+		return
+	}
+	r.repeat(r.plan.Storm/2, func() {
+		r.anyNode().Steer(func(core *protocol.Core) {
+			if core.GivenUp().Len() > 0 {
+				r.Counts["copy given up"]++
+			}
+			if r.storm && core.Access().MarkRecovery(func(access.Spread) {}) == nil {
+				r.Counts["recovery marked"]++
+			}
+		})
 	})
 }
 

@@ -142,7 +142,7 @@ func (o *operator) heat(m *member) {
 	}
 	for now := time.Duration(0); planner.Table != nil && now < 10*time.Second; now += placement.WeighEvery {
 		for _, sibling := range o.members {
-			balancer.Hear(now, wire.NodeOf(sibling.ID.Index), loads)
+			balancer.Hear(now, wire.NodeOf(sibling.ID.Index), loads, false)
 		}
 		if balancer.Step(now, &planner) {
 			o.Counts["shards pinned by load"]++

@@ -11,7 +11,6 @@ import (
 // by just this much, and passes every other check. Any change to the protocol's timing draws all seeds anew, and so changes both lists.
 var (
 	knownMisses = map[string]string{
-		"disk-bound/8 goal":    "the notes saved a second at worst: 341, which is under 354",
 		"one-slow-node/1 aim":  "the worst p99: 51.650543ms, which is over 30.66521ms",
 		"one-slow-node/2 aim":  "the worst p99: 60.372041ms, which is over 30.720218ms",
 		"one-slow-node/3 aim":  "the worst p99: 58.652384ms, which is over 30.861606ms",
@@ -22,14 +21,14 @@ var (
 		"one-slow-node/7 aim":  "the worst p99: 58.665999ms, which is over 30.818534ms",
 		"one-slow-node/8 aim":  "the worst p99: 48.49292ms, which is over 31.43665ms",
 		"two-ailing/1 aim":     "the worst p99: 469.033013ms, which is over 300ms",
-		"two-ailing/2 aim":     "the worst p99: 584.978122ms, which is over 300ms",
+		"two-ailing/2 aim":     "the worst p99: 685.569756ms, which is over 300ms",
 		"two-ailing/3 aim":     "the worst p99: 478.547934ms, which is over 300ms",
 		"two-ailing/5 aim":     "the worst p99: 413.6841ms, which is over 300ms",
 		"two-ailing/6 aim":     "the worst p99: 479.141212ms, which is over 300ms",
 		"two-ailing/7 aim":     "the worst p99: 460.36969ms, which is over 300ms",
 		"two-ailing/8 aim":     "the worst p99: 978.152227ms, which is over 300ms",
 	}
-	unrecoveredSeeds = []uint64{1480, 4080}
+	unrecoveredSeeds = []uint64{4080}
 )
 
 // judge fails a test for a miss that is not the known one, and for a known one that does not show.

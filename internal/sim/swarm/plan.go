@@ -38,6 +38,7 @@ type plan struct {
 	Amendments                  bool          // desks join the account, and leave it
 	Eager                       bool          // desks consume all that waits, in one transition
 	Minority                    bool          // the storm ends with as many operators down as may be
+	Marks                       bool          // administrators mark recoveries, which must cost nothing
 }
 
 func pick[T any](r *rand.Rand, options ...T) T { return options[r.IntN(len(options))] }
@@ -99,6 +100,7 @@ func newPlan(seed uint64) plan {
 			p.Faults, p.Storm = append(p.Faults, f.name), max(p.Storm, pick[time.Duration](r, 8, 16, 24)*time.Second)
 		}
 	}
+	p.Marks = seed%7 == 3
 	if seed%5 != 2 { // the others keep all their history in the stores
 		p.HotWindow = max(p.Storm/pick[time.Duration](r, 4, 10, 30), 50*ms)
 		p.BaseOutputs = int(seed % 3 * 4 << 10)

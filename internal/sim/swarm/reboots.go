@@ -33,7 +33,9 @@ func (o *operator) destroyMarkedCopies(n *sim.Node) {
 
 // takeSnapshot copies a disk, unless it still holds a mark that a trusted start has passed over.
 func (o *operator) takeSnapshot(n *sim.Node) {
-	marked := slices.ContainsFunc(o.shards, func(p *spot) bool { return n.Durable.Shard(p.shard).Marked() })
+	marked := slices.ContainsFunc(o.shards, func(p *spot) bool {
+		return n.Durable.Shard(p.shard).Marked() || n.Durable.Shard(p.shard).TicketMarked()
+	})
 	if !marked || !o.trusted[n] {
 		o.snapshots[n] = append(o.snapshots[n], snapshot{n.Snapshot(), marked})
 	}

@@ -69,6 +69,7 @@ func Run(seed uint64, trace io.Writer) Result {
 		r.startOperators()
 		r.startClients()
 		r.repeatOldNotes()
+		r.markRecoveries()
 		r.strike()
 		r.Run(p.Storm)
 		r.storm, r.Weather = false, fair

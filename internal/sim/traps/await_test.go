@@ -61,3 +61,24 @@ func withTickets(s *scene.Scene, teller *sim.Writer, paying *format.Transition) 
 	paying.Sign(s.Net, teller.Key)
 	return paying
 }
+
+func TestAnAwaitIsHeldForAsLongAsItsCallerHasWaited(t *testing.T) {
+	s := scene.New(t, sim.Config{})
+	teller, wallet := s.Writer(), s.Writer()
+	s.Claim(s.N[0], teller)
+	paying := withTickets(s, teller, teller.Next(nil, wallet.Address))
+	await := func(waited time.Duration) *sim.Call {
+		m := &wire.Await{Mailbox: wallet.Address, Ticket: format.Ticket{1, 2, 3}, Waited: wire.ToMillis(waited)}
+		return wallet.Call(s.N[3], m)
+	}
+	tooEarly := await(time.Minute)
+	s.Run(wire.FetchWait / 2)
+	young, old := await(0), await(4*time.Second)
+	s.Run(3 * time.Second)
+	s.Commit(s.N[0], teller, paying)
+	for i, call := range []*sim.Call{tooEarly, young, old} {
+		if found := len(scene.Reply[*wire.Page](s, call).Runs) > 0; found != (call == old) {
+			t.Errorf("whether await %d found the output is %v", i, found)
+		}
+	}
+}

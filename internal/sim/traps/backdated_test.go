@@ -21,7 +21,7 @@ func (p past) datedLike(old format.Note) format.Note {
 
 // unjudged returns a new note that a node, whose archive is down, cannot tell from a spent one.
 func (p past) unjudged(n *sim.Node) format.Note {
-	for _, old := range slices.Repeat(p.notes, 4) {
+	for _, old := range slices.Repeat(p.notes, 256) { // only an id that falls between two of one block will do
 		note := p.datedLike(old)
 		if _, failed := p.Await(p.lookUp(n, note.ID)).(*wire.Problem); failed {
 			return note

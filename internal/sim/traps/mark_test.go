@@ -124,3 +124,6 @@ func TestANodeTellsNoTimeBeforeItHasHeardAMajority(t *testing.T) {
 	n[2].Start()
 	s.Until("three are", func() bool { return n[0].Core.NetworkTime() != 0 })
 }
+
+// raiseMark raises a node's mark, and waits for no majority.
+func raiseMark(core *protocol.Core) { _ = core.Access().MarkRecovery(func(access.Spread) {}) }

@@ -274,3 +274,33 @@ func TestATrustedSourceThatRestsStillHandsItsShardOn(t *testing.T) {
 	n[0].StartTrusted()
 	s.untilVoting(spare[0])
 }
+
+func TestAMoveThatOnlyEvensTheLoadNeverFreezesAfterALongPass(t *testing.T) {
+	s, n, spare := pairs(t)
+	n[0].Place(0, catchup.Order{})
+	spare[0].Place(0, catchup.Order{Hold: true, From: &n[0].ID.Index, Optional: true})
+	slow := s.Hold(sim.Is[*wire.Feed], sim.To(spare[0]))
+	for range 5 {
+		s.Run(900 * time.Millisecond)
+		slow.Release()
+		slow = s.Hold(sim.Is[*wire.Feed], sim.To(spare[0]))
+	}
+	s.want(n[0].Replica(0).Current(), "the source votes on, though the passes get no shorter")
+	slow.Release()
+	s.untilVoting(spare[0])
+}
+
+func TestAShardMayPauseOnlyWhileTheOtherOperatorsCanServeIt(t *testing.T) {
+	s, n := five(t)
+	mayPause := func() bool {
+		s.Save(n[0], s.Writer().Address)
+		s.Run(ages)
+		return n[0].Core.MayPause()
+	}
+	n[1].Crash()
+	s.want(mayPause(), "three others are enough")
+	n[2].Pause()
+	s.want(!mayPause(), "two are not")
+	n[2].Resume()
+	s.want(mayPause(), "it may again")
+}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim"
 	"noterelay.example/noterelay/internal/sim/scene"
@@ -88,6 +89,21 @@ func TestOrdersAreTakenOnlyAsFastAsARunningTellerFinishesThem(t *testing.T) {
 	}
 }
 
+func TestATellerThatIsSlowButKeepsUpCausesNoRefusal(t *testing.T) {
+	c := newCounter(t)
+	var fetched []format.Run
+	for round := range 20 { // a run waits for one round to be fetched, and for another to be committed
+		if declined := c.offer(15, true); declined > 0 {
+			t.Fatalf("%d runs were declined in round %d", declined, round)
+		}
+		c.Run(550 * time.Millisecond)
+		if len(fetched) > 0 {
+			c.Commit(c.N[0], c.teller, c.teller.Next(fetched))
+		}
+		fetched = c.Fetch(c.N[0], c.teller.Client)
+	}
+}
+
 func TestATellerThatIsOfflineCausesNoRefusal(t *testing.T) {
 	for _, wasBehind := range []bool{false, true} {
 		c := newCounter(t)
@@ -135,5 +151,40 @@ func TestNotesThatATellerLeavesWaitingAreNoBacklog(t *testing.T) {
 		}
 		c.Run(100 * time.Millisecond)
 		c.Commit(c.N[0], c.teller, c.teller.Next(c.Fetch(c.N[0], c.teller.Client)[junk:]))
+	}
+}
+
+func TestATellerThatWritesAndCommitsNothingStaysBehind(t *testing.T) {
+	c := newCounter(t)
+	c.fallBehind()
+	for range 8 {
+		c.offer(3, true)
+		c.Run(500 * time.Millisecond)
+		c.Claim(c.N[0], c.teller)
+	}
+	if declined := c.offer(3, true); declined < 3 {
+		t.Errorf("only %d runs were declined", declined)
+	}
+}
+
+func TestATellerThatAnOutageHoldsUpIsPacedUntilItHasHadTimeToWrite(t *testing.T) {
+	c := newCounter(t)
+	c.fallBehind()
+	c.offer(6, true)
+	order := func() *sim.Call {
+		return c.wallets.Call(c.N[0], &wire.Send{Awaited: true, Notes: []format.Note{c.NewNote(c.teller.Address, 0)}})
+	}
+	c.Isolate(c.N[0])
+	for range 50 {
+		order()
+		c.Run(100 * time.Millisecond)
+	}
+	_ = c.Fails(order(), wire.NoMajority) // other operators may see commits that this one does not
+	c.Heal()
+	c.stayAway(100 * time.Millisecond)
+	_ = c.Fails(order(), wire.Overloaded)
+	c.stayAway(2 * time.Second)
+	if declined := c.offer(3, true); declined > 0 {
+		t.Errorf("%d runs were declined for a teller that is offline", declined)
 	}
 }

@@ -14,7 +14,9 @@ func (s stage) waitingStamp(n *sim.Node, payer *sim.Writer, mailbox format.Addre
 	s.t.Helper()
 	for part := (&wire.Stamped{More: true}); part.More; parts++ {
 		part = scene.Reply[*wire.Stamped](s.Scene, payer.Call(n, &wire.AskStamp{Mailbox: mailbox, Cursor: part.Cursor}))
-		number = max(number, part.Number)
+		for _, paid := range part.Paid {
+			number = max(number, paid.Number)
+		}
 	}
 	return number, parts
 }

@@ -28,7 +28,8 @@ func TestRandomStopsAndImagesNeverLetAnOldImageVote(t *testing.T) {
 				w.step()
 			}
 			w.Heal()
-			w.Run(2 * time.Second) // for the stops under way
+			w.Run(2 * time.Second)
+			w.Until("the stops have ended", func() bool { return !slices.ContainsFunc(w.N, (*sim.Node).Stopping) })
 			each(start, w.N...)
 			for _, n := range w.N {
 				w.Until(n.String()+" votes", n.Voting)

@@ -18,6 +18,8 @@ import { events, maxWords, Slip, Sum, why, type Advice, type Payment, type SlipO
 
 export interface Facts {
   self: Uint8Array;
+  /** The address that `self` acts for, if that may be another. */
+  wallet?: Uint8Array;
   policy(): Omit<Policy, "label"> | undefined;
   /** The trusted treasuries' tellers, by the treasury's id in hexadecimal. */
   trusted: Map<string, Uint8Array[]>;
@@ -29,8 +31,8 @@ export interface Facts {
   recovered?: bigint | undefined;
 }
 
-export function factsOf({ tellers }: Network, { address }: Key): Facts {
-  return { self: address, policy: () => undefined, trusted: tellers, heirs: new Map(), holds: () => false };
+export function factsOf({ tellers }: Network, { address, wallet }: Key): Facts {
+  return { self: address, wallet, policy: () => undefined, trusted: tellers, heirs: new Map(), holds: () => false };
 }
 
 /** A note of the mailbox, opened. */
@@ -127,6 +129,12 @@ export class Books {
         return this.#advised(note, stamp, slip);
       case "declined":
         return read(slip.why.reason);
+      case "deposit": {
+        // Only a treasury's member credits one.
+        const { ref, asset, amount } = slip.payment;
+        const named = Uint8Array.of(...ref, ...new Uint8Array(16));
+        return this.#giveBack(note, note.from, { type: "declined", note: named, asset, amount, why: why(reasons.untrusted) });
+      }
       case "offers":
         return read();
       case "offer":
@@ -212,7 +220,7 @@ export class Books {
     const ours = !trade && equalBytes(treasury, zeroHash) && equalBytes(by, this.facts.self);
     if (!ours || this.#sum(this.#paidOutKey(payment)) < payment.amount) return read(reasons.neverPaid);
     const made = BigInt(timeOf(id));
-    if (hasComeBack(this.edits, payment, made, this.facts.recovered ?? 0n)) return read(reasons.neverPaid);
+    if (hasComeBack(this.edits, payment, made, this.facts.recovered ?? 0n)) return read(reasons.mayBeRepeat);
     if (!equalBytes(from, payment.payee)) {
       const line = this.facts.heirs.get(bytesToHex(payment.payee));
       if (!line) return { outcome: "waits", reason: 0, heirsOf: payment.payee };
@@ -256,7 +264,7 @@ export class Books {
 
   #advised({ id }: Arrival, stamp: Stamp, advice: Advice): Verdict {
     if (!this.facts.trusted.has(bytesToHex(stamp.account))) this.#missed(stamp.account, advice);
-    if (!isHome(this.facts.trusted, this.facts.self, stamp)) return read(reasons.untrusted);
+    if (!isHome(this.facts.trusted, this.facts.wallet ?? this.facts.self, stamp)) return read(reasons.untrusted);
     this.#hearRanked(stamp, BigInt(timeOf(id)), advice);
     strikeDues(this.edits, advice);
     return read();

@@ -58,6 +58,16 @@ const texts = {
   manyOffers: "the maker has too many offers open",
   networkRecovered: "it is from before the network's recovery",
   fromMember: "a member of the treasury trades from its own balance, and not from an account",
+  mayBeRepeat: "it may repeat a return from before the network's recovery: a further part needs another amount",
+  wordsSet: "the wallet has these recovery words",
+  otherWords: "the wallet has other recovery words, and they cannot be changed",
+  noWords: "the wallet has no recovery words, and gets none while it is frozen",
+  staffKeyEnded: "the staff key has ended",
+  notOpen: "the wallet has never been used, so it has no account to deposit to",
+  noAllowance: "the wallet's teller takes no deposits from this bank",
+  depositRepeats: "it repeats a deposit that was credited",
+  bankReturned: "the bank has returned the payout",
+  noSuchPayout: "no such payout is on record",
 };
 
 export const reasons = Object.fromEntries(Object.keys(texts).map((name, number) => [name, number])) as Record<keyof typeof texts, number>;

@@ -9,7 +9,7 @@ import { usable, verifySignature, type Key } from "../keys.js";
 import type { Network } from "../network.js";
 import { rootOf } from "../proof.js";
 import { idOf, openFields, recipientKeyOf, senderTo, suite } from "../seal.js";
-import { fits, Payment, Slip } from "./slip.js";
+import { fits, Payment, Slip, slipFrom } from "./slip.js";
 
 const encBytes = 32;
 const saltBytes = 16;
@@ -58,6 +58,7 @@ function signedDigest(net: Network, cover: Uint8Array, from: Uint8Array, slip: S
 
 /** Seals a slip as a bundle of its own, since a wallet seldom has two at once. With a stamp it is an output. */
 export async function sealSlip(net: Network, from: Key, to: Uint8Array, slip: Slip, stamp?: Stamp, time = Date.now()): Promise<Note> {
+  if (!stamp) slip = slipFrom(from, slip);
   const open = { id: numberToBytesBE(time, 6), to, stamp };
   const line = await lineOf(net, from, open);
   const head = concatBytes(flipMark(new Uint8Array(line.enc)), randomBytes(saltBytes));
@@ -85,10 +86,15 @@ async function decrypt(net: Network, note: Note, line: Line): Promise<Opened> {
   return { from, slip };
 }
 
+async function linesTo(net: Network, key: Key) {
+  const [recipientKey, info] = [await recipientKeyOf(key), net.digest("line", key.address)];
+  return (enc: Uint8Array) => suite.createRecipientContext({ recipientKey, enc, info }).catch(failUnreadable);
+}
+
 /** Opens what is sealed to one key. Each method throws a Rejected for what must be discarded. */
 export async function slipOpener(net: Network, key: Key) {
-  const [recipientKey, info] = [await recipientKeyOf(key), net.digest("line", key.address)];
-  const lineTo = (enc: Uint8Array) => suite.createRecipientContext({ recipientKey, enc, info }).catch(failUnreadable);
+  const lineTo = await linesTo(net, key);
+  const enclosureLineTo = key.isRecovered ? await linesTo(net, key.first) : lineTo;
   return {
     async slip(note: Note): Promise<Opened> {
       check(isSlip(note), "unreadable", unreadable);
@@ -96,7 +102,7 @@ export async function slipOpener(net: Network, key: Key) {
     },
     /** Returns the memo of a payment to this key. */
     enclosure: (payment: Payment, enclosure: Uint8Array) =>
-      memoOf(net, payment, enclosure, () => lineTo(enclosure.slice(saltBytes, headBytes))),
+      memoOf(net, payment, enclosure, () => enclosureLineTo(enclosure.slice(saltBytes, headBytes))),
   };
 }
 
@@ -109,7 +115,7 @@ export async function openOwnSlip(net: Network, key: Key, note: Note): Promise<S
 const enclosureInfo = (net: Network, payment: Payment) => net.digest("enclosure info", encode(Payment, payment));
 
 /** Seals a memo for one payment's payee. It has the same bytes on every device. */
-export async function enclose(net: Network, payer: Key, payment: Payment, memo: Uint8Array): Promise<Uint8Array> {
+export async function enclose(net: Network, { first: payer }: Key, payment: Payment, memo: Uint8Array): Promise<Uint8Array> {
   if (memo.length === 0) return memo;
   const info = enclosureInfo(net, payment);
   const salt = net.digest("enclosure salt", payer.seed(), info, memo).slice(0, saltBytes);
@@ -120,7 +126,7 @@ export async function enclose(net: Network, payer: Key, payment: Payment, memo: 
 
 /** Returns the memo of a payment that this key made. */
 export const openOwnEnclosure = (net: Network, payer: Key, payment: Payment, enclosure: Uint8Array): Promise<Uint8Array> =>
-  memoOf(net, payment, enclosure, () => lineFrom(net, payer.seed(), payment.payee).catch(failUnreadable));
+  memoOf(net, payment, enclosure, () => lineFrom(net, payer.first.seed(), payment.payee).catch(failUnreadable));
 
 async function memoOf(net: Network, payment: Payment, enclosure: Uint8Array, line: () => Promise<Line>) {
   if (enclosure.length === 0) return enclosure;

@@ -1,10 +1,10 @@
 // The typed notes of docs/internals/slips.md.
 import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bool, bytes, encode, fixed, list, mapped, maxU64, struct, u64, u8, union, where, type Codec, type Of } from "../codec.js";
+import { bool, bytes, encode, fixed, list, mapped, maxU64, struct, u16, u64, u8, union, where, type Codec, type Of } from "../codec.js";
 import { check } from "../errors.js";
 import { Address, Hash, NoteID } from "../format.js";
-import { usable } from "../keys.js";
+import { Custody, usable, type Key } from "../keys.js";
 import { Balances } from "../ledger.js";
 import { maxMemo } from "../seal.js";
 import { Asset, Guard, hasAmount, hasAsset, Ref } from "./fields.js";
@@ -23,6 +23,7 @@ export const events = {
   offered: 9,
   sold: 10,
   released: 11,
+  settled: 12,
 } as const;
 
 const verdicts: number[] = [events.paid, events.refused, events.traded, events.offered];
@@ -75,7 +76,7 @@ const Moved = struct({ partial: bool, party: Address, asset: Asset, amount: Sum,
 const Terms = fixed(8);
 
 /**
- * The answer to an inquiry has `desks`, and any other has `moved`. A verdict has `terms` too, and a fill has its `trade`.
+ * The answer to an inquiry has `desks`, and any other has `moved`. A verdict has `terms` too, and a fill or a refused deal has its `trade`.
  * A repeat has the time of the `first` verdict, if the teller has a record of that.
  */
 export type Advice = Omit<Of<typeof AdviceHead>, "repeat"> & {
@@ -87,9 +88,13 @@ export type Advice = Omit<Of<typeof AdviceHead>, "repeat"> & {
   trade?: Trade;
 };
 
+/** How `refused` is encoded if a trade follows. */
+const refusedDeal = 64;
+
 const Advice: Codec<Advice> = {
   write(out, advice) {
-    AdviceHead.write(out, { ...advice, repeat: advice.repeat ? (advice.first ?? 1n) : 0n });
+    const event = advice.event === events.refused && advice.trade ? refusedDeal : advice.event;
+    AdviceHead.write(out, { ...advice, event, repeat: advice.repeat ? (advice.first ?? 1n) : 0n });
     if (advice.desks) Desks.write(out, advice.desks);
     if (advice.moved) Moved.write(out, advice.moved);
     if (advice.terms) Terms.write(out, advice.terms);
@@ -97,9 +102,10 @@ const Advice: Codec<Advice> = {
   },
   read(input) {
     const { repeat, ...rest } = AdviceHead.read(input);
-    const head = { ...rest, repeat: repeat > 0n, ...(repeat > 1n && { first: repeat }) };
+    const event = rest.event === refusedDeal ? events.refused : rest.event;
+    const head = { ...rest, event, repeat: repeat > 0n, ...(repeat > 1n && { first: repeat }) };
     check(
-      head.event <= events.released && head.entry <= head.number,
+      head.event <= events.settled && head.entry <= head.number,
       "malformed",
       "an advice has an unknown event, or tells of a later one",
     );
@@ -107,7 +113,7 @@ const Advice: Codec<Advice> = {
     const moved = Moved.read(input);
     check(hasAsset(moved) && (moved.amount <= maxU64 || head.event === events.swept), "malformed", "an advice has a bad amount");
     const told = verdicts.includes(head.event) ? { ...head, moved, terms: Terms.read(input) } : { ...head, moved };
-    return head.event === events.traded || head.event === events.sold ? { ...told, trade: Trade.read(input) } : told;
+    return [events.traded, events.sold, refusedDeal].includes(rest.event) ? { ...told, trade: Trade.read(input) } : told;
   },
 };
 
@@ -131,10 +137,29 @@ const Return: Codec<Of<typeof ReturnHead> & { trade?: Trade }> = {
 const recall = { payer: Address, payee: Address, ref: Ref };
 const Holding = where(struct({ owner: Half, asset: Asset, amount: Sum }), hasAmount);
 
+const Controls = { version: u64, frozen: bool, limits: list(struct({ asset: bytes(32), payment: u64, day: u64 }), 64) };
+const control = { ref: Ref, wallet: Address, ...Controls, tag: Hash };
+
+/** The slip in a mandate keeps its tag. No mandate holds another. */
+const mandated: string[] = ["order", "inquiry", "recall", "question", "offer", "take", "cancel", "look", "check"];
+const Mandated: Codec<{ type: string }> = {
+  write: (out, slip) => Slip.write(out, slip as Slip),
+  read(input) {
+    const slip = Slip.read(input);
+    check(mandated.includes(slip.type), "malformed", "a mandate holds a slip of the wrong kind");
+    return slip;
+  },
+};
+
+const Transfer = where(
+  struct({ payment: Payment, memo: bytes(maxMemo), enclosure: Enclosure }),
+  (t) => !t.memo.length || !t.enclosure.length,
+);
+
 export const Slip = union({
   order: Order,
   inquiry: struct({ ref: Ref, desks: Desks }),
-  transfer: where(struct({ payment: Payment, memo: bytes(maxMemo), enclosure: Enclosure }), (t) => !t.memo.length || !t.enclosure.length),
+  transfer: Transfer,
   return: Return,
   advice: Advice,
   recall: struct(recall),
@@ -151,23 +176,29 @@ export const Slip = union({
     version: u64,
   }),
   question: struct({ ...recall, asked: Ref }),
-  control: struct({
-    ref: Ref,
-    wallet: Address,
-    version: u64,
-    frozen: bool,
-    limits: list(struct({ asset: bytes(32), payment: u64, day: u64 }), 64),
-    tag: Hash,
-  }),
+  control: struct(control),
   offer: Offer,
   take: Take,
   list: List,
   cancel: struct({ ref: Ref, offer: Ref }),
   look: struct({ ref: Ref, maker: Address }),
   offers: struct({ ref: Ref, offers: list(Offer, maxOffers) }),
+  mandate: struct({ wallet: Address, custody: Custody, slip: Mandated }),
+  check: struct({ ref: Ref }),
+  staffControl: struct({ name: bytes(64), until: u64, ...control }),
+  report: struct({ ref: Ref, reason: u8, ...Controls, protected: bool, generation: u16 }),
+  deposit: where(Transfer, ({ payment }) => hasAmount(payment)),
+  settlement: struct({ payment: where(Payment, hasAmount) }),
+  allowance: struct(control),
 });
 export type Slip = Of<typeof Slip>;
 export type SlipOf<T extends Slip["type"]> = Extract<Slip, { type: T }>;
+
+/** Returns a direct slip as a key sends it. A first key names its recovery key only where that costs no payment anything. */
+export function slipFrom({ wallet, tie }: Key, slip: Slip): Slip {
+  const names = tie && (tie.first !== undefined || slip.type === "inquiry" || slip.type === "check");
+  return names ? { type: "mandate", wallet, custody: tie.custody, slip } : slip;
+}
 
 /** Reports whether a slip is the verdict on an order. The ref alone does not tell, since another device may have used it for another payment. */
 export const answers = (slip: Slip, order: Order | Deal): boolean =>
@@ -179,6 +210,7 @@ function named(slip: Slip): Uint8Array[] {
     case "order":
       return [slip.payee];
     case "transfer":
+    case "deposit":
       return [slip.payment.payer, slip.payment.payee];
     case "return":
       return [slip.payment.payer];
@@ -189,13 +221,26 @@ function named(slip: Slip): Uint8Array[] {
       return [slip.payer, slip.payee];
     case "denial":
       return [slip.payer];
+    case "mandate":
+      return [...named(slip.slip as Slip), slip.wallet];
     default:
       return [];
   }
 }
 
 const inEither: Slip["type"][] = ["recall", "offer", "take"];
-const onlyDirect: Slip["type"][] = ["order", "inquiry", "question", "control", "cancel", "look"];
+const onlyDirect: Slip["type"][] = [
+  "order",
+  "inquiry",
+  "question",
+  "control",
+  "cancel",
+  "look",
+  "mandate",
+  "check",
+  "staffControl",
+  "allowance",
+];
 
 /** Reports whether an output, or else a direct note, may hold a slip. Only an output carries value. */
 export const fits = (slip: Slip, output: boolean): boolean =>

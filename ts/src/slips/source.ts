@@ -24,7 +24,8 @@ export const newRef = (now = Date.now()): Uint8Array => refAt(now, randomBytes(1
  * Returns the ref that an id's first record names. If a recovery loses that record and keeps the payment, a repeat names the same ref.
  * Its time is the earliest, so the teller always looks for a verdict on it.
  */
-export const orderRef = (net: Network, owner: Key, id: string): Uint8Array => refAt(1, net.digest("order ref", owner.seed(), fromText(id)));
+export const orderRef = (net: Network, owner: Key, id: string): Uint8Array =>
+  refAt(1, net.digest("order ref", owner.first.seed(), fromText(id)));
 
 /** Returns what stands for a payment in place of a note's id, where several notes carry it. Both are in hexadecimal. */
 export const noteIDOf = (ref: string): string => ref.padEnd(64, "0");
@@ -43,7 +44,7 @@ export const refIn = (id: string): string => id.slice(7, 39);
 export const namesSource = (id: string): boolean => /^nrpay2\.[0-9a-f]{64}$/.test(id);
 
 export function idOf(net: Network, owner: Key, { treasury, ref }: Source, terms: Uint8Array): string {
-  const tag = net.digest("sourced id", owner.seed(), ref, treasury, terms);
+  const tag = net.digest("sourced id", owner.first.seed(), ref, treasury, terms);
   return "nrpay2." + bytesToHex(concatBytes(ref, treasury.subarray(0, 8), tag.subarray(0, 8)));
 }
 

@@ -36,6 +36,9 @@ spec:
   selector: {{ $labels | nindent 4 }}
   ports:
     - {name: relay, port: {{ .Values.gateways.port }}, targetPort: relay}
+    {{- if .Values.gateways.service.udp }}
+    - {name: visits, port: {{ .Values.gateways.port }}, targetPort: 7400, protocol: UDP}
+    {{- end }}
     {{- if .Values.web.tlsSecret }}
     - {name: web, port: {{ .Values.web.port }}, targetPort: web}
     {{- end }}

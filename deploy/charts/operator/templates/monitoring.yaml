@@ -10,7 +10,7 @@ metadata:
 spec:
   podSelector: {{ include "servers" . | nindent 4 }}
   ingress:
-    - ports: [{port: relay}, {port: web}]
+    - ports: [{port: relay}, {port: 7400, protocol: UDP}, {port: web}]
     - ports: [{port: 7401, protocol: TCP}, {port: 7401, protocol: UDP}]
       from:
         - podSelector: {{ include "servers" . | nindent 12 }}

@@ -103,6 +103,9 @@ spec:
     statefulset.kubernetes.io/pod-name: {{ $.Release.Name }}-{{ $index }}
   ports:
     - {name: relay, port: {{ regexFind "[0-9]+$" $address }}, targetPort: relay}
+    {{- if $.Values.nodes.service.udp }}
+    - {name: visits, port: {{ regexFind "[0-9]+$" $address }}, targetPort: 7400, protocol: UDP}
+    {{- end }}
     {{- if $.Values.web.tlsSecret }}
     - {name: web, port: {{ $.Values.web.port }}, targetPort: web}
     {{- end }}

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
+	"noterelay.example/noterelay/internal/cli/command"
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
 )
@@ -26,7 +27,7 @@ type host struct {
 func (r *Report) Tellers(ctx context.Context, web *http.Client, folder string, admins []string) error {
 	hostsOf := map[string]int{}
 	if folder != "" {
-		keys, err := files.ReadTellerKeys(folder)
+		keys, err := command.Keyring.ReadTellerKeys(folder)
 		if err != nil {
 			return err
 		}

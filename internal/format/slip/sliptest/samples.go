@@ -31,7 +31,7 @@ func Samples(payer, payee format.Address) []Sample {
 	held := slip.Holding{Owner: slip.WalletOf(payer), Asset: "USD", Amount: ledger.Sum{Lo: 40, Hi: 2}}
 	advice := func(event slip.Event, why slip.Why, enclosure []byte) *slip.Advice {
 		var terms slip.Terms
-		if event != slip.Returned {
+		if event != slip.Returned && event != slip.Settled {
 			terms[7] = 6
 		}
 		return &slip.Advice{
@@ -54,6 +54,13 @@ func Samples(payer, payee format.Address) []Sample {
 		{"the verdict refused, for a reason of a later release", advice(slip.Refused, slip.Why{Reason: 200}, nil), false},
 		{"the advice of a return", advice(slip.Returned, why, nil), false},
 		{"the answer to an inquiry", &slip.Advice{Number: 3, Open: true, Balances: balances, Ref: Ref, Desks: []format.Address{payee}}, false},
+		{"a deposit", &slip.Deposit{Transfer: slip.Transfer{Payment: payment, Enclosure: []byte{1, 2}}}, false},
+		{"a settlement", &slip.Settlement{Payment: payment}, false},
+		{"the advice of a settlement", advice(slip.Settled, slip.Why{}, nil), false},
+		{"an allowance", &slip.Allowance{Control: slip.Control{
+			Ref: Ref, Wallet: payee, Tag: format.Hash{6},
+			Controls: slip.Controls{Version: 2, Limits: []slip.Limit{{Asset: "USD", Payment: 300, Day: 9000}}},
+		}}, true},
 		{"a sweep", &slip.Sweep{Debts: []slip.Holding{held}, Total: 3}, false},
 		{"an estate", &slip.Estate{
 			Balances: balances, Debts: []slip.Holding{held}, Suspense: []slip.Holding{held},
@@ -64,7 +71,25 @@ func Samples(payer, payee format.Address) []Sample {
 		{"a question", &slip.Question{Recall: recall, Asked: slip.Ref{1, 15: 2}}, true},
 		{"a control", &slip.Control{Ref: Ref, Wallet: payer, Controls: slip.Controls{Version: 2, Frozen: true, Limits: []slip.Limit{{Asset: "USD", Payment: 300, Day: slip.Unlimited}}}}, true},
 		{"a guarded order", &slip.Order{Ref: Ref, Payee: payee, Asset: "USD", Amount: 300, Guard: &slip.Guard{Device: slip.Device{7}, Seen: 200}}, true},
-	}, trades(payer, payee)...)
+	}, append(trades(payer, payee), words(payer, payee)...)...)
+}
+
+// words returns slips about a wallet's recovery words, and about staff.
+func words(wallet, other format.Address) []Sample {
+	controls := slip.Controls{Version: 2, Frozen: true, Limits: []slip.Limit{{Asset: "USD", Payment: 300, Day: 900}}}
+	custody := format.Custody{Recovery: other, Generation: 300, Signer: wallet, ByRecovery: format.Signature{1}}
+	order := &slip.Order{Ref: Ref, Payee: other, Asset: "USD", Amount: 300}
+	control := slip.Control{Ref: Ref, Wallet: wallet, Controls: controls}
+	check := &slip.Check{Ref: Ref}
+	return []Sample{
+		{"a check", check, true},
+		{"a check with words", &slip.Mandate{Wallet: wallet, Custody: format.Custody{Recovery: other}, Slip: check}, true},
+		{"a recovered wallet's order", &slip.Mandate{Wallet: wallet, Custody: custody, Slip: order}, true},
+		{"a control by staff", &slip.StaffControl{Staff: slip.Staff{Name: "anna", Until: Ref.Time()}, Control: control},
+			true},
+		{"a report", &slip.Report{Ref: Ref, Reason: slip.ControlsSet, Controls: controls, Protected: true, Generation: 2},
+			false},
+	}
 }
 
 // trades returns slips about a maker's Offer, and a take of it.
@@ -83,6 +108,8 @@ func trades(taker, maker format.Address) []Sample {
 		}
 	}
 	got, gave := slip.Trade{Taker: true, Ref: Offer.Ref, Asset: "EUR", Amount: 300}, slip.Trade{Ref: Ref, Asset: "EUR", Amount: 300}
+	refused := advice(slip.Refused, Ref, maker, "USD", 324, slip.TermsOf(&take), &slip.Trade{Taker: true, Ref: Offer.Ref})
+	refused.Reason = slip.LowBalance
 	return []Sample{
 		{"a desk's offer", new(Offer), false},
 		{"a wallet's offer, whole and for one taker", &named, true},
@@ -97,6 +124,7 @@ func trades(taker, maker format.Address) []Sample {
 		{"the rest of an offer", back(slip.Payment{Payer: maker, Payee: taker, Ref: Offer.Ref, Asset: "EUR", Amount: 9700}, slip.Cancelled, slip.Trade{}), false},
 		{"the verdict traded", advice(slip.Traded, Ref, maker, "USD", 324, slip.TermsOf(&take), &got), false},
 		{"the verdict offered", advice(slip.Offered, named.Ref, taker, "EUR", 10_000, slip.TermsOf(&named), nil), false},
+		{"the verdict on a refused take", refused, false},
 		{"the advice of a sale", advice(slip.Sold, Offer.Ref, taker, "USD", 324, slip.Terms{}, &gave), false},
 		{"the advice of a release", advice(slip.Released, Offer.Ref, format.Address{}, "EUR", 9700, slip.Terms{}, nil), false},
 	}

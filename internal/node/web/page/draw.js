@@ -59,6 +59,7 @@ function drawVerdict(view) {
   const voting = voters(view).length, all = view.operators.length;
   const full = view.operators.filter((operator) => operator.disk_full).length;
   const stalled = view.shards_without_majority, cramped = view.shards_without_room;
+  const slow = view.tellers.filter((teller) => teller.slow).length;
   const tally = `${voting} of ${all} operators vote`;
   const where = (shards) => (shards < view.shards ? ` in ${share(shards, view.shards)} of shards` : "");
   if (mayBeCutOff(view) && silent(view) === all - 1) verdict("bad", "This operator reaches nobody");
@@ -66,6 +67,7 @@ function drawVerdict(view) {
   else if (stalled > 0 && voting >= view.needed) verdict("bad", `No majority${where(stalled)}: ${tally}, but too few reach each other`);
   else if (stalled > 0) verdict("bad", `No majority${where(stalled)}: ${tally}, and writes need ${view.needed}`);
   else if (cramped > 0) verdict("bad", `New notes are refused${where(cramped)}: ${full} of ${all} operators' disks are full`);
+  else if (slow > 0) verdict("bad", `Wallets' payments wait: ${slow} of ${view.tellers.length} tellers are stopped or behind. Majority: ${tally}`);
   else if (voting < view.needed) verdict("warn", `Majority in every shard, so writes go on: ${tally} in all of them`);
   else verdict(view.operators.some((operator) => standing(operator, view.shards)[0] !== "good") || view.resumed_from_unproven_disks ? "warn" : "good", `Majority: ${tally}${full ? `, ${full} with a full disk` : ""}`);
 }
@@ -94,6 +96,16 @@ function drawOperators(view) {
     // An operator cannot tell what it lacks in shards that it has not caught up in.
     if (!operator.voting) figures.lag = figures.age = "unknown";
     for (const [name, text] of Object.entries(figures)) say($(`.${name}`, card), operator.answers ? text : "–");
+  });
+}
+
+function drawTellers(view, names) {
+  $("#tellers").hidden = view.tellers.length === 0;
+  list($("#tellers ol"), "#teller", view.tellers, (row, { address, number, oldest_order_ms: waited, slow }) => {
+    say($("span", row), names.get(address) ?? `teller ${number}`);
+    say($("b", row), waited === null ? "unknown" : time(waited));
+    row.title = address;
+    row.classList.toggle("slow", slow);
   });
 }
 
@@ -198,6 +210,7 @@ export function draw(view, samples, names) {
   drawVerdict(view);
   drawNotices(view);
   drawOperators(view);
+  drawTellers(view, names);
   drawTraffic(view, samples);
   drawMailboxes(view, names);
   drawRoot(view, samples.at(-2)?.root, names);

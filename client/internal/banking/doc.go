@@ -1,0 +1,2 @@
+// Package banking makes a bank's deposits, and its answers to payouts.
+package banking

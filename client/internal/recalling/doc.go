@@ -1,0 +1,2 @@
+// Package recalling takes back a payment whose payee has never used its key.
+package recalling

@@ -1,0 +1,2 @@
+// Package reconciling lets a key pay again after a recovery, by debiting the notes that have outlasted their transitions.
+package reconciling

@@ -1,0 +1,267 @@
+package trading
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/booking"
+	"noterelay.example/noterelay/client/internal/layout"
+	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/client/internal/partition"
+	"noterelay.example/noterelay/client/internal/remote"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/offerlink"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/money"
+	"noterelay.example/noterelay/internal/pause"
+)
+
+var errListUnsent = fmt.Errorf("%w: a teller's mailbox is full, so it has yet to get the new list", link.ErrBusy)
+
+// dealAsDesk pays a deal as a batch, with one payment to each teller. Each has the terms as its memo, so the id's digest covers them.
+func dealAsDesk(ctx context.Context, w *partition.Writer, id string, t *trader, terms slip.Deal) api.Result {
+	if keyed.NamesSource(id) {
+		return api.KeyReused(id)
+	}
+	if w.Account() == nil { // or the writer might take the key for a wallet's
+		if err := w.Claim(ctx); err != nil {
+			return notBegun(err)
+		}
+	}
+	o, kind := terms.Order(), api.KindOffer
+	var shares []money.Share
+	if offer, is := terms.(*slip.Offer); is {
+		shares = money.Shares(t.tellers, offer)
+	} else if teller, err := tellerFor(ctx, w, t, o.Payee); err != nil {
+		return notBegun(err)
+	} else {
+		kind, shares = api.KindTake, []money.Share{{Teller: teller, Amount: o.Amount}}
+	}
+	id = cmp.Or(id, remote.NewPayID())
+	memo, batch := codec.Encode(&slip.Any{Slip: terms}), make([]api.Outgoing, len(shares))
+	for i, share := range shares {
+		batch[i] = api.Outgoing{ID: id, Kind: kind, Payment: api.Payment{To: share.Teller, Asset: o.Asset, Amount: share.Amount, Memo: memo}}
+	}
+	results := make(chan api.Result, 1)
+	w.Submit(batch, func(r api.Result) { results <- r })
+	select {
+	case result := <-results:
+		return result
+	case <-ctx.Done():
+		return api.DoubtError(format.NoteID{}, context.Cause(ctx))
+	}
+}
+
+// awaitTake completes the result of a take that has committed.
+func awaitTake(ctx context.Context, w *partition.Writer, t *Traded) {
+	ending, err := awaitEnding(ctx, w, t.Ref, func(context.Context) error { return nil })
+	switch {
+	case err != nil:
+		t.Outcome, t.Err = api.InDoubt, fmt.Errorf("%w: the take is sent, and its answer has yet to come: %w", api.ErrInDoubt, err)
+	case ending.Reason == slip.Filled:
+		t.Got = ending.Amount
+	default:
+		t.Outcome, t.Err = api.Refused, api.RefusalError(t.NoteID, ending.Reason).Err
+	}
+}
+
+// awaitEnding waits until the tellers have accounted for all of a deal's money. Unless the desk follows its mailbox, it receives.
+func awaitEnding(ctx context.Context, w *partition.Writer, ref slip.Ref, meanwhile func(context.Context) error) (ending money.Ending, _ error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, w.Client.Pool.Timeout, fmt.Errorf("%w: %w", link.ErrTimeout, api.ErrTellerSilent))
+	defer cancel()
+	key := money.EndingKey(ref)
+	err := w.Reader.LookUp(ctx, layout.RecordPrefix+key)
+	for err == nil {
+		var record []byte
+		_, advanced := w.Book.Head()
+		record, err = w.Book.Register.Get(key)
+		if record != nil {
+			return ending, codec.Decode(record, &ending)
+		}
+		if err == nil && !w.IsFollowing() {
+			err = w.Receive(ctx)
+		}
+		select {
+		case <-advanced:
+		case <-time.After(partition.ErrandEvery):
+		}
+		err = cmp.Or(context.Cause(ctx), err, w.Err())
+		if err == nil {
+			err = meanwhile(ctx)
+		}
+	}
+	return ending, err
+}
+
+func refOfOffer(w *partition.Writer, id string, link *offerlink.Link) slip.Ref {
+	if link != nil {
+		return link.Ref
+	}
+	return remote.DeriveRef(w.Client.Net, w.Refs(), id, 0)
+}
+
+// ownOffer returns a desk's record of an offer, as that was made.
+func ownOffer(w *partition.Writer, ref slip.Ref) (o money.Standing, found bool) {
+	record, err := w.Book.Register.Get(money.OfferKey(w.Key.Address(), ref))
+	return o, err == nil && codec.Decode(record, &o) == nil
+}
+
+// ownOffers needs only the key, and fences nobody.
+func ownOffers(ctx context.Context, w *partition.Writer) ([]slip.Offer, error) {
+	if err := w.CheckCurrent(ctx); err != nil {
+		return nil, err
+	}
+	books := money.NewDraft(&money.Facts{Self: w.Key.Address(), Recovered: remote.WasRecovered(w.Key), Now: slip.At(w.Client.Now())}, w.Book.Register, nil)
+	return books.OpenOffers(), books.Err()
+}
+
+// commitLists commits a step that sends lists. The error is ErrRefused or ErrInDoubt.
+func commitLists(ctx context.Context, w *partition.Writer, rule func(*booking.Draft) money.Verdict) error {
+	switch verdict, err := w.CommitStep(ctx, rule); {
+	case errors.Is(err, api.ErrInDoubt):
+		return err
+	case err != nil:
+		return fmt.Errorf("%w: %w", api.ErrRefused, err)
+	case verdict.Outcome == money.Refused:
+		return fmt.Errorf("%w: %w", api.ErrRefused, verdict.Reason)
+	case verdict.Reason != slip.None:
+		return fmt.Errorf("%w: %w", api.ErrInDoubt, errListUnsent)
+	}
+	return nil
+}
+
+// Reprice changes some of a desk's offers in one transition, and returns those of them that have ended.
+func Reprice(ctx context.Context, w *partition.Writer, quotes ...api.Quote) (ended []string, _ error) {
+	changes, err := requotes(ctx, w, quotes)
+	if err != nil {
+		return nil, notBegun(err).Err
+	}
+	var open []slip.Offer
+	err = commitLists(ctx, w, func(d *booking.Draft) money.Verdict {
+		for i, q := range quotes {
+			if q.Life > 0 {
+				changes[i].Until = d.Facts.Now + slip.Time(q.Life.Milliseconds())
+			}
+		}
+		open = d.OpenOffers()
+		return d.Requote(changes...)
+	})
+	if err != nil && !errors.Is(err, ErrNoOffer) {
+		return nil, err
+	}
+	for i, q := range quotes {
+		if !slices.ContainsFunc(open, func(o slip.Offer) bool { return o.Ref == changes[i].Offer }) {
+			ended = append(ended, q.Offer)
+		}
+	}
+	return ended, err
+}
+
+func requotes(ctx context.Context, w *partition.Writer, quotes []api.Quote) (changes []money.Requote, _ error) {
+	if len(quotes) == 0 || len(quotes) > slip.MaxDeskOffers {
+		return nil, api.Invalid(fmt.Errorf("give 1 to %d quotes", slip.MaxDeskOffers))
+	}
+	for _, q := range quotes {
+		link, err := ownLink(w, q.Offer)
+		if err := errors.Join(err, q.Check()); err != nil {
+			return nil, err
+		}
+		changes = append(changes, money.Requote{Offer: refOfOffer(w, q.Offer, link), Want: q.Want})
+	}
+	t, err := traderIn(ctx, w, format.Hash{}, "")
+	if err == nil && t.account == nil {
+		err = api.Invalid(errors.New("only a desk can reprice: cancel the offer, and make another"))
+	}
+	return changes, err
+}
+
+// cancelAsDesk returns all that has come back of an offer, so a repeat has the same answer.
+func cancelAsDesk(ctx context.Context, w *partition.Writer, ref slip.Ref) (done Cancelled) {
+	cancel := func(ctx context.Context) error {
+		return commitLists(ctx, w, func(d *booking.Draft) money.Verdict { return d.Requote(money.Requote{Offer: ref, Cancel: true}) })
+	}
+	err := cancel(ctx)
+	if errors.Is(err, ErrNoOffer) {
+		err = unlessEnded(ctx, w, ref, err)
+	}
+	var ending money.Ending
+	if unsent := errors.Is(err, errListUnsent); err == nil || unsent {
+		ending, err = awaitEnding(ctx, w, ref, func(ctx context.Context) error {
+			if unsent && pause.For(ctx, time.Second) {
+				unsent = errors.Is(cancel(ctx), api.ErrInDoubt)
+			}
+			return nil
+		})
+		if err != nil {
+			err = fmt.Errorf("%w: the cancel is sent, and some tellers have yet to answer: %w", api.ErrInDoubt, err)
+		}
+	}
+	done.Ref, done.Err = ref, err
+	switch {
+	case err == nil:
+		done.Outcome, done.Asset, done.Released = api.Saved, ending.Asset, ending.Amount
+	case errors.Is(err, api.ErrRefused):
+		done.Outcome = api.Refused
+	}
+	return done
+}
+
+// unlessEnded returns the refusal of an offer that is not open, or nil if the desk has accounted for it.
+func unlessEnded(ctx context.Context, w *partition.Writer, ref slip.Ref, refusal error) error {
+	var record []byte
+	key := money.EndingKey(ref)
+	err := w.Reader.LookUp(ctx, layout.RecordPrefix+key)
+	if err == nil && !w.InLoop(func() { record, err = w.Recorded(key) }) {
+		err = link.ErrClosed
+	}
+	var ending money.Ending
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w: %w", api.ErrInDoubt, err)
+	case codec.Decode(record, &ending) != nil || ending.OfTake:
+		return refusal
+	}
+	return nil
+}
+
+// HasOffers reports whether any of a desk's money is in offers.
+func HasOffers(w *partition.Writer) (bool, error) {
+	record, err := w.Book.Register.Get(money.MakerKey(slip.WalletOf(w.Key.Address())))
+	return record != nil, err
+}
+
+// WithdrawOffers ends all of a desk's offers, and does not wait for their money.
+func WithdrawOffers(ctx context.Context, w *partition.Writer) error {
+	if some, err := HasOffers(w); err != nil || !some {
+		return err
+	}
+	return commitLists(ctx, w, func(d *booking.Draft) money.Verdict { return d.Withdraw() })
+}
+
+// DisownOffers has a desk's new key commit a transition, which ends the earlier keys' offers. If the operators have no room for
+// its lists, a later writer sends them. If the desk must be reconciled first, the offers have ended already.
+func DisownOffers(ctx context.Context, c partition.Opener, key format.Key) error {
+	account, err := c.AccountIfAny(ctx, key)
+	if err != nil || account == nil || len(account.Tellers.Addresses) == 0 || account.IsTeller(key.Address()) || account.HasLeft(key.Address()) {
+		return err
+	}
+	paysNobody := partition.WriterOptions{ChoosePolicy: func(*ledger.Policy) *ledger.Policy { return nil }} // so it need not record whom the desk listed
+	err = partition.WithScratchWriterOf(ctx, c, key, paysNobody, func(w *partition.Writer) error {
+		if err := w.Claim(ctx); err != nil || w.IsFinal() {
+			return err
+		}
+		return w.CommitEdit(ctx, func(d *booking.Draft) { d.Disown(true) })
+	})
+	if errors.Is(err, api.ErrUnreconciled) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,144 @@
+package trading
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/partition"
+	"noterelay.example/noterelay/client/internal/remote"
+	"noterelay.example/noterelay/client/internal/tracing"
+	"noterelay.example/noterelay/client/internal/wallets"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/offerlink"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/stack"
+)
+
+// NewOfferID draws an idempotency key under which this key can make o, and nothing else.
+func NewOfferID(w *partition.Writer, o api.Offer) string {
+	return newDealID(w, cmp.Or(o.Treasury, w.TreasuryFor(&api.Payment{Amount: 1})), api.OfferTerms(&o))
+}
+
+// NewTakeID is the same for a take.
+func NewTakeID(w *partition.Writer, t api.Take) string {
+	if t.Offer == nil {
+		return remote.NewPayID() // which Take will refuse
+	}
+	return newDealID(w, t.Offer.Treasury, api.TakeTerms(&t))
+}
+
+func newDealID(w *partition.Writer, treasury format.Hash, terms slip.Deal) string {
+	c := w.Client
+	if !w.MayOrder() || w.Wallet.IsDesk() {
+		return remote.NewPayID()
+	}
+	return keyed.NewSource(treasury, c.Now()).ID(c.Net, w.Key, api.DealFingerprint(c.Net, treasury, terms))
+}
+
+// dealAsWallet orders a deal, and binds its id as a payment's.
+func dealAsWallet(ctx context.Context, w *partition.Writer, id string, treasury format.Hash, terms slip.Deal) api.Result {
+	asked, results := time.Now(), make(chan api.Result, 1)
+	err := context.Cause(ctx)
+	if err == nil {
+		err = w.StartOrder(func(ctx context.Context) {
+			results <- orderDeal(ctx, w, id, treasury, terms, asked)
+			w.ClearIfDue(ctx)
+		})
+	}
+	if err != nil {
+		return notBegun(err)
+	}
+	select {
+	case result := <-results:
+		return result
+	case <-ctx.Done():
+		return api.DoubtError(format.NoteID{}, context.Cause(ctx))
+	}
+}
+
+func orderDeal(ctx context.Context, w *partition.Writer, id string, treasury format.Hash, terms slip.Deal, asked time.Time) api.Result {
+	c, o := w.Client, terms.Order()
+	if keyed.IsVoid(id) {
+		return remote.RefusedVoid()
+	} else if remote.IsSendID(id) {
+		return api.RefusalError(format.NoteID{}, remote.UsedOtherwise(id, false))
+	}
+	pays := api.Payment{To: o.Payee, Asset: o.Asset, Amount: o.Amount, From: api.AccountIn(treasury)}
+	source, err := w.SourceOf(ctx, id, &pays, api.DealFingerprint(c.Net, treasury, terms), asked)
+	switch {
+	case err != nil:
+		return notBegun(err)
+	case source.Treasury != treasury: // the key's own balance has used it
+		return api.KeyReused(id)
+	}
+	stack.Reserve()
+	try := func() slip.Slip { return api.DealAt(terms, source.Ref, slip.At(c.Now())) }
+	deal := api.DealAt(terms, source.Ref, 0)
+	result, left := w.AskVerdict(ctx, source, try, func(a *slip.Advice) bool { return a.Decides(deal) })
+	if !left {
+		return notBegun(result.Err)
+	}
+	if result.Advice != nil {
+		w.StorePurse()
+	}
+	if errors.Is(result.Err, slip.Expired) { // whose words for a payment name another life
+		result.Err = api.RefusalError(format.NoteID{}, slip.Expired).Err
+	}
+	return result
+}
+
+// cancelAsWallet returns what this call has released. After a repeat that is nothing.
+func cancelAsWallet(ctx context.Context, w *partition.Writer, id string, link *offerlink.Link) (done Cancelled) {
+	c := w.Client
+	source, err := sourceOfOffer(ctx, w, id, link)
+	if errors.Is(err, ErrNoOffer) {
+		return Cancelled{Result: api.RefusalError(format.NoteID{}, err)}
+	} else if err != nil {
+		return Cancelled{Result: notBegun(err)}
+	}
+	cancel := &slip.Cancel{Ref: keyed.NewSource(source.Treasury, c.Now()).Ref, Offer: source.Ref}
+	ended, err := askForOffers(ctx, w, c.HomeOf(source.Treasury, w.Key.Wallet()), api.KindCancel, cancel.Ref, cancel)
+	var stands bool
+	if err == nil && len(ended) == 0 && link == nil { // a teller's verdicts do not tell an offer from a payment
+		stands, err = tracing.WasPaid(ctx, c, w.Key, source)
+	}
+	switch {
+	case err != nil:
+		done.Result = api.DoubtError(format.NoteID{}, err)
+	case stands:
+		done.Result = api.RefusalError(format.NoteID{}, fmt.Errorf("%w: the id is that of a take or a payment, which stands", ErrNoOffer))
+	default:
+		done.Outcome = api.Saved
+	}
+	for _, o := range ended {
+		done.Asset, done.Released = o.Asset, o.Amount
+	}
+	done.Ref, done.Treasury = source.Ref, source.Treasury
+	return done
+}
+
+// sourceOfOffer finds where a wallet's offer lies. An id is bound before its order is sent, so one with no record has made no offer.
+func sourceOfOffer(ctx context.Context, w *partition.Writer, id string, link *offerlink.Link) (keyed.Source, error) {
+	c := w.Client
+	if link != nil {
+		return keyed.Source{Treasury: link.Treasury, Ref: link.Ref}, nil
+	}
+	if source, named := keyed.ClaimedSource(id, c.Treasuries()); named {
+		return source, nil
+	}
+	switch record, err := c.FindRecord(ctx, w.Key, id); {
+	case err != nil:
+		return keyed.Source{}, err
+	case record == nil || record.Treasury == format.Hash{}:
+		return keyed.Source{}, fmt.Errorf("%w: this key has made none under the id %.80q", ErrNoOffer, id)
+	case wallets.IsUnlisted(c, record.Treasury):
+		return keyed.Source{}, wallets.ErrUnlisted(record.Treasury)
+	default:
+		return record.Source(record.Terms)
+	}
+}

@@ -1,0 +1,25 @@
+package breaks
+
+var lateRows = []breakage{
+	inTrades("a teller releases an offer that an unheard desk may have taken", "paid again after a recovery", "offers.go",
+		"} else if !d.mayHaveSold(o) {", "} else {"),
+	inTrades("such an offer goes back when its note comes again", "paid again after a recovery", "offers.go",
+		" && !d.mayHaveSold(o):", ":"),
+	inTrades("an unheard desk's take goes back", "paid again after a recovery", "takes.go",
+		"(d.isUnheard(note.From) || d.isUnheard(t.Maker))", "false"),
+	inTrades("a take of an unheard desk's offer is refused", "refuses a take that was filled", "takes.go",
+		"isTake && d.mayHaveFilled(t)", "isTake && t == nil"),
+	broken("a bank keeps what it had returned",
+		inClient+"TestABankThatHasKeptAPayoutWhichItHadReturnedIsDebitedByLateRows", "140",
+		edit{"money/rebook.go", "case s.Return && !s.Kept,", "case s.Return,"}),
+	broken("parts of one moment are a repeat", inClient+"TestEqualPartsOfOneTransitionAreCreditedAfterARecovery", "50",
+		edit{"money/returns_once.go", " && first.at != d.noteTime", ""}),
+	broken("a bequest lacks the returns", inClient+"TestAnHeirWithNoHandOverDropsTheRepeatOfAReturn", "want",
+		edit{"../client/internal/leaving/bequest.go", "append(tables, money.CameBackTable)", "tables"}),
+	broken("a key's own return looks lost", inClient+"TestALoneKeysLastReturnIsNoSignOfALoss", "may have notes",
+		edit{"../client/internal/remote/search.go", "if !known[paid] {", "if true {"}),
+	broken("a return hides the payment whose number it took",
+		inClient+"TestAReturnThatTakesALostPaymentsNumberHidesNothing", "it comes to",
+		edit{"../client/internal/partition/holders.go", "uint64(posting.Time.UnixMilli())", "0"},
+		edit{"../client/internal/remote/search.go", "if !known[paid] {", "if paid.Time = 0; !known[paid] {"}),
+}
