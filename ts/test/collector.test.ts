@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Chain } from "../src/chain.js";
-import { Collector } from "../src/collector.js";
+import { clearAt, Collector } from "../src/collector.js";
 import { Draft } from "../src/draft.js";
 import type { Inbox } from "../src/inbox.js";
 import { memoryStore } from "../src/index.js";
@@ -12,9 +12,11 @@ import { Pool } from "../src/pool.js";
 import { emptyRegister } from "../src/register.js";
 import { noRoute } from "../src/route.js";
 import { seal } from "../src/seal.js";
+import { sealSlip } from "../src/slips/sealing.js";
+import { events } from "../src/slips/slip.js";
 import { Reason } from "../src/wire.js";
 import type { Writer } from "../src/writer.js";
-import { left, position, treasury } from "./ledger.js";
+import { anyone, left, network, none, position, teller, treasury } from "./ledger.js";
 import { Operators, problem, token } from "./operators.js";
 import { alice, bob, home } from "./world.js";
 
@@ -91,4 +93,38 @@ test("a collection that leaves a deposit for want of an answer is not saved", as
 
 test("a collection does not ask again on each page what nobody answered", async () => {
   assert.ok((await collectUnanswered(20)).questions < 20);
+});
+
+/** Returns how many advices each transition of a clearing consumes, when they come in pages of these sizes. */
+async function clearPages(...sizes: number[]): Promise<number[]> {
+  const moved = { partial: false, party: bob.address, asset: "USD", amount: 1n, why: { reason: 0, words: none }, enclosure: none };
+  const told = { type: "advice", event: events.credited, open: true, repeat: false, ref: new Uint8Array(16), moved } as const;
+  let made = 0n;
+  const advise = async () => {
+    const number = ++made;
+    const stamp = { account: treasury, partition: teller.address, number, index: 0 };
+    return sealSlip(network, teller, alice.address, { ...told, number, entry: number, balances: new Map([["USD", number]]) }, stamp);
+  };
+  const pages = await Promise.all(sizes.map((length) => Promise.all(Array.from({ length }, advise))));
+  const [operators, end, consumed] = [new Operators(), BigInt(pages.length), [] as number[]];
+  operators.page = ({ next }) => {
+    const runs = [{ position, notes: pages[Number(next)] ?? [] }];
+    return { type: "page", runs, cursor: { session: 1n, next: next + 1n, end }, more: next + 1n < end, number: 0n };
+  };
+  const pool = new Pool({ network, token: network.parseToken(token), key: alice, fetch: operators.fetch }, 60_000);
+  const writer: Pick<Writer, "inRounds" | "presume" | "draft" | "submit"> = {
+    inRounds: (write) => write(true),
+    presume: () => Promise.resolve(emptyHead()),
+    draft: (head) => Draft.begin({ network, key: alice, time: Date.now(), policy: anyone, ...left(treasury) }, head, emptyRegister()),
+    submit: ({ transition }) => (consumed.push(transition.consumed.length), Promise.resolve({ outcome: "saved" })),
+  };
+  const notes = pages.flat().map((note) => ({ position, note }));
+  const inbox = { ofBalance: () => Promise.resolve({ notes }) } as unknown as Inbox;
+  const collector = new Collector(pool, {} as Chain, writer as Writer, memoryStore(), inbox, new Opener(network, alice));
+  assert.equal((await collector.clear(clearAt).finally(() => pool.close())).outcome, "saved");
+  return consumed;
+}
+
+test("a clearing makes no transition for a few advices, wherever its pages end", async () => {
+  assert.deepEqual([await clearPages(clearAt, 1), await clearPages(3, clearAt)], [[clearAt], [clearAt + 3]]);
 });
