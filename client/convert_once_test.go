@@ -161,6 +161,10 @@ func TestATallyMarksWhatAWalletCannotHaveSpent(t *testing.T) {
 	notes := u.receive(u.wallet, 2)
 	expectUnspendable("once it is collected", 0)
 	u.forge(u.wallet, returnOf(notes[slices.IndexFunc(notes, func(n client.Incoming) bool { return n.Amount == 10 })]))
+	u.eventually("the return arrives", func() bool {
+		isReturn := func(n client.Incoming) bool { return n.From == u.wallet.Address() }
+		return slices.ContainsFunc(try.All(u.client.Inbox(t.Context(), u.desk)), isReturn)
+	})
 	expectUnspendable("while its return waits", 1)
 	u.carryOver(u.desk, u.own)
 	expectUnspendable("once that is consumed", 1)

@@ -39,7 +39,11 @@ type gateway struct {
 	stop func()
 }
 
+// mindsSilence is for tests of a gateway whose node is silent.
+func mindsSilence(c *node.GatewayConfig) { c.SilentAfter = 0 }
+
 // startGateway runs the machine's gateway with this number, from 1, and returns once that is ready.
+// It passes each hello on, however late a crowded machine makes the node.
 func (m *machine) startGateway(number byte, changes ...func(*node.GatewayConfig)) *gateway {
 	r, key, own := m.rig, format.GenerateKey(), netip.MustParseAddrPort(m.Listen)
 	host := own.Addr().As4()
@@ -48,6 +52,7 @@ func (m *machine) startGateway(number byte, changes ...func(*node.GatewayConfig)
 	g := &gateway{rig: r, Client: admin.Client{Address: port(2)}, GatewayConfig: node.GatewayConfig{
 		Network: r.net.AsFounded(), Key: key, Appointment: format.Appoint(r.net, m.Key, key.Address()),
 		Listen: port(0), Web: port(1), Admin: port(2), MaxConnections: m.MaxConnections, Limits: m.Limits, Log: m.Log,
+		SilentAfter: rigPatience,
 	}}
 	for _, change := range changes {
 		change(&g.GatewayConfig)
@@ -86,8 +91,7 @@ func hearsNoNode(reply codec.Value) bool {
 // door returns the address at which lines reach the machine.
 func (m *machine) door() string {
 	if m.front == nil && strings.HasPrefix(m.rig.Name(), "TestThroughAGateway/") {
-		// These tests expect the node's own answer to each hello, however late a crowded machine makes the node.
-		m.front = m.startGateway(1, func(c *node.GatewayConfig) { c.SilentAfter = rigPatience })
+		m.front = m.startGateway(1)
 	}
 	if m.front != nil {
 		return m.front.Listen
@@ -183,7 +187,7 @@ func TestAGatewaysKeyIsGoodForNothingElse(t *testing.T) {
 func TestALostLinkResendsNothing(t *testing.T) {
 	r, key := newRig(t, oneEach, alone), format.GenerateKey()
 	m := r.first(0)
-	g := m.startGateway(1)
+	g := m.startGateway(1, mindsSilence)
 	l := m.through(g).open()
 	m.Freeze()
 	g.awaitNotReady("none of its operator's nodes")

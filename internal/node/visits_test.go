@@ -302,7 +302,7 @@ func TestAWalletsNextVisitPassesOverAnOperatorThatWasFrozen(t *testing.T) {
 
 func TestAGatewayGivesNoSignOfLifeWhileItsNodeIsSilentAndDeclinesWhenItIsDown(t *testing.T) {
 	r := newRig(t, oneEach, alone)
-	g := r.first(1).startGateway(1)
+	g := r.first(1).startGateway(1, mindsSilence)
 	w, token := r.first(1).through(g).newRegular(func(format.Key) *format.Token { return r.token(1000) })
 	r.Freeze(1)
 	g.awaitNotReady("reaches none")
