@@ -40,8 +40,11 @@ func (c *cooperative) payFromBothSources() {
 		c.run("keygen", "--out", key).exits(0)
 	}
 	c.mint(twoSources, 100)
-	ownPayers.Delete(c.payerName(twoSources)) // that release chose the source by itself
+	if c.release == sixthRelease { // which chose the source by itself
+		ownPayers.Delete(c.payerName(twoSources))
+	}
 	c.deal("pay", "own-1", twoSources, friend, 60)
+	ownPayers.Delete(c.payerName(twoSources))
 	c.collects(friend, 60, "--credit-from", c.address(twoSources))
 	c.deal("pay", "wages-6", payroll, twoSources, 300)
 	c.awaitBalance(twoSources, 40+300)
@@ -72,6 +75,9 @@ func (c *cooperative) spendTheSixthReleasesMoney() (paid uint64) {
 	c.collects(friend, 60)
 	c.write(deal{Command: "pay", ID: "all", From: twoSources, To: shop, Amount: 30})
 
+	if c.release != sixthRelease {
+		return 300
+	}
 	c.collects(overfull, cents)
 	c.walletsSpend("all", map[string]uint64{overfull: cents})
 	return 300 + cents

@@ -17,8 +17,12 @@ const treasurysBank = "net/bank.key"
 
 // recordWithTellers is the story of the releases that have tellers and archives.
 func (c *cooperative) recordWithTellers() {
-	c.up("--desks", "3", "--tellers", "2", "--shards", "16", "--hot-window-s", "2")
-	if c.since(sixthRelease) {
+	layout := []string{"--desks", "3", "--tellers", "2", "--shards", "16", "--hot-window-s", "2"}
+	if c.since(seventhRelease) {
+		layout = append(layout, "--loops", "3")
+	}
+	c.up(layout...)
+	if c.release == sixthRelease {
 		c.shrinkMailboxes()
 	}
 	for _, key := range wallets {
@@ -54,6 +58,9 @@ func (c *cooperative) recordWithTellers() {
 	c.sub("desk", "recover", "--recovery", "net/desks/0.recovery", "--out", "recovered.key").exits(0)
 	try.OK(c.T, os.Rename(c.path("recovered.key"), c.path(payroll)))
 	c.collect(payroll, "--credit-from", "none")
+	if c.since(seventhRelease) {
+		c.trade()
+	}
 	for operator := range 5 {
 		eventually(c.T, "the operator has an archive", func() bool { return len(c.archivedAt(operator)) > 0 })
 	}
@@ -66,6 +73,8 @@ func (c *cooperative) recordWithTellers() {
 	if c.since(sixthRelease) {
 		c.payFromBothSources()
 		c.keepRequest("chair", "25", "--expires", "2160h")
+	}
+	if c.release == sixthRelease { // later ones send such payments back
 		c.overfillAMailbox()
 	}
 	c.killTellers()
@@ -95,28 +104,37 @@ func (c *cooperative) opensWhole() {
 	c.page.shows("#activity", "order-2")
 	c.visit("/network.json")
 
-	equal(t, "the stored deals", len(c.deals), map[string]int{fifthRelease: 17, sixthRelease: 21}[c.release])
+	equal(t, "the stored deals", len(c.deals), map[string]int{fifthRelease: 17, sixthRelease: 21, seventhRelease: 22}[c.release])
 	for _, d := range c.deals {
 		equal(t, "the note of "+d.ID, c.write(d), d.NoteID)
 	}
 	c.awaitFate("alice.key", "gift", "unclaimed")
 	c.atTill("refund", "lamp", "--id", "refund-1", "--amount", "30").exits(0)
 	c.awaitFate(shop, "refund-1", "arrived")
+	asJSON, asText := `"refunded":"30","refunded_at_most":true`, "at most 30 refunded"
+	if c.since(seventhRelease) { // which knew of refunds that came back
+		asJSON, asText = `"refunded":"30"}`, "  30 refunded"
+	}
 	for _, state := range []string{".local/state/noterelay", "standby"} {
-		c.atTill("sale", "lamp", "--state", state).exits(0).prints(`"amount":"80","refunded":"30","refunded_at_most":true`)
-		c.atTill("sale", "lamp", "--state", state, "--json=false").exits(0).prints("at most 30 refunded")
+		c.atTill("sale", "lamp", "--state", state).exits(0).prints(`"amount":"80",` + asJSON)
+		c.atTill("sale", "lamp", "--state", state, "--json=false").exits(0).prints(asText)
 	}
 	c.startTransfer("pay", "carol.key", shop, 1).wait().exits(3, "frozen")
 	c.sub("teller", "control", "--key", c.tellers(), "--wallet", c.address("carol.key"), "--thaw").exits(0)
 
+	const deposited = 10_000 + 5000 + 3000 + 700 - 400 - 150 - 90
 	var toMoreWallets uint64
 	if c.since(sixthRelease) {
 		toMoreWallets = c.spendTheSixthReleasesMoney()
 	}
+	totals := []string{"--expect", fmt.Sprint("USD=", deposited)}
+	if c.since(seventhRelease) {
+		toMoreWallets += c.endTheSeventhReleasesTrades()
+		totals = append(totals, "--expect", "EUR=1000")
+	}
 	c.walletsSpend("all", map[string]uint64{
 		"alice.key": 1000 - 150 - 200 - 40 + 70 - 50, onPage: 800 - 100, "bob.key": 60, "carol.key": 70, "dave.key": 500 - 80 + 30, "erin.key": 40,
 	})
-	const deposited = 10_000 + 5000 + 3000 + 700 - 400 - 150 - 90
 	atPayroll := 10_000 - 1000 - 800 - 70 - 70 + 3000 - 500 - 250 - 60 - toMoreWallets
 	c.collects(payroll, atPayroll)
 	c.collects(shop, deposited-atPayroll)
@@ -125,5 +143,5 @@ func (c *cooperative) opensWhole() {
 		c.holds(key, 0, "--state", "onlooker")
 	}
 	c.as("net/auditor.key", "audit").exits(0)
-	c.closeWith(c.desks(), "--expect", fmt.Sprint("USD=", deposited)).exits(0)
+	c.closeWith(c.desks(), totals...).exits(0)
 }

@@ -19,11 +19,12 @@ var releases = []string{"e5b2282", "b39d9fb", "04f6aac", "871c664"}
 
 // The releases after those, which had tellers.
 const (
-	fifthRelease = "31ef0d4c"
-	sixthRelease = "c3bb6bc6"
+	fifthRelease   = "31ef0d4c"
+	sixthRelease   = "c3bb6bc6"
+	seventhRelease = "4a9cd4a1"
 )
 
-var withTellers = []string{fifthRelease, sixthRelease}
+var withTellers = []string{fifthRelease, sixthRelease, seventhRelease}
 
 const (
 	payroll = "net/desks/0.key"

@@ -18,7 +18,7 @@ const (
 
 	// FormatVersion is what this program writes. Each version only adds to the one before.
 	// The number keeps an older program from a store that it would misread.
-	FormatVersion = 6
+	FormatVersion = 7
 )
 
 // readFormat reports whether dir holds a store. It refuses one of a later version, and raises an earlier one.

@@ -24,7 +24,7 @@ function inGroups(write: (entries: [string, unknown][]) => Promise<void>): Store
 }
 
 /** It rises whenever a release stores something that the one before would misread. IndexedDB then shuts that one out. */
-const FORMAT = 2;
+const FORMAT = 3;
 
 function openFenced(database: string, terminated: () => void): Promise<IDBPDatabase> {
   return new Promise((resolve, reject) => {

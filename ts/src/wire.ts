@@ -9,7 +9,7 @@ import { Token } from "./token.js";
 export const Hello = struct({ version: u8, network: f.Hash, token: option(Token), peer: bool });
 
 /** The version of the clients' protocol that this library speaks. */
-export const version = 4;
+export const version = 5;
 
 /** How long an operator may hold the first `await` for an answer. */
 export const awaitMs = 1000;

@@ -15,7 +15,7 @@ import (
 )
 
 // folderFormat rises whenever a release stores something that the one before would misread.
-const folderFormat = 2
+const folderFormat = 3
 
 // formatFile holds the folder's format. The releases of format 1 look for no such file, but Pebble opens no folder with a
 // marker that it cannot parse. They call that damage and quote the name, so the name is the message.

@@ -4,9 +4,9 @@ package wire
 // Neither is format.Version, which is part of every hash and signature, and so cannot change.
 const (
 	// ClientVersion rises when a client must understand something new, on the wire or inside a note.
-	ClientVersion = 4
+	ClientVersion = 5
 	// PeerVersion rises with every release that changes a message between nodes, gossip included.
-	PeerVersion = 6
+	PeerVersion = 7
 )
 
 const upgradeNode = "its operator must upgrade it"
