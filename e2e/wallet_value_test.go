@@ -126,12 +126,12 @@ const firstRelease = `async (code, token, secret, to) => {
 	const [network, store] = [await relay.Network.fetch("/network.json"), await relay.browserStore()];
 	await store.put("key", relay.Key.parse(secret).export());
 	await store.put("token", token);
-	const connect = (url) => { // Nodes refuse version 1, so its hello says 4, and each write gets its last fields.
+	const connect = (url) => { // Nodes refuse version 1, so its hello says 5, and each write gets its last fields.
 		const socket = new WebSocket(url), send = socket.send.bind(socket);
 		let frames = 0;
 		const tagOf = (frame) => frame[0] === 1 && frame[frame[2] === 1 ? 99 : 3]; // of a lone request, after any key
 		const lacks = (frame) => ({ 2: [0], 4: [0], 5: [0, 0, 0] })[tagOf(frame)] ?? [];
-		socket.send = (frame) => send(frames++ === 0 ? frame.with(0, 4) : Uint8Array.of(...frame, ...lacks(frame)));
+		socket.send = (frame) => send(frames++ === 0 ? frame.with(0, 5) : Uint8Array.of(...frame, ...lacks(frame)));
 		return socket;
 	};
 	const open = (dial = connect) => new relay.Wallet({ network, token, key: relay.Key.parse(secret), store, timeoutMs: 60_000, dial });

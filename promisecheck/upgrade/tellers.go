@@ -5,6 +5,9 @@ import "slices"
 // hadTellers reports whether the old release's treasuries are founded with tellers and banks.
 func (t *trial) hadTellers() bool { return t.format >= 4 }
 
+// namesSources reports whether a program's wallets are told where to pay from. Earlier ones chose by themselves.
+func (t *trial) namesSources(p program) bool { return p == t.new || t.format >= 6 }
+
 // cardCommands write tellers.card and bank.card.
 func (t *trial) cardCommands() [][]string {
 	return [][]string{

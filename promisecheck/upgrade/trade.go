@@ -42,7 +42,7 @@ func (t *trial) try(x *transfer) error {
 	// The network file lists the trial treasury first, so an upgraded wallet names its source, as the changelog says.
 	// An id that was saved must keep its source unasked.
 	var source []string
-	if t.hadTellers() && x.outcome != saved && x.from.program == t.new && slices.Contains(t.wallets, x.from) {
+	if t.hadTellers() && x.outcome != saved && t.namesSources(x.from.program) && slices.Contains(t.wallets, x.from) {
 		source = []string{"--from", t.treasuryID}
 	}
 	a, err := x.from.pay(verb, x.id, x.to.address, x.amount, x.memo, source...)
