@@ -17,8 +17,18 @@ import (
 // markRecovery tells the network that it was recovered, and loses nothing.
 func (w *world) markRecovery() {
 	w.t.Helper()
-	n := w.Nodes[0][0]
-	try.Value((&admin.Client{Address: n.Admin, Secret: admin.Secret(n.Network, n.Key, n.Index)}).MarkRecovery(w.t.Context()))
+	var wanted [3]uint64
+	try.Until(w.t, "three operators mark a recovery", func() bool {
+		marked := true
+		for operator := range wanted {
+			n := w.Nodes[operator][0]
+			client := admin.Client{Address: n.Admin, Secret: admin.Secret(n.Network, n.Key, n.Index)}
+			marking, err := client.AgreeToMark(w.t.Context(), wanted[operator])
+			wanted[operator] = max(wanted[operator], marking.Wanted)
+			marked = marked && err == nil && marking.Spread != nil && marking.Spread.Safe
+		}
+		return marked
+	})
 }
 
 // reconcile has a payer go on, with what these payees list.

@@ -53,7 +53,7 @@ func (n *network) recoverOrMark() {
 	}
 	if !strings.Contains(said, "token revoke") {
 		equal(n.T, "that they name the mark", strings.Contains(said, "node mark-recovery"), true)
-		n.run("node", "mark-recovery", "--config", n.nodeConfig(0, 0)).exits(0).prints("token revoke")
+		n.markRecovery()
 	}
 }
 

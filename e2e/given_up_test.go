@@ -51,9 +51,7 @@ func TestADiskThatARecoveryGaveUpBringsBackNoPayment(t *testing.T) {
 	eventually(t, "its log says why", func() bool { return erased(0) })
 
 	// Operators that were merely down for a mark keep their data.
-	eventually(t, "a majority saves a mark", func() bool {
-		return n.run("node", "mark-recovery", "--config", n.nodeConfig(0, 0)).status == 0
-	})
+	n.markRecovery()
 	n.restart(3, 4)
 	n.awaitVoters(all...)
 	equal(t, "that they erased a copy", erased(3) || erased(4), false)

@@ -221,7 +221,7 @@ func TestARevocationAtANodeWithSeveralLoopsLastsWithoutItsFirst(t *testing.T) {
 	n := newLoopedNetwork(t)
 	n.run("token", "issue", "--config", n.nodeConfig(0, 0), "--out", "lost.token").exits(0)
 	n.run("token", "revoke", "--config", n.nodeConfig(0, 0), "--token", "lost.token").exits(0)
-	n.ask(0, "mark-recovery").exits(0)
+	n.markRecovery()
 	n.kill(2)
 	try.OK(t, os.RemoveAll(n.loopFolder(2, "store")))
 	n.restart(2)

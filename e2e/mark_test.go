@@ -6,18 +6,36 @@ import (
 	"testing"
 )
 
-func TestAnAdministratorMarksARecoveryOnlyWithAMajority(t *testing.T) {
+// markRecovery has operators 0, 1 and 2 mark a recovery.
+func (n *network) markRecovery() {
+	n.Helper()
+	var agreeing []*process
+	for operator := range 3 {
+		agreeing = append(agreeing, n.start("node", "mark-recovery", "--config", n.nodeConfig(operator, 0)))
+	}
+	for _, p := range agreeing {
+		p.wait().exits(0).prints("token revoke")
+	}
+}
+
+func TestTwoOperatorsMarkNoRecovery(t *testing.T) {
 	n := newNetwork(t)
-	mark := func() result { return n.run("node", "mark-recovery", "--config", n.nodeConfig(0, 0)) }
+	desk := n.desk(0)
+	n.fund(desk, 10)
+	for operator := range 2 {
+		n.run("node", "mark-recovery", "--config", n.nodeConfig(operator, 0), "--timeout", "1s").
+			exits(1, "Nothing is marked yet")
+	}
+	n.transfer("pay", desk, n.wallet, 1)
+}
+
+func TestThreeOperatorsMarkARecoveryWhileTheOthersAreDown(t *testing.T) {
+	n := newNetwork(t)
+	desk := n.desk(0)
+	n.fund(desk, 10)
 	n.kill(3, 4)
-	var marked result
-	eventually(t, "a majority saves the mark", func() bool {
-		marked = mark()
-		return marked.status == 0
-	})
-	marked.prints("token revoke")
-	n.kill(2)
-	mark().exits(1, "Repeat this")
+	n.markRecovery()
+	n.client("pay", "--key", desk, "--to", n.address(n.wallet), "--amount", "1", "--asset", "USD").exits(3, "reconcile")
 }
 
 func TestANeedlessRecoveryStopsNobody(t *testing.T) {

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -58,7 +57,7 @@ func TestEachCommandFlagsAWalletsPaymentFromBeforeARecovery(t *testing.T) {
 	n.payWallet(0, 10)
 	n.awaitBalance(n.wallet, 10)
 	n.transfer("pay", n.wallet, n.desk(1), 4, "--id", "tea")
-	n.run("node", "mark-recovery", "--config", filepath.Join(n.dir, "operators", "0", "node-0", "node.toml")).exits(0)
+	n.markRecovery()
 	n.killTellers() // they answer no repeat until they are reconciled
 	for _, key := range n.tellerKeys() {
 		n.client("reconcile", "--key", key).exits(0)

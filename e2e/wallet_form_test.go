@@ -121,7 +121,7 @@ func TestThePageCallsNothingFromBeforeARecoverySafe(t *testing.T) {
 	b.follows(link)
 	b.click("#confirm")
 	b.shows("#activity .state", "Arrived")
-	n.run("node", "mark-recovery", "--config", n.nodeConfig(0, 0)).exits(0)
+	n.markRecovery()
 	b.reloads()
 	b.shows("#activity .state", "May be lost\nMay be lost")
 	b.follows(link)

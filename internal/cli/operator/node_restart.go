@@ -187,7 +187,7 @@ Read "Too many old disks" in docs/runbook.md first.`,
 				state = "Not voting: " + strings.Join(absent, ", ") + "." + n.agree(cmd.Context())
 			} else if !agreed.ledToMerge(view) {
 				return n.emitRecovered(cmd, view, agreed)
-			} else if err := n.markRecovery(cmd.Context()); err != nil { // so that the shards which needed no merge have the mark too
+			} else if err := n.spreadMark(cmd.Context()); err != nil { // to the shards that needed no merge
 				state = "All operators vote, but " + command.Printable(err.Error()) + "."
 			} else {
 				return n.emitRecovered(cmd, view, agreed)

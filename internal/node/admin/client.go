@@ -97,9 +97,14 @@ func (c Client) Revoke(ctx context.Context, entry access.Revocation) (access.Spr
 	return decode[access.Spread](c.do(ctx, http.MethodPost, "/revoke", codec.Encode(&entry)))
 }
 
-// MarkRecovery is Revoke for the mark of a recovery, which it raises to the present.
-func (c Client) MarkRecovery(ctx context.Context) (access.Spread, error) {
-	return decode[access.Spread](c.do(ctx, http.MethodPost, "/mark-recovery", nil))
+// AgreeToMark gives a short consent to a mark of a recovery. A call that renews it passes on the last one's Wanted.
+func (c Client) AgreeToMark(ctx context.Context, wanted uint64) (access.Marking, error) {
+	return decode[access.Marking](c.do(ctx, http.MethodPost, fmt.Sprint("/mark-recovery?wanted=", wanted), nil))
+}
+
+// SpreadMark is Revoke for the mark that the node has.
+func (c Client) SpreadMark(ctx context.Context) (access.Spread, error) {
+	return decode[access.Spread](c.do(ctx, http.MethodPost, "/spread-mark", nil))
 }
 
 // Revoked reports whether a name is revoked. It fails unless a majority answers.

@@ -95,29 +95,43 @@ func (s *Server) explain(hopeful bool) {
 
 // Revoke puts a revocation in force, and has the voters save it.
 func (s *Server) Revoke(ctx context.Context, r access.Revocation) (access.Spread, error) {
-	return s.spread(ctx, func(a *access.Access, done func(access.Spread)) error { return a.Revoke(r, done) })
+	return askAccess(ctx, s, func(a *access.Access, done func(access.Spread)) error { return a.Revoke(r, done) })
 }
 
-// MarkRecovery raises the mark of the last recovery to the present, and has the voters save it.
-func (s *Server) MarkRecovery(ctx context.Context) (access.Spread, error) {
-	return s.spread(ctx, (*access.Access).MarkRecovery)
+// AgreeToMark gives or renews the administrator's consent to a mark of a recovery.
+func (s *Server) AgreeToMark(ctx context.Context, wanted uint64) (access.Marking, error) {
+	return askAccess(ctx, s, func(a *access.Access, done func(access.Marking)) error {
+		return a.AgreeToMark(wanted, done)
+	})
 }
 
-func (s *Server) spread(ctx context.Context, begin func(*access.Access, func(access.Spread)) error) (access.Spread, error) {
-	spread, refusal := make(chan access.Spread, 1), make(chan error, 1)
+// SpreadMark has the voters save the latest mark that any loop has.
+func (s *Server) SpreadMark(ctx context.Context) (access.Spread, error) {
+	marks, _ := loop.GetAll(ctx, s.Loops, (*protocol.Core).Mark)
+	var latest wire.RecoveryMark
+	for _, mark := range marks {
+		latest = latest.Join(mark)
+	}
+	return askAccess(ctx, s, func(a *access.Access, done func(access.Spread)) error {
+		a.SpreadMark(latest, done)
+		return nil
+	})
+}
+
+func askAccess[T any](ctx context.Context, s *Server, begin func(*access.Access, func(T)) error) (got T, err error) {
+	answer, refusal := make(chan T, 1), make(chan error, 1)
 	s.Loops[0].Post(func(core *protocol.Core) { // it asks the holder of every shard, and so the other loops too
-		if err := begin(core.Access(), func(got access.Spread) { spread <- got }); err != nil {
+		if err := begin(core.Access(), func(got T) { answer <- got }); err != nil {
 			refusal <- err
 		}
 	})
 	select {
-	case got := <-spread:
-		return got, nil
-	case err := <-refusal:
-		return access.Spread{}, err
+	case got = <-answer:
+	case err = <-refusal:
 	case <-ctx.Done():
-		return access.Spread{}, ctx.Err()
+		err = ctx.Err()
 	}
+	return got, err
 }
 
 // IsRevoked answers for all revocations that were safe when it was called, however long the node has run.

@@ -58,6 +58,7 @@ func (p *Process) AdminRoutes(net *format.Network, secret string) http.Handler {
 	mux.Handle("GET /waiting", p.route((*Node).serveWait))
 	mux.Handle("POST /recover", admin.Require(secret, p.route((*Node).serveRecover)))
 	mux.Handle("POST /mark-recovery", admin.Require(secret, p.route((*Node).serveMark)))
+	mux.Handle("POST /spread-mark", admin.Require(secret, p.route((*Node).serveSpreadMark)))
 	mux.Handle("POST /revoke", admin.Require(secret, p.route((*Node).serveRevoke)))
 	mux.Handle("POST /revoked", admin.Require(secret, p.route((*Node).serveRevoked)))
 	mux.Handle("GET /", web.Handler(net, p.route((*Node).serveAdminView)))
@@ -167,5 +168,3 @@ func (n *Node) serveRevoke(r *http.Request) (any, error) {
 	}
 	return n.Server.Revoke(r.Context(), entry)
 }
-
-func (n *Node) serveMark(r *http.Request) (any, error) { return n.Server.MarkRecovery(r.Context()) }

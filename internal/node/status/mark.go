@@ -1,6 +1,10 @@
 package status
 
 import (
+	"errors"
+	"net/http"
+	"strconv"
+
 	"noterelay.example/noterelay/internal/node/loop"
 	"noterelay.example/noterelay/internal/protocol"
 )
@@ -22,3 +26,17 @@ func (n *Node) markAge() (least *int64) {
 	}
 	return least
 }
+
+func (n *Node) serveMark(r *http.Request) (any, error) {
+	wanted, err := strconv.ParseUint(r.URL.Query().Get("wanted"), 10, 64)
+	if err != nil {
+		return nil, errors.New("the command is of another release than the node")
+	}
+	marking, err := n.Server.AgreeToMark(r.Context(), wanted)
+	if err == nil && wanted == 0 {
+		n.Log.Warn("the administrator agrees to mark a recovery")
+	}
+	return marking, err
+}
+
+func (n *Node) serveSpreadMark(r *http.Request) (any, error) { return n.Server.SpreadMark(r.Context()) }

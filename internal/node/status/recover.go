@@ -6,16 +6,14 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/admin"
 	"noterelay.example/noterelay/internal/node/loop"
 	"noterelay.example/noterelay/internal/protocol"
+	"noterelay.example/noterelay/internal/protocol/access"
 	"noterelay.example/noterelay/internal/protocol/catchup"
 )
-
-const consentLasts = 10 * time.Second // 'node recover' renews it while it runs
 
 // serveRecover gives the administrator's consent to a merge, unless that would leave out a store on this disk.
 func (n *Node) serveRecover(r *http.Request) (any, error) {
@@ -33,7 +31,7 @@ func (n *Node) serveRecover(r *http.Request) (any, error) {
 			Advice: `To give those up, move it out of the data folder. In docs/runbook.md, see "Too many old disks".`,
 		}, nil
 	}
-	n.Loops.Post(func(core *protocol.Core) { core.AgreeToMerge(consentLasts) })
+	n.Loops.Post(func(core *protocol.Core) { core.AgreeToMerge(access.ConsentLasts) })
 	n.agreed.Do(func() { n.Log.Warn("the administrator agrees to a recovery from too many old disks") })
 	return n.recovery(r.Context()), nil
 }

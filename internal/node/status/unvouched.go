@@ -29,7 +29,9 @@ func (n *Node) unvouched(ctx context.Context) *web.Unvouched {
 		Text: fmt.Sprintf("Writes resumed from the disks of %s, and nothing could prove that those are the latest. "+
 			"After a plain power cut or reboot, nothing is lost. If %d of them were restored or replaced, or one together with its durable counter, acknowledged writes may be gone.",
 			names(n.Network, u.Operators), len(n.Network.Operators)-n.Network.Majority()+1),
-		Advice: `Ask those operators. If they were, or nobody is sure, run 'noterelay node mark-recovery', which stops every payer until it has reconciled, and then 'noterelay audit': see "Too many old disks" in docs/runbook.md.`,
+		Advice: `Ask those operators. If they were, or nobody is sure, a majority of the operators must run ` +
+			`'noterelay node mark-recovery', which stops every payer until it has reconciled, ` +
+			`and then 'noterelay audit': see "Too many old disks" in docs/runbook.md.`,
 	}
 }
 

@@ -10,7 +10,8 @@
 //
 // The majorities of 1 and 3, or 4, share a voter, whichever shard the node finds, so it needs no more peers than a write does.
 // Handovers obey 2 and 3 by themselves, since every link carries them ahead of its mail.
-// So does the mark of a recovery, which every envelope carries. This package only passes it to idle nodes, and confirms it.
+// So does the mark of a recovery, which every envelope carries. This package passes it to idle nodes, confirms it,
+// and counts the operators that want it raised.
 package access
 
 import (
@@ -32,6 +33,7 @@ type Access struct {
 	polls     []*poll
 	questions uint64
 	unsure    bool
+	consents  [format.MaxOperators]consent // to a mark
 	spreading
 }
 

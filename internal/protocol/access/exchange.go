@@ -46,6 +46,8 @@ type question struct {
 	Has     cursor
 	Mark    wire.RecoveryMark // which an envelope that waits for no disk lacks
 	AskBack bool              // if the lists differ
+
+	WantsMark uint64 // its administrator agrees to a mark of at least this, if it is not 0
 }
 
 func (q *question) Code(c *codec.Coder) {
@@ -55,6 +57,7 @@ func (q *question) Code(c *codec.Coder) {
 	q.Has.Code(c)
 	q.Mark.Code(c)
 	c.Bool(&q.AskBack)
+	codec.Uint(c, &q.WantsMark)
 }
 
 // An answer leaves once all that it tells of is durable.
@@ -67,6 +70,7 @@ type answer struct {
 	Digest  format.Hash
 	Mark    wire.RecoveryMark
 	Votes   []vote // with the last page of a poll
+	Accord  accord
 }
 
 func (m *answer) Code(c *codec.Coder) {
@@ -78,6 +82,7 @@ func (m *answer) Code(c *codec.Coder) {
 	m.Digest.Code(c)
 	m.Mark.Code(c)
 	codec.List(c, &m.Votes, format.MaxShards)
+	m.Accord.Code(c)
 }
 
 // A vote says that the sender is current in a shard, and which epochs it knows there.
@@ -162,7 +167,8 @@ func (a *Access) OnNotice(from wire.NodeID, notice *wire.Notice) {
 
 func (a *Access) onQuestion(from wire.NodeID, q *question) {
 	a.h.LearnMark(q.Mark)
-	m := answer{ticket: q.ticket, Took: a.add(q.Gives) == nil, Mark: a.h.Mark()}
+	a.hearConsent(from.Operator, q.WantsMark)
+	m := answer{ticket: q.ticket, Took: a.add(q.Gives) == nil, Mark: a.h.Mark(), Accord: a.accord()}
 	var rest []Revocation
 	if q.Digest != a.h.Revoked {
 		rest = a.entries
@@ -202,6 +208,7 @@ func (a *Access) onAnswer(from wire.NodeID, m *answer) {
 		}
 		a.noteAgreement(m.To, holding{m.Digest, m.Mark})
 		if p != nil && m.Took {
+			p.accord.join(m.Accord)
 			a.count(p, from, m.Votes)
 		}
 	case !advanced: // a repeat, whose first copy has asked on

@@ -1,7 +1,6 @@
 package access
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -22,6 +21,7 @@ type poll struct {
 	enough  func() bool
 	done    func()
 	tallies []tally       // by shard
+	accord  accord        // of all its answers
 	paged   time.Duration // when it began, or last got part of a long list
 }
 
@@ -158,16 +158,6 @@ func (a *Access) Revoke(r Revocation, done func(Spread)) error {
 		return err
 	}
 	a.confirm(gives, done)
-	return nil
-}
-
-// MarkRecovery is Revoke for the administrator's word that the network has gone on from old disks, unnoticed.
-func (a *Access) MarkRecovery(done func(Spread)) error {
-	if _, agreed := a.h.NetworkTime(); !agreed || a.unsure { // it may not know the last mark either
-		return errors.New("this node has not heard from a majority of the operators since it started")
-	}
-	a.h.MarkRecovery()
-	a.confirm(nil, done)
 	return nil
 }
 

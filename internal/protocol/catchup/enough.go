@@ -149,15 +149,24 @@ func (u *CatchUp) caughtUp(r *shard) {
 	if by := u.coverOf(r, vouched); u.restsOnCounter(r) {
 		u.takeCountersWord(r)
 	} else if by == byAll || by == byConsent {
-		var unproven wire.OperatorSet
+		var unproven, agreed wire.OperatorSet
 		for operator := range u.h.Operators() {
-			if u.h.Others(operator) && vouched(operator).kind != wire.Current {
-				unproven = unproven.With(operator)
+			agrees := u.agreesToMerge()
+			if u.h.Others(operator) {
+				agrees = vouched(operator).agrees
+				if vouched(operator).kind != wire.Current {
+					unproven = unproven.With(operator)
+				}
+			}
+			if agrees {
+				agreed = agreed.With(operator)
 			}
 		}
 		u.doubt(r, unproven)
-		if by == byConsent || u.agreesToMerge() {
-			u.h.MarkRecovery() // in the round that lets it vote, so every majority of the shard has a voter with the mark
+		// Unproven disks may have only lost power, so a loss is declared only by a majority of the administrators.
+		// It is in the round that lets the replica vote, so every majority of the shard has a voter with the mark.
+		if agreed.Len() >= u.h.Net.Majority() {
+			u.h.MarkRecovery(0)
 		}
 	}
 	u.vote(r)

@@ -19,10 +19,15 @@ func (h *Host) LoadMark() {
 // Mark returns the mark of the last recovery that this node knows.
 func (h *Host) Mark() wire.RecoveryMark { return h.mark }
 
-// MarkRecovery raises the mark to the present, and in any case past the last one.
-func (h *Host) MarkRecovery() {
+// NextMark returns the present, and in any case a time past the last mark.
+func (h *Host) NextMark() uint64 {
 	now, _ := h.NetworkTime()
-	at := max(now, h.mark.Last+1)
+	return max(now, h.mark.Last+1)
+}
+
+// MarkRecovery raises the mark to that, or to least if that is later.
+func (h *Host) MarkRecovery(least uint64) {
+	at := max(h.NextMark(), least)
 	h.LearnMark(wire.RecoveryMark{Last: at, Fence: at})
 }
 

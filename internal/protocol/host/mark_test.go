@@ -31,7 +31,7 @@ func TestAnEarlierReleasesMarkIsToldToReadersAndFencesNobody(t *testing.T) {
 	start().Disk.Save(tableNode.Key(9), new(Count(recorded)))
 	expect(start(), recorded, 0)
 
-	start().MarkRecovery()
+	start().MarkRecovery(0)
 	expect(start(), recorded+1, recorded+1)
 	start().LearnMark(wire.RecoveryMark{Last: 5, Fence: 5})
 	expect(start(), recorded+1, recorded+1)

@@ -2,7 +2,15 @@ package breaks
 
 var recoveries = []breakage{
 	broken("a recovery leaves no mark", "TestEveryClaimAfterARecoveryTellsOfIt", "the claim tells of the recovery",
-		edit{"protocol/catchup/enough.go", "if by == byConsent || u.agreesToMerge() {", "if false {"}),
+		edit{"protocol/catchup/enough.go", "agreed.Len() >= u.h.Net.Majority()", "false"}),
+	broken("one administrator's merge is marked", "TestAPowerCutIsMarkedOnlyIfThreeAgreeToAMerge", "is marked only",
+		edit{"protocol/catchup/enough.go", "agreed.Len() >= u.h.Net.Majority()", "agreed != 0"}),
+	broken("two administrators mark a recovery", "TestAMarkTakesThreeOperatorsAtOnce", "raise no mark",
+		edit{"protocol/access/mark.go", "operators.Len() >= a.h.Net.Majority()", "operators.Len() >= 2"}),
+	broken("a consent to a mark never ends", "TestAMarkTakesThreeOperatorsAtOnce", "that have ended",
+		edit{"protocol/access/mark.go", "a.h.Now < c.until && ", ""}),
+	broken("a consent counts for a second mark", "TestAMarkTakesThreeOperatorsAtOnce", "are used up",
+		edit{"protocol/access/mark.go", " && c.wanted > a.h.Mark().Fence", ""}),
 	broken("a slow clock hides a recovery", "TestEveryClaimAfterARecoveryTellsOfIt", "the claim tells of the recovery",
 		edit{"protocol/host/mark.go", "max(now, h.mark.Last+1)", "now"}),
 	broken("votes come without the mark", "TestANodeThatMissedAMarkLearnsItFromAnyMajority", "the claim tells of the recovery",

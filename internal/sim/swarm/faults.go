@@ -70,7 +70,8 @@ func (r *run) markRecoveries() {
 			if core.GivenUp().Len() > 0 {
 				r.Counts["copy given up"]++
 			}
-			if r.storm && core.Access().MarkRecovery(func(access.Spread) {}) == nil {
+			if r.storm && core.NetworkTime() != 0 {
+				core.Access().MarkRecovery(0, func(access.Spread) {})
 				r.Counts["recovery marked"]++
 			}
 		})

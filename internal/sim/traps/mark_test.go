@@ -13,17 +13,67 @@ import (
 	"noterelay.example/noterelay/internal/sim/scene"
 )
 
-// markRecovery is the administrator's command, and returns the mark once a majority has it.
+// agreeToMark is one turn of an administrator's command.
+func (s stage) agreeToMark(n *sim.Node, wanted uint64) access.Marking {
+	s.t.Helper()
+	n.Steer(func(core *protocol.Core) { core.Access().Learn(func() {}) }) // as every real node does at its start
+	s.Until("the node knows the time", func() bool { return n.Core.NetworkTime() != 0 })
+	var marking *access.Marking
+	n.Steer(func(core *protocol.Core) {
+		refusal := core.Access().AgreeToMark(wanted, func(got access.Marking) { marking = &got })
+		s.want(refusal == nil, "the command is taken")
+	})
+	s.Until("the command ends", func() bool { return marking != nil })
+	return *marking
+}
+
+// markRecovery has n raise the mark with two other operators that vote, and returns it once a majority has it.
 func (s stage) markRecovery(n *sim.Node) uint64 {
 	s.t.Helper()
-	s.Until("the node knows the time", func() bool { return n.Core.NetworkTime() != 0 })
-	var spread *access.Spread
-	n.Steer(func(core *protocol.Core) {
-		s.want(core.Access().MarkRecovery(func(got access.Spread) { spread = &got }) == nil, "the command is taken")
+	others := slices.DeleteFunc(slices.Clone(s.N), func(o *sim.Node) bool {
+		return o.ID.Operator == n.ID.Operator || !o.Up()
 	})
-	s.Until("the command ends", func() bool { return spread != nil })
-	s.want(spread.Safe, "a majority has saved the mark")
+	s.agreeToMark(others[0], 0)
+	s.agreeToMark(others[1], 0)
+	spread := s.agreeToMark(n, 0).Spread
+	s.want(spread != nil && spread.Safe, "a majority has saved the mark")
 	return n.Core.Mark().Fence
+}
+
+func (s stage) marked() bool {
+	return slices.ContainsFunc(s.N, func(n *sim.Node) bool { return n.Core.Mark().Fence != 0 })
+}
+
+func TestAMarkTakesThreeOperatorsAtOnce(t *testing.T) {
+	s, n, spare := pairs(t)
+	for _, node := range []*sim.Node{n[0], spare[0], n[0], n[1]} {
+		s.want(s.agreeToMark(node, 0).Spread == nil && !s.marked(), "two operators raise no mark")
+	}
+	s.Run(access.ConsentLasts)
+	first := s.agreeToMark(spare[2], 0)
+	s.want(slices.Equal(first.Agreed, []int{2}) && !s.marked(), "nor do commands that have ended")
+
+	spare[3].WrongBy = time.Second // so it wants a mark that is later than the next one's present
+	second := s.agreeToMark(spare[3], 0)
+	s.want(s.agreeToMark(spare[4], 0).Spread.Safe, "three do, even from nodes that hold no shard")
+	mark := n[0].Core.Mark()
+	s.want(s.agreeToMark(spare[2], first.Wanted).Spread.Safe, "the first hears of it")
+	s.want(s.agreeToMark(spare[3], second.Wanted).Spread.Safe, "and the second")
+	s.want(s.agreeToMark(n[0], 0).Spread == nil && n[0].Core.Mark() == mark, "their consents are used up")
+}
+
+func TestAPowerCutIsMarkedOnlyIfThreeAgreeToAMerge(t *testing.T) {
+	for agreeing := 1; agreeing <= 3; agreeing++ {
+		s, n := five(t)
+		s.Converge()
+		each(powerCut, n...)
+		each(start, n[:4]...)
+		each(consent, n[:agreeing]...)
+		s.Run(ages)
+		n[4].Start()
+		s.untilVoting(n...)
+		s.want(s.marked() == (agreeing == 3), "a power cut is marked only on the word of three")
+	}
 }
 
 func (s stage) markOfClaim(n *sim.Node, w *sim.Writer) uint64 {
@@ -125,5 +175,5 @@ func TestANodeTellsNoTimeBeforeItHasHeardAMajority(t *testing.T) {
 	s.Until("three are", func() bool { return n[0].Core.NetworkTime() != 0 })
 }
 
-// raiseMark raises a node's mark, and waits for no majority.
-func raiseMark(core *protocol.Core) { _ = core.Access().MarkRecovery(func(access.Spread) {}) }
+// raiseMark raises a node's mark as another shard's merge does, and waits for no majority.
+func raiseMark(core *protocol.Core) { core.Access().MarkRecovery(0, func(access.Spread) {}) }
