@@ -15,3 +15,9 @@ func blockForAnHour(w *partition.Writer, mailbox Address) {
 func (w *Writer) BlockForAnHour(mailbox Address) {
 	blockForAnHour(w.writer, mailbox)
 }
+
+// KnowsOfLowDisks reports whether the operators have ever refused one of the writer's transitions for lack of space.
+func (w *Writer) KnowsOfLowDisks() (knows bool) {
+	w.writer.InLoop(func() { knows = !w.writer.LowDisksUntil().IsZero() })
+	return knows
+}

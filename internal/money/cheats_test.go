@@ -137,10 +137,7 @@ func TestAStrangerWithAFullMailboxCannotFillATeller(t *testing.T) {
 	c.Strangers, c.Full = 0, func(format.Address) bool { return true }
 	advice := fromLone(stranger, &slip.Advice{Event: slip.Credited, Party: stranger})
 	advice.Stamp.Account = format.Hash{7}
-	junk := []*Note{
-		{From: stranger, Plain: &seal.Content{Asset: "USD", Amount: 1}}, advice,
-		fromLone(stranger, &slip.Transfer{Payment: slip.Payment{Payer: stranger, Payee: teller, Asset: "USD", Amount: 1}}),
-	}
+	junk := []*Note{{From: stranger, Plain: &seal.Content{Asset: "USD", Amount: 1}}, advice}
 	for i := range maxCourtesies + len(junk) {
 		note, want := junk[i%len(junk)], SentBack
 		binary.BigEndian.PutUint32(note.ID[:], uint32(i))
@@ -194,8 +191,17 @@ func TestABanksEarlierDebtWaitsForAPerson(t *testing.T) {
 }
 
 // Keys are free, so a teller bounds what it holds for them. That is why no client lets a lone key pay a teller.
-func TestAFloodedTellerHoldsNoMoreForLoneKeys(t *testing.T) {
+func TestAFloodedTellerDropsNobodysMoney(t *testing.T) {
 	c, payer := newChain(teller), addressOf(7)
 	c.Full, c.records[CourtesyTable] = func(format.Address) bool { return true }, codec.Encode(&ledger.Sum{Lo: maxCourtesies})
-	c.book(t, Read, fromLone(payer, &slip.Transfer{Payment: slip.Payment{Payer: payer, Payee: teller, Asset: "USD", Amount: 1}}))
+	paid := &slip.Transfer{Payment: slip.Payment{Payer: payer, Payee: teller, Asset: "USD", Amount: 40}}
+	for _, treasury := range []format.Hash{{}, {7}} {
+		note := fromLone(payer, paid)
+		note.Stamp.Account = treasury
+		c.book(t, SentBack, note)
+		released := c.do(t, SentBack, func(d *Draft) Verdict { return d.Release(heldKey(payer, note.ID)) })
+		if back := only[*slip.Return](t, released); back.Payment != paid.Payment {
+			t.Errorf("the payer gets %+v", back)
+		}
+	}
 }

@@ -14,12 +14,13 @@ import (
 // giveBack sends the answer to a note that was not credited. If its mailbox is full, operators
 // would refuse the whole transition, so it waits in the register. So does one too many.
 func (d *Draft) giveBack(cause *Note, to format.Address, why slip.Why, s slip.Slip) Verdict {
+	_, isMoney := s.(*slip.Return)
 	switch waits := d.facts.Full(to) || !d.facts.MayReturn(to, d.believes(cause)); {
 	case !waits:
 		d.send(to, s)
 	case !d.isCourtesy(to, s):
 		d.hold(to, cause.ID, s)
-	case d.sum(CourtesyTable).Cmp64(maxCourtesies) >= 0:
+	case !isMoney && d.sum(CourtesyTable).Cmp64(maxCourtesies) >= 0:
 		return Verdict{Outcome: Read, Why: why}
 	default:
 		d.hold(to, cause.ID, s)
@@ -36,7 +37,8 @@ func (d *Draft) hold(to format.Address, cause format.NoteID, s slip.Slip) {
 	d.put(heldKey(to, cause), &Held{to, s})
 }
 
-// maxCourtesies is how many a teller holds. Any stranger can cause one, and keep its own mailbox full for ever.
+// maxCourtesies is how many a teller holds before it drops those that carry no money at all.
+// Any stranger can cause one, and keep its own mailbox full for ever.
 const maxCourtesies = 4096
 
 // isCourtesy reports a teller's answer that neither carries nor states its treasury's money.

@@ -11,8 +11,8 @@ import (
 	"noterelay.example/noterelay/internal/pause"
 )
 
-// While a teller takes a mailbox for full, it sends back payments to that wallet, and drops its orders.
-// So it asks the operators when there is room again.
+// While a writer takes a mailbox for full, it holds its notes for that. A teller also sends back payments to that
+// wallet, and drops its orders. So each writer asks the operators when there is room again.
 
 const (
 	checkRoomEvery      = 500 * time.Millisecond // for one mailbox
@@ -26,9 +26,6 @@ func (w *Writer) Block(mailbox format.Address, until time.Time) {
 		return
 	}
 	w.duties.blocked[mailbox] = until
-	if !w.IsTeller() || w.Core.Now.Before(w.duties.lowDisksUntil) {
-		return
-	}
 	if w.duties.roomChecks == nil {
 		w.duties.roomChecks = rate.NewLimiter(min(rate.Limit(w.Client.Pool.Rate())/repeatShare, roomChecksPerSecond), 1)
 	}
@@ -36,12 +33,13 @@ func (w *Writer) Block(mailbox format.Address, until time.Time) {
 	go func() {
 		ctx, cancel := context.WithDeadline(w.Life, until)
 		defer cancel()
-		if w.awaitRoomIn(ctx, mailbox, pace) {
-			w.Post(func() {
+		room := w.awaitRoomIn(ctx, mailbox, pace)
+		w.Post(func() {
+			if room {
 				delete(w.duties.blocked, mailbox)
-				w.releaseBy(w.Core.Now)
-			})
-		}
+			}
+			w.releaseBy(w.Core.Now) // or else its time is up
+		})
 	}()
 }
 

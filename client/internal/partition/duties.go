@@ -26,7 +26,7 @@ const (
 	blockedFor = 30 * time.Second
 	// fullHomeFor is the same for payments to a teller's wallets, whose callers wait.
 	fullHomeFor = 500 * time.Millisecond
-	// lowDisksFor is how long transitions stay small, after operators refused one for lack of space.
+	// lowDisksFor is how long transitions stay small and duties wait, after operators refused one for lack of space.
 	lowDisksFor = 10 * time.Second
 )
 
@@ -205,6 +205,11 @@ func (w *Writer) endDraft(now time.Time, d *booking.Draft) {
 	w.strangers().AllowN(now, d.Strangers)
 }
 
+// untilDisksHaveRoom returns how long the duties that send notes must wait. Low disks would refuse their transition.
+func (w *Writer) untilDisksHaveRoom(now time.Time) time.Duration {
+	return max(w.duties.lowDisksUntil.Sub(now), 0)
+}
+
 // avoid keeps out of the next transitions what made operators reject p.
 func (w *Writer) avoid(now time.Time, p *folder.Pending, rejected *wire.Problem) {
 	lowDisks := rejected.Reason == wire.DiskFull
@@ -223,7 +228,7 @@ func (w *Writer) avoid(now time.Time, p *folder.Pending, rejected *wire.Problem)
 		}
 	}
 	for _, out := range p.Relayed {
-		if full(out.NoteID) || lowDisks && len(p.Received) == 0 {
+		if full(out.NoteID) {
 			w.Block(cmp.Or(out.Via, out.To), now.Add(blockedFor))
 		}
 	}

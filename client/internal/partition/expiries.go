@@ -33,7 +33,7 @@ func (w *Writer) untilExpiry(now time.Time) time.Duration {
 		e.due, e.lookAt = key != "" || err != nil, now.Add(expiriesEvery) // the draft meets an error itself
 	}
 	if e.due {
-		return 0
+		return w.untilDisksHaveRoom(now)
 	}
 	return e.lookAt.Sub(now)
 }
@@ -42,6 +42,10 @@ func (w *Writer) untilExpiry(now time.Time) time.Duration {
 func (w *Writer) draftExpiries(d *booking.Draft) {
 	e := &w.duties.teller.expiring
 	if !d.Teller || !e.due && e.account == d.Account {
+		return
+	}
+	if d.LowDisks { // which would refuse the transition. No take is filled meanwhile.
+		e.due = true
 		return
 	}
 	d.ListOutputs(false)

@@ -34,7 +34,7 @@ type returnPace struct {
 	limiter  *rate.Limiter
 	passing  [booking.ReturnKinds]*rate.Limiter
 	backlog  bool   // returns wait for their turn, so new ones must too
-	lastHeld uint64 // the last transition that held one for that reason
+	lastHeld uint64 // the last transition that may have held one
 	turn     string // the register's key at which the next release begins
 
 	blocked     int       // how many mailboxes were known to be full at the last draft
@@ -78,7 +78,7 @@ func (w *Writer) untilRelease(now time.Time) time.Duration {
 	if w.duties.releaseAt.IsZero() || !w.roomForNotes() {
 		return never
 	}
-	return w.duties.releaseAt.Sub(now)
+	return max(w.duties.releaseAt.Sub(now), w.untilDisksHaveRoom(now))
 }
 
 // releaseBy has held returns tried at this time, unless that is due sooner.
@@ -92,10 +92,12 @@ func (w *Writer) releaseBy(when time.Time) {
 func (w *Writer) SendHeld(ctx context.Context) error {
 	w.InLoop(func() {
 		clear(w.duties.blocked) // operators take a leaver's outputs for a full mailbox too
+		w.duties.lowDisksUntil = time.Time{}
 		w.releaseBy(w.Core.Now)
 	})
 	return w.Await(ctx, func() bool {
-		due := w.duties.returns.backlog && w.roomForNotes() || w.untilRelease(w.Core.Now) <= 0
+		now := w.Core.Now
+		due := w.duties.returns.backlog && w.roomForNotes() && w.untilDisksHaveRoom(now) == 0 || w.untilRelease(now) <= 0
 		return !due && !w.anyPending(func(*folder.Pending) bool { return true })
 	})
 }
@@ -132,6 +134,7 @@ func (w *Writer) endReturns(now time.Time, d *booking.Draft) {
 		w.releaseBy(now.Add(returnEvery))
 	}
 	if d.Returns.Holds {
+		pace.lastHeld = w.Tip().Number + 1
 		w.releaseBy(now.Add(blockedFor))
 	}
 }
@@ -176,7 +179,7 @@ func (w *Writer) releasedAll(now time.Time, more bool) {
 	if more {
 		w.releaseBy(now.Add(blockedFor))
 	}
-	if pace.lastHeld > w.State().Number && len(w.Core.Pipeline()) > 0 {
+	if pace.lastHeld > w.State().Number && len(w.Core.Pipeline()) > 0 { // the register does not show those yet
 		w.releaseBy(now.Add(returnEvery))
 	}
 }

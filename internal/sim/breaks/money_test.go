@@ -159,6 +159,8 @@ var tellerRules = []breakage{
 	atALimit("a teller holds any number of answers",
 		"TestAStrangerWithAFullMailboxCannotFillATeller", "want read", "returns.go",
 		"case !d.isCourtesy(to, s):", "case true:"),
+	atALimit("a flooded teller drops a payment", "TestAFloodedTellerDropsNobodysMoney", "want sent back", "returns.go",
+		"case !isMoney && d.sum(", "case (isMoney || true) && d.sum("),
 	atALimit("a desk keeps settled money", "TestSettledMoneyThatComesBackIsStillItsOwners", "want suspended", "returns.go", "case settled:", "case false && settled:"),
 	inEconomy("a removed bank's return is credited", "forgery credited", "returns.go", "if d.facts.hasRemoved(note, r) {", "if false {"),
 
