@@ -26,8 +26,10 @@ type eavesdropper struct {
 
 	mu    sync.Mutex
 	tapes []*tape
-	hold  int // connections that it will record, and not pass on
+	hold  int // connections of which it will pass on only the ask
 }
+
+var anAsk = door.AskFor(door.ID{})
 
 type tape struct {
 	owner   *eavesdropper
@@ -40,6 +42,14 @@ func (t *tape) Write(p []byte) (int, error) {
 	defer t.owner.mu.Unlock()
 	t.sent = append(t.sent, p...)
 	return len(p), nil
+}
+
+// knock returns what followed the ask of a sealed visit.
+func (t *tape) knock() []byte {
+	if len(t.sent) < len(anAsk) || t.sent[0] != anAsk[0] {
+		return nil
+	}
+	return t.sent[len(anAsk):]
 }
 
 func (n *network) eavesdrop(networkFile string) *eavesdropper {
@@ -64,10 +74,6 @@ func (e *eavesdropper) relay(from net.Conn, address string) {
 	recorded, held := &tape{owner: e, address: address}, e.hold > 0
 	e.tapes, e.hold = append(e.tapes, recorded), max(e.hold-1, 0)
 	e.mu.Unlock()
-	if held {
-		_, _ = io.Copy(recorded, from)
-		return
-	}
 	to, err := net.Dial("tcp", address)
 	if err != nil {
 		return
@@ -77,6 +83,11 @@ func (e *eavesdropper) relay(from net.Conn, address string) {
 		_, _ = io.Copy(from, to)
 		_ = from.Close()
 	}()
+	if held {
+		_, _ = io.CopyN(io.MultiWriter(recorded, to), from, int64(len(anAsk)))
+		_, _ = io.Copy(recorded, from)
+		return
+	}
 	_, _ = io.Copy(io.MultiWriter(recorded, to), from)
 }
 
@@ -91,13 +102,13 @@ func (e *eavesdropper) replay() (letIn int) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, recorded := range e.tapes {
-		knock := bytes.TrimPrefix(recorded.sent, []byte(door.Ask))
+		knock := recorded.knock()
 		to, err := net.Dial("tcp", recorded.address)
 		if err != nil {
 			continue
 		}
 		e.Cleanup(func() { _ = to.Close() })
-		if len(knock) == 0 || !door.Begins(knock[0]) {
+		if len(knock) == 0 {
 			continue
 		}
 		_, _ = to.Write(knock)
@@ -110,7 +121,7 @@ func (e *eavesdropper) replay() (letIn int) {
 	return letIn
 }
 
-// hasReturned reports whether the next connection begins with a knock, and so with its requests.
+// hasReturned reports whether the next connection names a card in its ask, and then knocks.
 func (e *eavesdropper) hasReturned(visit func()) bool {
 	e.mu.Lock()
 	first := len(e.tapes)
@@ -118,12 +129,11 @@ func (e *eavesdropper) hasReturned(visit func()) bool {
 	visit()
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	sent := e.tapes[first].sent
-	return len(sent) > 0 && door.Begins(sent[0]) && sent[0] != door.Ask[0]
+	return len(e.tapes[first].knock()) > 0 && !bytes.HasPrefix(e.tapes[first].sent, anAsk)
 }
 
 func (e *eavesdropper) becomeRegular() {
-	eventually(e.T, "the wallet's first packet has its requests", func() bool {
+	eventually(e.T, "the wallet has a card", func() bool {
 		return e.hasReturned(func() {
 			e.client("inbox", "--via", "0", "--key", e.wallet, "--network", e.file, "--state", "phone").exits(0)
 		})
@@ -189,7 +199,7 @@ func (e *eavesdropper) copyVisits(restart func()) {
 	e.becomeRegular()
 	e.kill(2, 3, 4)
 	e.awaitVoters(0, 1)
-	for held := range 2 { // the first hears a refusal, and the second's first packet is kept for later
+	for held := range 2 { // the first hears a refusal, and the second's knock is kept for later
 		e.holdNext(held)
 		if ended := pay("send", "--timeout", "3s"); ended.status != 3 {
 			ended.exits(4)

@@ -75,8 +75,8 @@ func (f *facts) duringOutage(call span) bool {
 func outagesRefuse(f *facts, complain complaint) {
 	for _, w := range f.Writes {
 		// Without PrivateIDs, a desk cannot tell a first try from a repeat of what a twin paid.
-		// A returning wallet cannot tell what became of a first packet that got no answer.
-		excused := w.Killed || w.Outcome == inDoubt && w.Visit || w.Outcome == inDoubt && f.sharesIDs(w.From)
+		// A write that this program has kept back may be saved when it is let go, so it must not be refused.
+		excused := w.Killed || w.Outcome == inDoubt && (w.Lost || f.sharesIDs(w.From))
 		if !w.Repeat && !excused && w.Outcome != refused && f.duringOutage(w.span) {
 			complain("note %d from %d, first tried at %v with no majority, ended %s: %q", w.Serial, w.From, w.Start, w.Outcome, w.Err)
 		}

@@ -116,6 +116,7 @@ var doctorings = []struct {
 	{"writes continue", "no recovery", func(r *record) { r.Load.End = 70 * second }},
 	{"outages refuse", "saved by a minority", func(r *record) { r.Writes[2].span = at(13, 14) }},
 	{"outages refuse", "left in doubt", func(r *record) { r.Writes[3].Outcome = "in_doubt" }},
+	{"outages refuse", "a visit in doubt", func(r *record) { r.Writes[3].Visit, r.Writes[3].Outcome = true, inDoubt }},
 	{"outages refuse", "a sole writer in doubt", func(r *record) { r.Writes[3].From, r.Writes[3].Outcome = 0, inDoubt }},
 	{"outages refuse", "saved by a twin's minority", func(r *record) { r.Writes[3].From, r.Writes[3].Outcome = 1, saved }},
 	{"outages refuse", "a minority's root", func(r *record) { r.Roots[1].span = at(13, 14) }},

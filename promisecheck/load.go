@@ -247,6 +247,7 @@ func (r *run) begin(w write) func(client.Result) {
 	r.open.Add(1)
 	return func(result client.Result) {
 		w.End, w.Outcome, w.Number = now(), result.Outcome.String(), result.Number
+		w.Lost = w.wasLost != nil && w.wasLost()
 		if w.From != outside && result.Outcome == client.Saved {
 			w.PaidAs = tagOf(result.NoteID)
 		}

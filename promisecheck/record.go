@@ -56,6 +56,8 @@ type write struct {
 	From    int
 	Repeat  bool `json:",omitempty"`
 	Visit   bool `json:",omitempty"` // a new client made it, in a sealed visit
+	Lost    bool `json:",omitempty"` // this program kept back a knock of that visit, after the node had answered its ask
+	wasLost func() bool
 	Outcome string
 	Killed  bool   `json:",omitempty"` // this program closed the writer before it had an answer
 	Number  uint64 `json:",omitempty"` // of a saved payment's transition

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"noterelay.example/noterelay/client"
@@ -14,10 +15,10 @@ import (
 
 const (
 	regulars  = 3
-	knockByte = 0xf1 // begins a first packet that has a wallet's requests
+	knockByte = 0xf1 // begins a packet that has a wallet's first requests
 	// openingByte begins a datagram that may have them.
 	openingByte = 0xc1
-	// latestCopy is a little longer than a node takes a first packet for.
+	// latestCopy is a little longer than a node takes a knock for.
 	latestCopy = 12 * time.Second
 )
 
@@ -28,9 +29,11 @@ type phone struct {
 	network *client.Network
 	key     client.Key
 	memory  client.Memory
+	lost    atomic.Bool // its network has lost a knock in this visit
 }
 
 func (p *phone) visit(errand func(*client.Client)) {
+	p.lost.Store(false)
 	options := client.Options{Holder: &p.key, Memory: &p.memory, Dial: p.dialTapped, ReconcileAlone: true}
 	if rand.IntN(2) == 0 {
 		options.DialUDP = p.dialTappedUDP
@@ -47,7 +50,8 @@ func (r *run) sendAsRegular(load context.Context) {
 		it, payment := r.newItem(100)
 		note := must(client.Seal(r.network, p.key, payment))
 		it.Note = tagOf(note.ID)
-		answer, results := r.begin(write{item: it, From: outside, Visit: true}), make(chan client.Result, 1)
+		answer := r.begin(write{item: it, From: outside, Visit: true, wasLost: p.lost.Load})
+		results := make(chan client.Result, 1)
 		p.visit(func(c *client.Client) {
 			c.Post([]client.Note{note}, func(_ int, result client.Result) { results <- result })
 			answer(<-results)
@@ -63,7 +67,7 @@ func (p *phone) dialTapped(ctx context.Context, _ int, address string) (net.Conn
 	return &tapped{TCPConn: raw.(*net.TCPConn), phone: p}, nil
 }
 
-// A tapped connection may have its first packet sent again. If that is lost, so is all that follows.
+// A tapped connection may have its knock sent again. If that is lost, so is all that follows.
 type tapped struct {
 	*net.TCPConn
 	phone *phone
@@ -72,16 +76,24 @@ type tapped struct {
 }
 
 func (t *tapped) Write(packet []byte) (int, error) {
-	t.first.Do(func() {
-		if draw := rand.IntN(20); packet[0] == knockByte && draw < 7 {
-			t.lost = draw < 2
-			go t.phone.sendLater(t.RemoteAddr().String(), slices.Clone(packet), t.lost)
-		}
-	})
+	if packet[0] == knockByte {
+		t.first.Do(func() {
+			if draw := rand.IntN(20); draw < 7 {
+				t.lost = t.phone.loses(draw)
+				go t.phone.sendLater(t.RemoteAddr().String(), slices.Clone(packet), t.lost)
+			}
+		})
+	}
 	if t.lost {
 		return len(packet), nil
 	}
 	return t.TCPConn.Write(packet)
+}
+
+// loses decides whether a knock comes only late.
+func (p *phone) loses(draw int) bool {
+	p.lost.CompareAndSwap(false, draw < 2)
+	return draw < 2
 }
 
 // sendLater sends nothing once the load has ended, since the drain must find all that will ever arrive.
@@ -120,7 +132,7 @@ func (t *tappedUDP) Write(packet []byte) (int, error) {
 	if packet[0] == openingByte {
 		t.first.Do(func() {
 			if draw, kept := rand.IntN(20), slices.Clone(packet); draw < 7 {
-				t.lost = draw < 2
+				t.lost = t.phone.loses(draw)
 				t.copies.Go(func() { t.sendLater(kept) })
 			}
 		})

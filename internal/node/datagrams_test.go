@@ -128,23 +128,36 @@ func TestNotesArriveOverALineThatLosesMuch(t *testing.T) {
 	}
 }
 
-// Its first datagram holds no request, so the lack of an answer leaves nothing in doubt.
+// Its first packet holds no request, so the lack of an answer leaves nothing in doubt.
 func TestAReturningWalletsNoteIsRefusedWhileItsOperatorIsFrozenOrDown(t *testing.T) {
 	r := newRig(t, oneEach, alone)
-	for _, lose := range []func(){func() { r.Freeze(2) }, func() { r.Stop(2) }} {
+	blocked := func(context.Context, int, string) (net.Conn, error) { return nil, net.ErrClosed }
+	var returning []*traveller
+	for range 4 {
 		w := &traveller{phone: r.newPhone()}
 		w.awaitOnlyUDP()
+		returning = append(returning, w)
+	}
+	for _, lose := range []func(){func() { r.Freeze(2) }, func() { r.Stop(2) }} {
 		lose()
-		options := client.Options{Via: []int{2}, Holder: &w.key, Memory: &w.memory, Timeout: 50 * time.Millisecond}
-		options.Dial = func(ctx context.Context, _ int, _ string) (net.Conn, error) { return nil, net.ErrClosed }
-		options.DialUDP = func(ctx context.Context, _ int, address string) (net.Conn, error) {
-			return transport.DialUDP(ctx, address)
+		for _, options := range []client.Options{{Dial: blocked, DialUDP: dialUDP}, {Dial: dialTCP, DialUDP: blocked}} {
+			w := returning[0]
+			returning = returning[1:]
+			options.Via, options.Holder, options.Memory, options.Timeout = []int{2}, &w.key, &w.memory, 50*time.Millisecond
+			c := try.Value(client.New(w.net, w.token, options))
+			w.wantSent(c, client.Refused, 10)
+			c.Close()
 		}
-		c := try.Value(client.New(w.net, w.token, options))
-		w.wantSent(c, client.Refused, 10)
-		c.Close()
 		r.Thaw(2)
 	}
+}
+
+func dialTCP(ctx context.Context, _ int, address string) (net.Conn, error) {
+	return transport.DialTCP(ctx, address)
+}
+
+func dialUDP(ctx context.Context, _ int, address string) (net.Conn, error) {
+	return transport.DialUDP(ctx, address)
 }
 
 // A delegated token has only 16 connections at a node, and a process may exit as soon as Close returns.

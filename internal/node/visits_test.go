@@ -34,7 +34,8 @@ func (w *regular) visit(token *format.Token, wantPass bool) *line {
 	r, operator := w.rig, w.rig.net.OperatorOf(w.Key.Address())
 	r.Helper()
 	raw, holder := try.Value(net.Dial("tcp", w.door())), r.net.Tenure(operator)
-	r.ok(w.known.See(try.Value(transport.AskCard(raw)), r.net, operator, holder, time.Now()))
+	shown := try.Value(transport.AskCard(raw, w.known.Key(holder, time.Now())))
+	r.ok(w.known.See(shown, r.net, operator, holder, time.Now()))
 	guest, passed, err := w.known.Knock(format.Hash{}, time.Now())
 	r.ok(err)
 	if passed != wantPass {
@@ -147,7 +148,7 @@ func TestAPassEndsWithItsIssuersSeat(t *testing.T) {
 	r.expectInbox(c, w.key)
 }
 
-// A phone is a wallet of the library. It records how each connection began.
+// A phone is a wallet of the library. It records how each connection began, after its ask.
 type phone struct {
 	*rig
 	key    format.Key
@@ -166,14 +167,15 @@ type firstWrite struct {
 }
 
 func (c *firstWrite) Write(p []byte) (int, error) {
+	if ask := door.AskFor(door.ID{}); len(p) == len(ask) && p[0] == ask[0] {
+		return c.Conn.Write(p)
+	}
 	c.once.Do(func() {
 		switch {
-		case string(p) == door.Ask:
-			c.kind = "ask"
 		case !door.Begins(p[0]):
 			c.kind = "tls"
 		case p[49] == 0:
-			c.kind = "card"
+			c.kind = "login"
 		default:
 			c.kind = "pass"
 		}
@@ -211,7 +213,9 @@ func (p *phone) use(options client.Options, errand func(*client.Client)) string 
 	var kinds []string
 	for _, dial := range p.dials {
 		dial.once.Do(func() {})
-		kinds = append(kinds, dial.kind)
+		if dial.kind != "" { // or a starved machine has given it up after its ask
+			kinds = append(kinds, dial.kind)
+		}
 	}
 	p.dials = nil
 	return strings.Join(kinds, " ")
@@ -219,7 +223,7 @@ func (p *phone) use(options client.Options, errand func(*client.Client)) string 
 
 func (p *phone) poll(c *client.Client) { p.expectInbox(c, p.key) }
 
-// expectPass follows a client whose connections began as given. If a starved machine made that dial again, the next may have to ask first.
+// expectPass follows a client whose connections began as given. If a starved machine made that dial again, the next may have no pass.
 func (p *phone) expectPass(earlier, usual string, use func() string) {
 	p.Helper()
 	p.expect(earlier, usual)
@@ -247,7 +251,7 @@ func TestAWalletReturnsWithItsPassAndGetsPastARestart(t *testing.T) {
 	p.route = func(int, string) string { return m.door() }
 	options := client.Options{Via: []int{2}, Memory: &p.memory}
 	poll := func() string { return p.use(options, p.poll) }
-	p.expectPass(poll(), "ask", poll)
+	p.expectPass(poll(), "login", poll)
 	if m.front != nil {
 		m.front.stop()
 		m.front = m.startGateway(1)
@@ -256,10 +260,10 @@ func TestAWalletReturnsWithItsPassAndGetsPastARestart(t *testing.T) {
 		r.Restart(2)
 		r.awaitVoting(2)
 	}
-	p.expectPass(poll(), "pass ask", poll)
+	p.expectPass(poll(), "login", poll)
 
 	p.token = *r.signUp(format.GenerateKey(), p.key)
-	p.expect(poll(), "card")
+	p.expect(poll(), "login")
 	p.expect(p.use(options, func(c *client.Client) { r.ok(c.Connect(t.Context())) }), "tls")
 	p.key = p.key.MarkedForDesk()
 	p.expect(poll(), "tls")
@@ -274,7 +278,7 @@ func TestAWritersStateKeepsItsWalletsPasses(t *testing.T) {
 			r.ok(errors.Join(writer.Receive(t.Context()), writer.Close()))
 		}
 		use := func() string { return p.use(client.Options{Via: []int{0}}, receive) }
-		p.expectPass(use(), "ask", use)
+		p.expectPass(use(), "login", use)
 	}
 }
 
@@ -309,7 +313,7 @@ func TestAGatewayGivesNoSignOfLifeWhileItsNodeIsSilentAndDeclinesWhenItIsDown(t 
 	raw := try.Value(net.Dial("tcp", g.Listen))
 	defer func() { _ = raw.Close() }()
 	r.ok(raw.SetReadDeadline(time.Now().Add(200 * time.Millisecond)))
-	if shown, _ := transport.AskCard(raw); shown != nil && !g.lostItsLinks() {
+	if shown, _ := transport.AskCard(raw, door.ID{}); shown != nil && !g.lostItsLinks() {
 		t.Error("it showed its card")
 	}
 	r.Thaw(1)

@@ -22,6 +22,8 @@ type Process struct {
 	Key   format.Key
 	Skew  time.Duration // of its clock
 	Doors Doors         // unless that is nil, it makes sealed visits
+	// Misdates is added to the time that a door shows, which nothing proves.
+	Misdates time.Duration
 
 	MostSockets int // that it has held at once
 

@@ -58,29 +58,24 @@ type arrival struct {
 // knock opens a socket whose machine has accepted it.
 func (s *socket) knock() {
 	known, operator := s.Doors[s.conn.Operator], s.conn.Operator
-	if known.Trusted(s.w.Net.Tenure(operator), s.Clock()) {
-		s.begin(known, s.conn.OpenUnheard)
-		return
-	}
 	s.exchange(func() {
 		way, now := s.node.door()
-		answer, _ := way.AppendCard(nil, now)
+		answer, _ := way.AppendCardOf(nil, known.Key(s.w.Net.Tenure(operator), s.Clock()), now)
 		shown, _ := door.ReadShown(answer)
 		if err := known.See(shown, s.w.Net, operator, s.w.Net.Tenure(operator), s.Clock()); err != nil {
 			s.welcome() // as over TLS
 		} else {
-			s.begin(known, s.conn.OpenEarly)
+			s.begin(known)
 		}
 	})
 }
 
-func (s *socket) begin(known door.Known, openEarly func() bool) {
+func (s *socket) begin(known door.Known) {
 	v := &Visit{socket: s, known: known, bodies: map[uint64]codec.Value{}, taken: map[uint64]bool{}}
-	v.guest, _, _ = v.known.Knock(format.Hash{}, s.Clock()) // it fails only for a key that no door makes
-	known.Doubt()
+	v.guest, _, _ = v.known.Knock(format.Hash{}, s.Clock().Add(s.Misdates)) // it fails only for a key that no door makes
 	s.Doors[s.conn.Operator], s.visit = known, v
 	v.send(0, nil)
-	s.open = openEarly()
+	s.open = s.conn.OpenEarly()
 	if s.w.Eavesdrop != nil {
 		s.w.Eavesdrop(v)
 	}
@@ -153,7 +148,6 @@ func (v *Visit) greeted(greeting *door.Greeting) {
 	s := v.socket
 	v.known.Greeted(greeting, v.guest, format.Hash{}, s.w.Net, s.w.Net.Tenure(s.conn.Operator), s.Clock())
 	s.Doors[s.conn.Operator] = v.known
-	s.conn.Greeted()
 	if s.open {
 		s.conn.Heard(wire.Reply{Body: &wire.Welcome{}}, nil)
 	} else {

@@ -118,7 +118,9 @@ func (p *Port) next(isVisit func(first byte) bool) (fd int, visit bool, err erro
 		<-p.places
 		return 0, false, errno
 	}
-	var first byte // the kernel has kept the connection until that came
+	// The kernel keeps a connection until its first byte comes, unless silent ones have filled its queue.
+	// The TLS server then hangs up on a late ask at once, and that wallet dials again with TLS.
+	var first byte
 	n, _, _ := unix.RawSyscall6(unix.SYS_RECVFROM, accepted, uintptr(unsafe.Pointer(&first)), 1, unix.MSG_PEEK, 0, 0)
 	if n == 1 && isVisit(first) {
 		<-p.places

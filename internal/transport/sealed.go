@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"io"
 	"net"
 	"slices"
 
@@ -51,9 +50,10 @@ func Knock(raw net.Conn, guest *door.Guest) *Conn {
 	return c
 }
 
-// AskCard has the door at the other end of raw show its card. The visit can then begin on the same connection.
-func AskCard(raw net.Conn) (*door.Shown, error) {
-	if _, err := io.WriteString(raw, door.Ask); err != nil {
+// AskCard has the door at the other end of raw show a card: the known one, if that still holds.
+// The visit can then begin on the same connection.
+func AskCard(raw net.Conn, known door.ID) (*door.Shown, error) {
+	if _, err := raw.Write(door.AskFor(known)); err != nil {
 		return nil, err
 	}
 	for answer := make([]byte, 0, 512); ; {

@@ -215,7 +215,7 @@ func (h *hostEnd) Open(data []byte) (plain []byte, used int, err error) {
 	if err != door.ErrAsked && err != door.ErrRebuffed {
 		return plain, used, err
 	}
-	card, shown := h.door.AppendCard(nil, now)
+	card, shown := h.AppendCard(nil, now)
 	if !shown {
 		return nil, 0, err
 	}

@@ -111,7 +111,7 @@ func TestVisitsAndTLSShareAPortAndItsPlaces(t *testing.T) {
 	defer func() { _ = secured.Close() }()
 	roundTrip(t, secured, 10)
 	raw := dialTCP(t, s.address)
-	visit := s.knock(raw, try.Value(AskCard(raw)).Card.Key)
+	visit := s.knock(raw, try.Value(AskCard(raw, door.ID{})).Card.Key)
 	for _, size := range []int{1, firstBuffer, door.MaxChunk - lengthBytes, door.MaxChunk, 1 << 20} {
 		roundTrip(t, visit, size)
 	}
@@ -148,7 +148,7 @@ func TestWalletsOverTLSLeavePlacesForDesks(t *testing.T) {
 func TestADoorThatShedsVisitsLetsDesksIn(t *testing.T) {
 	s := openDoor(t, smallLobby)
 	s.shedding.Store(true)
-	if _, err := AskCard(dialTCP(t, s.address)); !errors.Is(err, door.ErrBusy) {
+	if _, err := AskCard(dialTCP(t, s.address), door.ID{}); !errors.Is(err, door.ErrBusy) {
 		t.Errorf("a visit ended with %v", err)
 	}
 	secured := try.Value(s.dial())
@@ -171,7 +171,7 @@ func TestVisitsThatSayNoHelloGiveWayAndCannotSendMuch(t *testing.T) {
 	var idle []net.Conn
 	for range crowd {
 		idle = append(idle, dialTCP(t, s.address))
-		try.Value(AskCard(idle[len(idle)-1]))
+		try.Value(AskCard(idle[len(idle)-1], door.ID{}))
 	}
 	roundTrip(t, s.knock(dialTCP(t, s.address), s.public), 10)
 	try.OK(t, idle[0].SetReadDeadline(time.Now().Add(handshakeTimeout/2)))

@@ -17,13 +17,13 @@ import (
 const bulkBytes = 256 << 10
 
 // reachDoor opens a visit's connection. If that is over UDP, the door has shown its card.
-func (c *conn) reachDoor(ctx context.Context, v *visit) (net.Conn, *door.Shown, error) {
+func (c *conn) reachDoor(ctx context.Context, v *visit, first way) (net.Conn, *door.Shown, error) {
 	p, operator := c.pool, c.state.Operator
 	dialTCP := func(ctx context.Context) (net.Conn, error) {
 		return p.hooks.Dial(c.reach.begin(ctx, true), operator, v.address)
 	}
 	var plan plan
-	if p.hooks.DialUDP != nil {
+	if first == overUDP && p.hooks.DialUDP != nil {
 		p.doors.withPaths(func(k *paths) { plan = k.plan(operator, time.Now()) })
 	}
 	if plan.probe {
@@ -129,7 +129,7 @@ func (p *Pool) probe(operator int, address string) {
 // retireIfBulky moves a client to TLS once its visit in datagrams has carried much. It runs under the pool's lock.
 func (c *conn) retireIfBulky() {
 	if v := c.visit; v != nil && v.datagrams != nil && c.line.carried.Load() > bulkBytes {
-		c.pool.stays.Store(true)
+		c.pool.leave(overTCP)
 		c.state.Retire(v.address)
 	}
 }

@@ -24,6 +24,7 @@ type line struct {
 	reading, writing atomic.Bool
 	pings            atomic.Int32              // that are queued, and not written yet
 	carried          atomic.Int64              // bytes, both ways
+	heard            atomic.Int64              // those from the node
 	pushed           atomic.Pointer[time.Time] // when a handshake, a ping, or what was ahead of that, was last given to the system
 }
 
@@ -37,6 +38,7 @@ func (l *line) Read(p []byte) (int, error) {
 	n, err := l.Conn.Read(p)
 	l.reading.Store(false)
 	l.carried.Add(int64(n))
+	l.heard.Add(int64(n))
 	switch {
 	case n == 0 || l.watch == nil:
 	case l.reported.IsZero():

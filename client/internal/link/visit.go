@@ -6,11 +6,9 @@ import (
 	"net"
 	"time"
 
-	"noterelay.example/noterelay/internal/clientcore/pool"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/door"
-	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/transport"
 )
 
@@ -25,26 +23,34 @@ type visit struct {
 	guest   *door.Guest
 	pass    format.Hash // names the token and the key that a pass is for
 	passed  bool        // it has shown one
-	asked   bool        // for the card, so the node has given a sign of life
 	greeted bool
 
+	patience  time.Duration        // with a silence
 	datagrams *transport.Datagrams // nil over TCP
 }
 
-// knock makes the connection a sealed visit. If the wallet knows the door, it sends nothing yet.
-func (c *conn) knock(ctx context.Context, address string) error {
-	p, operator := c.pool, c.state.Operator
+func (v *visit) way() way {
+	if v.datagrams != nil {
+		return overUDP
+	}
+	return overTCP
+}
+
+// knock makes the connection a sealed visit. It asks for the card even if it has that, since a write that went
+// to a node which is frozen or has restarted could never be refused.
+func (c *conn) knock(ctx context.Context, address string, first way) error {
+	p, operator, began := c.pool, c.state.Operator, time.Now()
 	v := &visit{address: address, known: p.doors.at(operator, address), pass: p.passName()}
-	raw, shown, err := c.reachDoor(ctx, v)
+	raw, shown, err := c.reachDoor(ctx, v, first)
 	if err != nil {
 		return err
 	}
 	raw, c.holder = c.reached(raw), p.Network.Tenure(operator)
-	if shown == nil && !v.known.Trusted(c.holder, time.Now()) {
-		shown, err = askCard(ctx, raw)
+	c.visit, v.patience = v, silentWay+time.Since(began)
+	if shown == nil {
+		shown, err = v.askCard(ctx, raw, v.known.Key(c.holder, time.Now()))
 	}
-	v.asked = shown != nil
-	if v.asked && v.known.See(shown, p.Network, operator, c.holder, time.Now()) != nil {
+	if err == nil && v.known.See(shown, p.Network, operator, c.holder, time.Now()) != nil {
 		err = errNoDoor
 	}
 	if err == nil {
@@ -54,35 +60,26 @@ func (c *conn) knock(ctx context.Context, address string) error {
 		_ = raw.Close()
 		return err
 	}
-	missed := v.known // until the greeting comes, which may be never
-	missed.Doubt()
-	p.doors.learn(operator, address, missed)
+	p.doors.learn(operator, address, v.known)
 	if v.datagrams != nil {
 		p.doors.hold(v.datagrams)
 	}
-	c.visit, c.socket = v, transport.Knock(raw, v.guest)
+	c.socket = transport.Knock(raw, v.guest)
 	return nil
 }
 
-func askCard(ctx context.Context, raw net.Conn) (*door.Shown, error) {
+func (v *visit) askCard(ctx context.Context, raw net.Conn, known door.ID) (*door.Shown, error) {
+	ctx, cancel := context.WithTimeout(ctx, v.patience)
+	defer cancel()
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
-	shown, err := transport.AskCard(raw)
+	shown, err := transport.AskCard(raw, known)
 	if !stop() {
-		return nil, ctx.Err()
+		return nil, errSilentWay
 	}
 	if err != nil && !errors.Is(err, door.ErrBusy) {
 		return nil, errNoDoor
 	}
 	return shown, err
-}
-
-// takeBusy follows a door's word that it has no time. If that is proved, the wallet knew the door rightly.
-func (c *conn) takeBusy(err error) {
-	declined := errors.Is(err, door.ErrDeclined)
-	if declined {
-		c.pool.doors.learn(c.state.Operator, c.visit.address, c.visit.known)
-	}
-	c.pool.With(func(*pool.Pool) { c.state.TurnedAway(wire.Busy(0, err.Error()), declined) })
 }
 
 func (p *Pool) passName() format.Hash {
@@ -121,9 +118,6 @@ func (c *conn) hearGreeting() error {
 	p.doors.learn(c.state.Operator, v.address, v.known)
 	if v.datagrams != nil {
 		p.carriedByUDP(c.state.Operator)
-	}
-	if !v.asked {
-		p.With(func(*pool.Pool) { c.state.Greeted() })
 	}
 	return nil
 }

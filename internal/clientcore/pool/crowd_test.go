@@ -22,7 +22,7 @@ func (r *rig) order(crowded set, proved bool) (verdict Verdict, took time.Durati
 			case !crowded.has(c.Operator):
 			case c.roundTrip == 0:
 				c.Reached()
-				c.OpenUnheard()
+				c.OpenEarly()
 			default:
 				c.TurnedAway(wire.Busy(0, "crowded"), proved)
 			}

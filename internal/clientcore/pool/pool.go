@@ -8,7 +8,7 @@
 //	pick.go      which operator to use, and when to dial
 //	sockets.go   how many sockets a client holds, and which gives way
 //	visitor.go   the dials that a short-lived client does without
-//	knock.go     a wallet's requests in its first packet, and the lost operators that it remembers
+//	diary.go     what a wallet's next pool should know: the lost operators, and the usual wait
 //	attempt.go   one request at one operator, and what its fate teaches
 //	grant.go     what an operator says of its queues, and which operators to prefer
 //	gate.go      holding requests back, to keep within a grant

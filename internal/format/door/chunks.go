@@ -13,10 +13,11 @@ const (
 	kindCard  = 0xf0 // a wallet asks for the card, or a door shows it
 	kindVisit = 0xf1 // a wallet knocks, or a door answers a visit that it has let in
 	kindBusy  = 0xf2 // a door turns a visit away
+	kindNamed = 0xf3 // a wallet asks for the card, and names the one that it has
 )
 
 // Begins reports whether a connection with this first byte is meant for a door.
-func Begins(first byte) bool { return first == kindCard || first == kindVisit }
+func Begins(first byte) bool { return first == kindCard || first == kindVisit || first == kindNamed }
 
 const (
 	// MaxChunk is the most plaintext in one chunk.

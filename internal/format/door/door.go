@@ -1,4 +1,4 @@
-// Package door is the sealed visit, which carries a wallet's frames in place of TLS. The wallet's first packet holds
+// Package door is the sealed visit, which carries a wallet's frames in place of TLS. The wallet's knock holds
 // its requests already, sealed with HPKE to a key that lives only in one process's memory.
 //
 // Anyone can record that packet and send it again, so a [Door] lets each visit in at most once. A [Host] is its end

@@ -50,7 +50,14 @@ func (s *street) shown() *Shown {
 	return try.Value(ReadShown(answer))
 }
 
-func (s *street) ask() { try.OK(s, s.known.See(s.shown(), s.net, 0, s.net.Tenure(0), s.wall())) }
+// ask sends its message a byte at a time.
+func (s *street) ask() {
+	host := s.door.Host()
+	open := func(data []byte) ([]byte, int, error) { return host.Open(data, s.now()) }
+	try.Value(readAll(open, AskFor(s.known.Key(s.net.Tenure(0), s.wall())), 1))
+	answer, _ := host.AppendCard(nil, s.now())
+	try.OK(s, s.known.See(try.Value(ReadShown(answer)), s.net, 0, s.net.Tenure(0), s.wall()))
+}
 
 // knock returns a first packet.
 func (s *street) knock() (packet []byte, guest *Guest, passed bool) {
@@ -106,7 +113,8 @@ func TestBytesGoBothWays(t *testing.T) {
 	for _, size := range []int{1, 47, 48, MaxChunk - seal.TagBytes, MaxChunk, 3*MaxChunk + 1} {
 		guest := try.Value(Knock(s.known.card.Key, s.now(), seal.PSK{}))
 		plain := bytes.Repeat([]byte{byte(size)}, size)
-		host, taken := s.send(guest.Seal([]byte(Ask), plain))
+		ask := [][]byte{[]byte(Ask), AskFor(ID{})}[size%2]
+		host, taken := s.send(guest.Seal(ask, plain))
 		answer, err := readAll(guest.Open, host.Seal(host.Seal(nil, plain), plain), 5)
 		if !bytes.Equal(taken, plain) || err != nil || !bytes.Equal(answer, slices.Concat(plain, plain)) {
 			t.Errorf("of %d bytes, %d arrived and %d of twice as many came back: %v", size, len(taken), len(answer), err)
@@ -213,13 +221,11 @@ func TestAPassNeedsItsSecretItsDoorAndItsToken(t *testing.T) {
 	}
 }
 
-func TestAWalletThatReturnsDailyNeverAsksAndSignsOnceADay(t *testing.T) {
+func TestAWalletThatReturnsDailyKeepsItsPassAndSignsOnceADay(t *testing.T) {
 	s := newStreet(t)
 	signed := 0
 	for range 12 {
-		if !s.known.Trusted(s.net.Tenure(0), s.wall()) {
-			t.Fatal("it has to ask for the card")
-		}
+		s.ask()
 		if !s.visit() {
 			signed++
 		}
@@ -239,7 +245,7 @@ func TestKeysAndPassesEndAfterADay(t *testing.T) {
 	s.wait(KeyLife - time.Hour)
 	s.visit()
 	s.wait(time.Hour + time.Second)
-	if old.Trusted(s.net.Tenure(0), s.wall()) || first.private != (seal.StreamKey{}) {
+	if old.Key(s.net.Tenure(0), s.wall()) != (ID{}) || first.private != (seal.StreamKey{}) {
 		t.Error("the first key has outlasted its day")
 	}
 	renewed := try.Value(Knock(s.known.card.Key, s.now(), seal.PSK{ID: s.known.pass.Sealed, Secret: s.known.secret[:]}))
@@ -265,24 +271,8 @@ func TestACardHoldsOnlyAsItWasSigned(t *testing.T) {
 			t.Errorf("a card with another %s: %v", name, err)
 		}
 	}
-	if s.known.Trusted(&format.Tenure{Since: 1}, s.wall()) {
+	if s.known.Key(&format.Tenure{Since: 1}, s.wall()) != (ID{}) {
 		t.Error("a card outlasts the handover of its seat")
-	}
-}
-
-func TestAWalletAsksMoreOftenTheMoreItsCardFails(t *testing.T) {
-	s := newStreet(t)
-	s.visit()
-	for _, want := range []int{1, 2, 4} {
-		s.known.Doubt()
-		asks := 0
-		for ; !s.known.Trusted(s.net.Tenure(0), s.wall()); asks++ {
-			s.ask()
-			s.visit()
-		}
-		if asks != want {
-			t.Errorf("%d visits asked first, want %d", asks, want)
-		}
 	}
 }
 

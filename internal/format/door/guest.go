@@ -8,8 +8,12 @@ import (
 	"noterelay.example/noterelay/internal/format/seal"
 )
 
-// Ask is the message that asks a door for its card.
+// Ask is the message that asks a door for its newest card.
 const Ask = "\xf0"
+
+// AskFor is Ask for a wallet that may have a card, and a pass that holds only with that one.
+// It is also longer than the header of a TLS record, for which a proxy or a TLS server would wait.
+func AskFor(known ID) []byte { return append([]byte{kindNamed}, known[:]...) }
 
 const maxShownBytes = 255
 

@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	// ErrAsked says that the wallet wants the card. The visit may go on once it has been sent Door.AppendCard.
+	// ErrAsked says that the wallet wants the card. The visit may go on once it has been sent Host.AppendCard.
 	ErrAsked = errors.New("the wallet asks for the card")
 	// ErrRebuffed ends a visit that is for another door, is dated wrongly, has a pass that does not hold, or has come before.
 	// The door answers with its card. Nothing proves that answer, and a copy of the visit may be let in
@@ -51,6 +51,7 @@ func appendShown(out []byte, card *Card, now Time) []byte {
 type Host struct {
 	door  *Door
 	asked bool
+	named ID // by the ask, or zero
 
 	id     ID
 	date   Time
@@ -100,6 +101,12 @@ func (h *Host) hearKnock(data []byte, now Time) (used int, err error) {
 	case data[0] == kindCard && !h.asked:
 		h.asked = true
 		return 1, ErrAsked
+	case data[0] == kindNamed && !h.asked:
+		if len(data) <= len(h.named) {
+			return 0, nil
+		}
+		h.asked, h.named = true, ID(data[1:])
+		return 1 + len(h.named), ErrAsked
 	case data[0] != kindVisit:
 		return 0, ErrMalformed
 	case len(data) < knockBytes:
@@ -128,6 +135,11 @@ func (h *Host) hearKnock(data []byte, now Time) (used int, err error) {
 	}
 	h.stream = stream
 	return knockBytes + used, nil
+}
+
+// AppendCard appends the answer to ErrAsked or ErrRebuffed. It reports false if the door has no card yet.
+func (h *Host) AppendCard(out []byte, now Time) ([]byte, bool) {
+	return h.door.AppendCardOf(out, h.named, now)
 }
 
 // Asked reports whether the wallet has asked for the card, and so has heard from the door already.

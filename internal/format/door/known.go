@@ -13,11 +13,6 @@ type Known struct {
 	card   *Card  // verified
 	offset uint64 // of the door's clock from the wallet's, modulo 2^64
 
-	// After a visit that trusted the card in vain, the next asks first. That costs a round trip, and leaves no request in doubt.
-	// Each further miss doubles the visits that ask, since a balancer may have many doors behind one address.
-	misses, asks uint8
-	seen         bool // this visit has asked
-
 	pass    *Pass
 	secret  [32]byte
 	checked format.Hash // names the token and the key that the pass is for
@@ -27,18 +22,11 @@ type Known struct {
 func (k *Known) Code(c *codec.Coder) {
 	codec.Option(c, &k.card)
 	codec.Uint(c, &k.offset)
-	codec.Uint(c, &k.misses)
-	codec.Uint(c, &k.asks)
 	codec.Option(c, &k.pass)
 	if k.pass != nil {
 		c.Fixed(k.secret[:])
 		k.checked.Code(c)
 	}
-}
-
-// Trusted reports whether a visit can begin without asking for the card.
-func (k *Known) Trusted(holder *format.Tenure, now time.Time) bool {
-	return k.card != nil && k.asks == 0 && k.card.Lasts(holder, now)
 }
 
 // Key names the key of the card, or is zero if none lasts.
@@ -52,16 +40,6 @@ func (k *Known) Key(holder *format.Tenure, now time.Time) ID {
 // HasPass reports whether the door has given one for the token and the key that checked names. It may have expired.
 func (k *Known) HasPass(checked format.Hash) bool { return k.pass != nil && k.checked == checked }
 
-// Doubt follows a visit that got no greeting.
-func (k *Known) Doubt() {
-	const mostMisses = 7
-	if !k.seen {
-		k.misses = min(k.misses+1, mostMisses)
-		k.asks = 1 << (k.misses - 1)
-	}
-	k.seen = false
-}
-
 // See takes a door's answer to Ask.
 func (k *Known) See(shown *Shown, net *format.Network, operator int, holder *format.Tenure, now time.Time) error {
 	if k.card == nil || *k.card != shown.Card || !k.card.Lasts(holder, now) {
@@ -70,14 +48,13 @@ func (k *Known) See(shown *Shown, net *format.Network, operator int, holder *for
 		}
 		k.card, k.pass = &shown.Card, nil
 	}
-	k.asks, k.seen = max(k.asks, 1)-1, true
 	k.setClock(shown.Now, now)
 	return nil
 }
 
 func (k *Known) setClock(door Time, now time.Time) { k.offset = uint64(door) - uint64(now.UnixMilli()) }
 
-// Knock begins a visit, once the card is Trusted or has just been Seen. It reports whether the visit has a pass for what is named.
+// Knock begins a visit, just after See. It reports whether the visit has a pass for what is named.
 func (k *Known) Knock(checked format.Hash, now time.Time) (_ *Guest, passed bool, err error) {
 	var pass seal.PSK
 	date := Time(uint64(now.UnixMilli()) + k.offset)
@@ -91,10 +68,6 @@ func (k *Known) Knock(checked format.Hash, now time.Time) (_ *Guest, passed bool
 
 // Greeted takes the first frame of a visit that this value began.
 func (k *Known) Greeted(g *Greeting, visit *Guest, checked format.Hash, net *format.Network, holder *format.Tenure, now time.Time) {
-	if !k.seen {
-		k.misses = max(k.misses, 1) - 1
-	}
-	k.seen = false
 	k.setClock(g.Now, now)
 	if g.Card != nil {
 		if g.Card.Verify(net, int(k.card.Operator), holder, now) != nil {

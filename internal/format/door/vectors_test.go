@@ -75,7 +75,9 @@ func FuzzEnds(f *testing.F) {
 	host := &Host{stream: guest.stream}
 	host.answerUnder([16]byte{})
 	card, _ := s.door.AppendCard(nil, s.now())
-	for _, seed := range [][]byte{packet, append([]byte(Ask), packet...), host.Seal(nil, []byte(sealed)), card} {
+	for _, seed := range [][]byte{
+		packet, append([]byte(Ask), packet...), append(AskFor(ID{}), packet...), host.Seal(nil, []byte(sealed)), card,
+	} {
 		f.Add(seed, uint8(3))
 	}
 	f.Fuzz(func(t *testing.T, data []byte, step uint8) {

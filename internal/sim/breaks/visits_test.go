@@ -7,5 +7,5 @@ var visits = []breakage{
 		edit{"format/door/register.go", "max(date, now)-min(date, now) <= FreshFor", "true"},
 		edit{"format/door/register.go", "> 2*FreshFor", "> FreshFor/2"}),
 	broken("a visit that is rebuffed counts as declined", "TestARebuffedVisitIsInDoubtSinceACopyMayPass", "false refusal",
-		edit{"clientcore/pool/conn.go", "{ c.close(cause, false) }", "{ c.close(cause, c.unheard) }"}),
+		edit{"clientcore/pool/conn.go", "{ c.close(cause, false) }", "{ c.close(cause, c.early) }"}),
 }

@@ -49,7 +49,7 @@ func TestACopyOfAVisitIsNeverTaken(t *testing.T) {
 func TestARebuffedVisitIsInDoubtSinceACopyMayPass(t *testing.T) {
 	s, n := five(t)
 	p := s.visitor(s.regular(), 0, 1)
-	p.Skew = 20 * time.Second
+	p.Misdates = 20 * time.Second
 	var first *sim.Visit
 	s.Eavesdrop = func(v *sim.Visit) {
 		if first == nil {
@@ -67,22 +67,29 @@ func TestARebuffedVisitIsInDoubtSinceACopyMayPass(t *testing.T) {
 	s.want(verdict.Doubt, "it was in doubt")
 }
 
-func TestAReturningWalletSavesARoundTripAndPassesAFrozenOperator(t *testing.T) {
+func TestAReturningWalletPassesAFrozenOperator(t *testing.T) {
 	s, n := five(t)
-	doors := sim.Doors{}
-	timed := func() time.Duration {
-		s.Run(time.Second)
-		began := s.Now
-		s.want(s.post(s.visitor(doors, 0, 1)).Err == nil, "it is saved")
-		return s.Now - began
-	}
-	first, second := timed(), timed()
-	s.want(second <= first-2*time.Millisecond, fmt.Sprintf("the second visit is a round trip shorter: %v, %v", first, second))
+	doors := s.regular()
+	s.Run(time.Second)
 	n[0].Pause()
-	s.want(timed() < 60*time.Millisecond, "it leaves a frozen operator as soon as a newcomer would")
+	began := s.Now
+	s.want(s.post(s.visitor(doors, 0, 1)).Err == nil, "it is saved")
+	s.want(s.Now-began < 60*time.Millisecond, "it leaves a frozen operator as soon as a newcomer would")
 }
 
-// Wallets with wrong clocks visit while nodes and gateways restart and the majority comes and goes.
+func TestAReturningWalletIsRefusedPastFrozenAndRestartedOperators(t *testing.T) {
+	s, n := five(t)
+	doors := s.regular()
+	each((*sim.Node).Pause, n[2], n[3], n[4])
+	each((*sim.Node).RestartGateway, n[0], n[1])
+	s.Run(3 * time.Second)
+	for first := range n {
+		verdict := s.post(s.visitor(doors, first, (first+1)%5, (first+2)%5, (first+3)%5, (first+4)%5))
+		s.want(verdict.Err != nil && !verdict.Doubt, fmt.Sprint("it is refused if it begins at operator ", first))
+	}
+}
+
+// Wallets that are shown wrong times visit while nodes and gateways restart and the majority comes and goes.
 // An eavesdropper sends each visit again, to any node, ahead of the wallet or long after it.
 func TestVisitsUnderReplaysAndRestartsAreNeverFalselyRefused(t *testing.T) {
 	counts := map[string]int{}
@@ -132,7 +139,7 @@ func (s stage) upset(n *sim.Node) {
 func (s stage) visitOnce(doors sim.Doors, counts map[string]int) {
 	p := s.visitor(doors, s.Rand.Perm(len(s.N))...)
 	if s.Chance(0.15) {
-		p.Skew = s.Within(time.Minute) - 30*time.Second
+		p.Misdates = s.Within(time.Minute) - 30*time.Second
 	}
 	notes := []format.Note{s.NewNote(p.Key.Address(), 0)}
 	p.Operators(func(operators *pool.Pool) {

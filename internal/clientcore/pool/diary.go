@@ -5,10 +5,6 @@ import (
 	"time"
 )
 
-// A wallet that knows a node's door sends its requests in its first packet, before the node has given any sign of life.
-// That packet counts as a ping, with the grace of a newcomer's dial. Only one connection opens so: each further one
-// that is frozen would hold another copy of a write, and leave it in doubt.
-
 const (
 	// rememberLost is how long a wallet's later visits pass over an operator that did not answer, or was not ready.
 	rememberLost = 30 * time.Second
@@ -38,32 +34,6 @@ func (c *Conn) reportFirstSign() {
 	if p := c.pool; p.Diary != nil {
 		p.Diary.Timed(max(c.roundTrip, p.since(c.began)-c.roundTrip))
 	}
-}
-
-// OpenUnheard is OpenEarly for a node that has not been heard at all. Greeted must follow its first sign.
-func (c *Conn) OpenUnheard() bool {
-	if !c.openEarly() {
-		return false
-	}
-	c.unheard, c.asked = true, c.pool.Now
-	return true
-}
-
-// Greeted says that the node has proved its key.
-func (c *Conn) Greeted() {
-	if c.unheard && !c.closed {
-		c.fastest = c.pool.since(c.began)
-		c.reportFirstSign()
-		c.hear()
-	}
-}
-
-// silenceLimit is how long a ping may go unanswered.
-func (c *Conn) silenceLimit() time.Duration {
-	if c.unheard {
-		return c.pool.headStart(c.roundTrip)
-	}
-	return c.owner.silenceLimit()
 }
 
 // WasLost tells a new pool what an earlier one told its Diary.

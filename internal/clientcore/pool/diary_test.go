@@ -53,27 +53,20 @@ func TestAWalletThatWaitsForSlowNodesSeldomDialsADeadOne(t *testing.T) {
 	}
 }
 
-func TestAWriteAtANodeThatWasNeverHeardMovesOnAndStaysInDoubt(t *testing.T) {
+func TestAWriteWaitsForANodeThatHasAnsweredAndCanStillBeRefused(t *testing.T) {
 	for _, othersDecline := range []bool{false, true} {
 		r, diary := newWalletRig(t, time.Second)
-		lost := diary.lost
 		r.frozen = 1
 		if othersDecline {
 			r.reply = func(int, codec.Value) codec.Value { return wire.Problemf(wire.NoMajority, "no majority") }
 		}
-		var verdict *Verdict
 		began := r.Now
-		r.Post([]format.Note{{}}, false, func(_ int, v Verdict) { verdict = &v })
-		first := r.conns[0]
-		first.Reached()
-		first.OpenUnheard()
-		for verdict == nil {
-			r.run(time.Millisecond)
+		verdict := r.send()
+		if len(diary.lost) != 1 || diary.lost[0].IsZero() {
+			t.Errorf("it reported %v as lost", diary.lost)
 		}
-		if len(r.sockets[first].requests) == 0 || len(lost) != 1 || lost[0].IsZero() {
-			t.Errorf("it sent %d requests unheard, and reported %v as lost", len(r.sockets[first].requests), lost)
-		}
-		if took := r.since(began); verdict.Doubt != othersDecline || !othersDecline && (verdict.Err != nil || took > newcomerGrace+10*time.Millisecond) {
+		took := r.since(began)
+		if verdict.Doubt || (verdict.Err != nil) != othersDecline || !othersDecline && took > newcomerGrace+10*time.Millisecond {
 			t.Errorf("it ended after %v with %+v", took, verdict)
 		}
 	}
