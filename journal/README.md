@@ -168,6 +168,7 @@ The rest are for looking up, by subject.
 - [many-loops](many-loops.md): Many loops in one node
 - [full-loops](full-loops.md): What binds a node with many loops
 - [sealed-visits](sealed-visits.md): HPKE to a key in memory, against a pass inside TLS
+- [always-ask](always-ask.md): Why no write leaves before the door has answered, and what a wallet does about silence
 - [datagram-visits](datagram-visits.md): Six packets a purchase, and why the order is not in the first
 - [fewer-bytes](fewer-bytes.md): Where a payment's bytes go, and links that recall outputs
 - [seen-advices](seen-advices.md): A fetch that skips what its wallet has seen

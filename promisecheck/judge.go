@@ -161,9 +161,9 @@ func (f *facts) countStories(counts map[string]int) {
 	counts["desks that handed over"] = len(f.Successions)
 	counts["payments of rival wallets"] = len(f.Rivals.Arrived)
 	for _, lost := range f.Copies {
-		counts["first packets sent again"]++
+		counts["knocks sent again"]++
 		if lost {
-			counts["first packets that came only late"]++
+			counts["knocks that came only late"]++
 		}
 	}
 	counts["ids from two folders"] = len(f.IDs.Arrived)
@@ -214,7 +214,7 @@ func thereIsEvidence(f *facts, complain complaint) {
 		"reads of a fate", "event logs", "balances from a reader", "balances from a disclosure",
 		"deals from wallets", "deals to send back", "standbys", "races of twins", "ids from two folders", "desks that joined, recovered and left",
 		"desks that handed over", "payments of rival wallets", "totals", "hoard: saved", "hoard: consumed", "payments in the ring",
-		"payments of the veteran", "gifts whose recall was saved", "first packets sent again",
+		"payments of the veteran", "gifts whose recall was saved", "knocks sent again",
 	}
 	for _, name := range crosserNames {
 		needed = append(needed, "ids crossed by "+name)

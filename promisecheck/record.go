@@ -171,7 +171,7 @@ type record struct {
 	Careers                  []career
 	Successions              []succession
 	Rivals                   rivalRecord
-	Copies                   []bool // of first packets that were sent later: whether the network had lost the original
+	Copies                   []bool // of knocks that were sent later: whether the network had lost the original
 	Gifts                    []gift
 	Ring                     []ringWallet
 	Veteran                  veteranRecord

@@ -9,4 +9,6 @@
 | `TestLivePageOfAnOperatorThatLostItsDiskGivesOnlyTrueDepthsUnmarked` | A census that was cut after its 10 ms passed for a whole one, so the page said that no note waits. | An empty list is a count only once the census has made a lap since the node caught up. | That test |
 | `TestATallyMarksWhatAWalletCannotHaveSpent` | It tallied just after the commit of a return, which is delivered a moment later. | It waits for the return. | The same checks |
 | `TestMoreGatewaysGiveATokenNoMore` | A gateway rightly turns a hello away while its node is 100 ms late, and the test wants another refusal. | Every test's gateway bears a late node, but for the two tests of a silent one. | The same checks |
-| `TestWipedOperatorDoesNotMakeAMajority` | A returning wallet's write left in its first packet. | Every visit asks first. | |
+| `TestWipedOperatorDoesNotMakeAMajority` | A returning wallet's write left in its first packet. | [Every visit asks first.](doubt-in-an-outage.md) Over UDP that was so already. | That test |
+
+The first was forced with a build whose clearing waits 0.4 s and whose pages end after 16 notes. It then failed 4 of 4 runs with CI's very message, and 0 of 4 with the fix.

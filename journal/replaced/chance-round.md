@@ -4,3 +4,11 @@
 | --- | --- | --- |
 | `client.TestATallyMarksWhatAWalletCannotHaveSpent` | It waits for the forged return before it tallies. | The same test, with the same checks |
 | The gateways of `internal/node`'s tests | They pass a hello on however late their node is. | `TestALostLinkResendsNothing` and `TestAGatewayGivesNoSignOfLifeWhileItsNodeIsSilentAndDeclinesWhenItIsDown` keep the real 100 ms. |
+| `pool.TestAWriteAtANodeThatWasNeverHeardMovesOnAndStaysInDoubt` | No write goes to such a node now. | `TestAWriteWaitsForANodeThatHasAnsweredAndCanStillBeRefused`, with the same limit on time, wants a refusal. |
+| `door.TestAWalletAsksMoreOftenTheMoreItsCardFails` | Deleted, since a wallet always asks. | `TestAReturningWalletsNoteIsRefusedWhileItsOperatorIsFrozenOrDown` |
+| `door.TestAWalletThatReturnsDailyNeverAsksAndSignsOnceADay` | It asks in each visit. | `TestAWalletThatReturnsDailyKeepsItsPassAndSignsOnceADay`, with the same count of signatures |
+| `traps.TestAReturningWalletSavesARoundTripAndPassesAFrozenOperator` | That round trip is the fix's cost. | `TestAReturningWalletPassesAFrozenOperator` keeps the 60 ms. |
+| The simulator's tests of misdated visits | An ask corrects a wrong clock, so the time that the door shows is altered instead. | The same tests, seeds and breaks |
+| `node.TestAWalletReturnsWithItsPassAndGetsPastARestart`, `TestAWritersStateKeepsItsWalletsPasses` | They look at what follows the ask. A restart now costs no second dial. | The same tests |
+| `e2e.TestCopiesOfVisitsPayNothingTwiceAndNothingThatWasRefused` | Its eavesdropper passes the ask on, and holds the knock. | The same test |
+| promisecheck's "outages refuse" | It no longer excuses a regular, unless the check has kept its packet back. | A doctored record, "a visit in doubt" |

@@ -73,6 +73,23 @@ test("a node that has restarted gets the request once, with its new card", async
   assert.deepEqual(operators.visits.slice(1), [{ operator, login: true, passed: false }]);
 });
 
+test("with no majority, a returning wallet's note is refused past frozen and restarted operators", async (t) => {
+  let frozen: number[] = [];
+  const { run, wallet, operators } = behind(t, (operators) => async (url, init) => {
+    await pause(frozen.includes(parseInt(url)) ? Infinity : 10, init);
+    return operators.fetch(url, init);
+  });
+  assert.equal((await run(wallet.send(undefined, payment))).outcome, "saved");
+  const noMajority = 2;
+  operators.answer = () => problem(noMajority);
+  for (let first = 0; first < 5; first++) {
+    frozen = [0, 1, 2].map((i) => (first + i) % 5);
+    for (let operator = 0; operator < 5; operator++) operators.doors[operator] = new Door(operator);
+    await run(pause(2000, {}));
+    assert.equal((await run(wallet.send(undefined, payment))).outcome, "refused");
+  }
+});
+
 test("a note whose visit a proxy has repeated is not called refused", async (t) => {
   const { run, wallet, operators } = behind(
     t,
