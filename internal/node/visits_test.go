@@ -223,7 +223,8 @@ func (p *phone) use(options client.Options, errand func(*client.Client)) string 
 
 func (p *phone) poll(c *client.Client) { p.expectInbox(c, p.key) }
 
-// expectPass follows a client whose connections began as given. If a starved machine made that dial again, the next may have no pass.
+// expectPass follows a client whose connections began as given.
+// If a starved machine made that dial again, the next may have no pass.
 func (p *phone) expectPass(earlier, usual string, use func() string) {
 	p.Helper()
 	p.expect(earlier, usual)

@@ -43,13 +43,14 @@ func (drops rule) on(dial dialer) dialer {
 }
 
 func TestAWalletThatMeetsSilenceTriesTheNextWay(t *testing.T) {
+	askBytes := len(door.AskFor(door.ID{}))
 	var (
 		nothing    rule = func([]byte, int) bool { return false }
 		all        rule = func([]byte, int) bool { return true }
 		allButAsks rule = func(_ []byte, passed int) bool { return passed > 0 }
 		large      rule = func(p []byte, _ int) bool { return len(p) > 1000 }
 		visits     rule = func(p []byte, passed int) bool { return passed == 0 && door.Begins(p[0]) }
-		knocks     rule = func(p []byte, passed int) bool { return passed == len(door.AskFor(door.ID{})) && door.Begins(p[0]) }
+		knocks     rule = func(p []byte, passed int) bool { return passed == askBytes && door.Begins(p[0]) }
 	)
 	r := newRig(t, oneEach, alone)
 	for name, network := range map[string]struct{ udp, tcp rule }{

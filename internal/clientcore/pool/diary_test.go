@@ -66,7 +66,8 @@ func TestAWriteWaitsForANodeThatHasAnsweredAndCanStillBeRefused(t *testing.T) {
 			t.Errorf("it reported %v as lost", diary.lost)
 		}
 		took := r.since(began)
-		if verdict.Doubt || (verdict.Err != nil) != othersDecline || !othersDecline && took > newcomerGrace+10*time.Millisecond {
+		late := !othersDecline && took > newcomerGrace+10*time.Millisecond
+		if verdict.Doubt || (verdict.Err != nil) != othersDecline || late {
 			t.Errorf("it ended after %v with %+v", took, verdict)
 		}
 	}
