@@ -17,3 +17,9 @@ func whileHeld(w *partition.Writer, f func()) {
 func (w *Writer) WhileHeld(f func()) {
 	whileHeld(w.writer, f)
 }
+
+// IsOpen reports whether the writer works on an id.
+func (w *Writer) IsOpen(id string) (open bool) {
+	w.writer.InLoop(func() { open = w.writer.Core.IsOpen(id) })
+	return open
+}

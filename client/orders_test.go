@@ -131,27 +131,34 @@ func TestAnOrderWithNoVerdictIsInDoubtUntilItsTellerIsBack(t *testing.T) {
 	tr.expectBalance(wallet, 70)
 }
 
-func TestInAnOutageOnlyAnIDThatNobodyElseHasIsRefused(t *testing.T) {
+func TestInAnOutageNoWalletRefusesAnIDByItself(t *testing.T) {
 	tr := newTreasury(newWorld(t), 1)
 	wallet, p := tr.paidWallet(100), usd(tr.desks[0], 30)
-	private := client.WriterOptions{PrivateIDs: true, State: t.TempDir()}
-	phone := tr.open(tr.client, wallet, private)
+	options := client.WriterOptions{State: t.TempDir()}
+	phone := tr.open(tr.client, wallet, options)
 	paid, fresh := phone.NewID(p), phone.NewID(p)
 	expect(t, result(phone.Pay(t.Context(), paid, p)), client.Saved)
+	expect(t, result(phone.Pay(t.Context(), "lamp", p)), client.Saved)
 	try.OK(t, phone.Close())
 
 	tr.Stop(0, 1, 2, 3, 4)
-	phone = tr.open(tr.connect(hasty), wallet, private)
-	shared := tr.open(tr.connect(hasty), wallet, client.WriterOptions{})
-	expect(t, result(phone.Pay(t.Context(), paid, p)), client.InDoubt)
-	expect(t, result(phone.Pay(t.Context(), fresh, p)), client.Refused)
-	expect(t, result(shared.Pay(t.Context(), shared.NewID(p), p)), client.InDoubt)
-	expect(t, result(shared.Pay(t.Context(), "", p)), client.Refused)
+	options.PrivateIDs = true
+	phone = tr.open(tr.connect(hasty), wallet, options)
+	for _, id := range []string{paid, "lamp", fresh} {
+		expect(t, result(phone.Pay(t.Context(), id, p)), client.InDoubt, client.ErrNotOrdered)
+	}
+	message := client.Payment{To: p.To, Memo: []byte("from the key's own chain")}
+	expect(t, result(phone.Pay(t.Context(), "lamp", message)), client.InDoubt)
+	expect(t, result(phone.Pay(t.Context(), "", p)), client.Refused)
 	try.OK(t, phone.Close())
 
 	tr.Restart(0, 1, 2, 3, 4)
-	expect(t, result(tr.open(tr.client, wallet, private).Pay(t.Context(), fresh, p)), client.Refused)
-	tr.awaitUSD(wallet, 70)
+	phone = tr.open(tr.client, wallet, options)
+	for _, id := range []string{paid, "lamp", fresh} {
+		expect(t, result(tr.device(wallet).Pay(t.Context(), id, p)), client.Saved)
+		expect(t, result(phone.Pay(t.Context(), id, p)), client.Saved)
+	}
+	tr.awaitUSD(wallet, 10)
 }
 
 func TestAnOrderOutlivesTheOperatorThatTookIt(t *testing.T) {

@@ -80,7 +80,7 @@ func (w *Writer) Reprice(ctx context.Context, quotes ...Quote) (ended []string, 
 }
 
 // Cancel ends one of this key's offers, which it names by its id or its link. Saved means that nothing more of it can be taken. A repeat does no harm.
-// A wallet learns what this call has released, and its offer is never made if that was still in doubt.
+// After any outcome, no offer is ever made under that id. A wallet learns what this call has released.
 // A desk waits until every teller has accounted for its share, and learns all that was released. Unless Follow is running, it receives meanwhile.
 func (w *Writer) Cancel(ctx context.Context, offer string) (Cancelled, error) {
 	return trading.Cancel(ctx, w.writer, offer)

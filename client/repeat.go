@@ -3,6 +3,8 @@ package client
 import (
 	"math/rand/v2"
 	"time"
+
+	"noterelay.example/noterelay/client/internal/api"
 )
 
 // RepeatAfter returns how long a wallet should wait before it repeats a payment that has ended busy or in doubt so many times.
@@ -15,3 +17,6 @@ func RepeatAfter(tries int) time.Duration {
 	}
 	return wait + rand.N(wait/2)
 }
+
+// A NotOrderedError is ErrNotOrdered, with what kept the order from leaving.
+type NotOrderedError = api.NotOrderedError

@@ -225,7 +225,9 @@ func TestATakeInDoubtIsNotMadeTwice(t *testing.T) {
 		n.killTellers()
 		id := object[dealt](n.client("take", append(take, "--timeout", "5s")...).exits(4, "--id")).ID
 		n.startTellers()
-		n.client("take", take...).exits(2, "in doubt", id)
+		n.client("take", take...).exits(2, "in doubt", id, take[0])
+		n.client("take", append(take, "--id", id, "--at-least", "79")...).exits(2, "different")
+		n.client("take", take...).exits(2, "in doubt", id) // since that run settled nothing
 		equal(t, "got", object[dealt](n.client("take", append(take, "--id", id)...).exits(0)).Got, "80")
 		n.awaitHoldings(taker, 80, 400)
 	}

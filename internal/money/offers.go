@@ -18,6 +18,8 @@ func (d *Draft) whyEnded(o *Standing, list *stampedList) slip.Reason {
 	switch {
 	case d.facts.Account.HasLeft(o.Maker), o.Made > 0 && list.number > o.Made && !list.quote(o):
 		return slip.Cancelled
+	case o.Made == 0 && d.facts.inRoster(o.Maker): // a wallet that has become a desk lists its offers no more
+		return slip.Cancelled
 	case MayBeLost(o.At, d.reconciled().Mark):
 		return slip.NetworkRecovered
 	case d.facts.Now > o.Until:
@@ -157,7 +159,7 @@ func (d *Draft) Expire(key string) Verdict {
 }
 
 // Tidy releases the offers that have ended, of the maker that a key of the MakerTable names.
-// A teller's writer calls it for each desk that has left, at its start and with each new roster.
+// A teller's writer calls it for each desk, present or former, at its start and with each new roster.
 func (d *Draft) Tidy(key string) Verdict {
 	return d.step(noteRoom, func() Verdict {
 		if s, found := load[shelf](d, key); found {

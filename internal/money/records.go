@@ -97,6 +97,9 @@ type pastVerdict struct {
 	got    uint64    // by a take
 }
 
+// isClosed reports the verdict of a cancel that came first. That knew no terms, so it answers an order with any.
+func (v *pastVerdict) isClosed() bool { return v.order == fingerprint{} && v.reason != slip.None }
+
 // A fingerprint tells a repeat from any other order. A wallet can find two orders with the same slip.Terms
 // in minutes, and would then get its teller's signed word that the dearer one was paid.
 type fingerprint [20]byte

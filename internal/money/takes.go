@@ -117,7 +117,7 @@ func (d *Draft) orderDeal(note *Note, deal slip.Deal) Verdict {
 	v, repeated := d.verdictOn(a, o.Ref)
 	if repeated {
 		this := fingerprint(digest[:])
-		if v.order == (fingerprint{}) || v.got > 0 && v.order == bareFingerprint(from, &o) { // it was cancelled first, or rebooked
+		if v.isClosed() || v.got > 0 && v.order == bareFingerprint(from, &o) { // the second was rebooked
 			this = v.order
 		}
 		return d.repeat(a, v, this, v.advice(deal, digest))

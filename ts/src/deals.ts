@@ -8,7 +8,7 @@ import { encode } from "./codec.js";
 import { check, Rejected } from "./errors.js";
 import { zeroHash } from "./format.js";
 import type { History } from "./history.js";
-import { bindID, drawnAt, isVoid, recordOf, reused, voidID } from "./keyed.js";
+import { anyTerms, bindID, drawnAt, isVoid, recordOf, reused, termsMatch, voidID, type IDRecord } from "./keyed.js";
 import { formatAddress, parseAddress } from "./keys.js";
 import type { Head } from "./ledger.js";
 import {
@@ -30,12 +30,13 @@ import type { Pool } from "./pool.js";
 import type { Flagged } from "./recovery.js";
 import { reasons, reasonText } from "./slips/reasons.js";
 import { answers, Slip, type SlipOf } from "./slips/slip.js";
-import { claimedSource, idOf, namesSource, newRef, noteIDOf, orderRef, sourceOf, type Source } from "./slips/source.js";
+import { claimedSource, idOf, namesSource, newRef, noteIDOf, orderRef, otherTreasury, sourceOf, type Source } from "./slips/source.js";
 import { tradeID, type Deal as Terms } from "./slips/trades.js";
 import { checkID, flawOf } from "./spelling.js";
 import type { Store } from "./store.js";
 import type { Tellers } from "./teller.js";
 import { checkListed, treasuriesOf } from "./unlisted.js";
+import { decisionOn, type Decision } from "./verdicts.js";
 
 interface Made extends Verdict, Flagged {
   /** The idempotency key. One that the call drew is void if nothing could be sent. */
@@ -76,6 +77,19 @@ const noOffer = (why: string): Verdict => ({
   reason: `${reasonText(reasons.noSuchOffer)}: ${why}`,
   obstacle: "no_offer",
 });
+
+const madeNone = noOffer("this key has made none under that id");
+
+/** Where an offer would lie. With `unused`, only a cancel has bound its id. */
+type Ordered = Source & { unused?: boolean };
+
+const sourceIn = ({ treasury = zeroHash, note }: IDRecord): Source => ({ treasury, ref: note.slice(0, 16) });
+
+/** Returns what a cancel by id comes to, once the teller has found no open offer, and has closed the ref if it had no verdict. */
+export function cancelAfter(decision: Pick<Decision, "kind" | "outcome"> | undefined, unused = false): Verdict {
+  if (decision?.outcome !== "saved") return unused ? madeNone : saved;
+  return decision.kind === "offer" ? saved : noOffer("the id is that of a take or a payment, which stands");
+}
 
 export class Deals {
   constructor(
@@ -225,11 +239,17 @@ export class Deals {
       `the id ${flaw}, so it could trade again what an id that reads the same has traded`,
     );
     check(!(await this.payer.chainHas(id, head)), "id_reused", reused);
+    const record = await this.#record(id, hexToBytes(treasury), terms, partyTo(deal) ?? zeroHash);
+    const source = sourceIn(record);
+    check(bytesToHex(source.treasury) === treasury && termsMatch(record.terms, terms), "id_reused", reused);
+    return source;
+  }
+
+  /** Binds an id to an account unless it has a record, and returns the one that stands. */
+  #record(id: string, treasury: Uint8Array, terms: Uint8Array, to: Uint8Array): Promise<IDRecord> {
+    const { network, key } = this.pool.login;
     const note = hexToBytes(noteIDOf(bytesToHex(orderRef(network, key, id))));
-    const wanted = { paid: true, terms, to: partyTo(deal) ?? zeroHash, note, saved: false, treasury: hexToBytes(treasury) };
-    const record = await bindID(this.pool, id, wanted);
-    check(record.treasury && equalBytes(record.terms, terms), "id_reused", reused);
-    return { treasury: record.treasury, ref: record.note.slice(0, 16) };
+    return bindID(this.pool, id, { paid: true, terms, to, note, saved: false, treasury });
   }
 
   /** A deal that is `spent` has long expired. It can only fetch the first verdict, or have its ref refused for good. */
@@ -254,30 +274,34 @@ export class Deals {
       return { treasury: this.#treasury(bytesToHex(treasury)), ref: offer.ref };
     }
     checkID(name);
-    return namesSource(name) ? claimedSource(name, treasuriesOf(network)) : undefined;
+    if (!namesSource(name)) return undefined;
+    const source = claimedSource(name, [bytesToHex(zeroHash), ...treasuriesOf(network)]);
+    check(source, "other_treasury", otherTreasury);
+    return source;
   }
 
   async #cancel(id: string, named: Source | undefined): Promise<Partial<Cancelled>> {
-    const source = named ?? (await this.#recorded(id));
-    if (!source) return noOffer("this key has made none under that id");
+    const source: Ordered | undefined = named ?? (await this.#bindToCancel(id));
+    if (!source || equalBytes(source.treasury, zeroHash)) return madeNone;
     const [ended] = await this.#askForOffers(source.treasury, (ref) => ({ type: "cancel", ref, offer: source.ref }));
-    if (!ended && !isOffer(id) && (await this.#wasPaid(source))) return noOffer("the id is that of a take or a payment, which stands");
-    return { ...saved, asset: ended?.asset ?? "", released: ended?.amount ?? 0n };
-  }
-
-  /** A teller's verdicts do not tell an offer from a payment, but its advices do. */
-  async #wasPaid(source: Source): Promise<boolean> {
-    const [treasury, ref] = [bytesToHex(source.treasury), bytesToHex(source.ref)];
+    if (ended || isOffer(id)) return { ...saved, asset: ended?.asset ?? "", released: ended?.amount ?? 0n };
     const { entries } = await this.history.statement();
-    return entries.some((entry) => entry.treasury === treasury && entry.ref === ref && ["paid", "gave"].includes(entry.kind));
+    return cancelAfter(decisionOn(entries, bytesToHex(source.treasury), bytesToHex(source.ref)), source.unused);
   }
 
-  /** An id is bound before its offer is sent, so one with no record has made none. If this store still means to, it is bound now, to be stopped. */
-  async #recorded(id: string): Promise<Source | undefined> {
+  /**
+   * Returns where an id's offer would lie, or nothing if the id can never be ordered. An offer that is in doubt on another
+   * device may have no record yet. So a free id is bound for any terms, and whoever uses it later gets that teller's verdict.
+   */
+  async #bindToCancel(id: string): Promise<Ordered | undefined> {
+    if (isVoid(id) || drawnAt(id) !== undefined) return undefined;
+    let record = await recordOf(this.pool, id);
     const letter = (await this.store.get(`id/${id}`)) as Letter | undefined;
-    if (letter?.deal.kind === "offer") return this.#bind(letter.deal, letter.terms, await this.orders.walletsHead());
-    const record = await recordOf(this.pool, id);
-    return record?.treasury && { treasury: record.treasury, ref: record.note.slice(0, 16) };
+    if (!record && letter?.deal.kind === "offer") return this.#bind(letter.deal, letter.terms, await this.orders.walletsHead());
+    if (!record && !flawOf(id) && !(await this.payer.chainHas(id, await this.orders.walletsHead()))) {
+      record = await this.#record(id, this.#treasury(undefined), anyTerms, zeroHash);
+    }
+    return record?.treasury && { ...sourceIn(record), unused: equalBytes(record.terms, anyTerms) };
   }
 
   /** Sends a look or a cancel, and returns what its answer lists. */

@@ -89,9 +89,16 @@ export const flipped = (terms: Uint8Array): Uint8Array => terms.map((byte) => ~b
 
 export const isRefusal = (record: IDRecord, wanted: IDRecord): boolean => equalBytes(record.terms, flipped(wanted.terms));
 
+/** Stands for the terms of whoever closes an id without knowing what it is for, as a cancel does. */
+export const anyTerms = flipped(zeroHash);
+
+/** Reports whether two uses of an id can be the same. */
+export const termsMatch = (a: Uint8Array, b: Uint8Array): boolean =>
+  equalBytes(a, b) || [a, b].some((terms) => equalBytes(terms, anyTerms));
+
 /** Reports whether a record is of this payment, or of its refusal. */
 export const isUseOf = (record: IDRecord, wanted: IDRecord): boolean =>
-  record.paid === wanted.paid && (equalBytes(record.terms, wanted.terms) || isRefusal(record, wanted));
+  record.paid === wanted.paid && (termsMatch(record.terms, wanted.terms) || isRefusal(record, wanted));
 
 export const sideKey = (net: Network, owner: Key, name: string): Key =>
   new Key(net.digest("side chain", owner.seed(), encode(text(1024), name)));

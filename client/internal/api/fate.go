@@ -34,7 +34,6 @@ type Place struct {
 	Later    uint16         // it may as well be one of so many outputs after that
 	Unlisted bool           // no transition lists it, as none of the first release's did
 	Batch    bool           // further payments have the same id
-	Deal     bool           // it is an offer or a take
 	Deposit  bool           // it is a bank's
 	Amount   uint64         // if the chain tells it
 	Asset    string         // likewise

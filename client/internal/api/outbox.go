@@ -8,6 +8,8 @@ import (
 type Sent struct {
 	ID string // the idempotency key
 	To format.Address
+	// Kind is KindOffer or KindTake if Find has shown that the id is a deal's.
+	Kind Kind
 	Result
 
 	inner Whereabouts

@@ -57,6 +57,12 @@ var (
 	ErrClosed          = link.ErrClosed
 )
 
+// A NotOrderedError is ErrNotOrdered, with what kept the order from leaving.
+type NotOrderedError struct{ Cause error }
+
+func (e NotOrderedError) Error() string   { return fmt.Sprintf("%v; %v", e.Cause, ErrNotOrdered) }
+func (e NotOrderedError) Unwrap() []error { return []error{e.Cause, ErrNotOrdered} }
+
 // A Result is the end of one note's or payment's write.
 type Result struct {
 	Outcome Outcome
@@ -75,6 +81,12 @@ type Result struct {
 	BeforeRecovery bool
 
 	inner Source
+}
+
+// Settled reports whether the call has told its id's outcome. ErrInvalid and ErrKeyReused come as Refused, but turn
+// down only that call: whatever else was sent under the id may still take effect.
+func (r Result) Settled() bool {
+	return r.Outcome != InDoubt && !errors.Is(r.Err, ErrInvalid) && !errors.Is(r.Err, ErrKeyReused)
 }
 
 // Source is the part of Result that only the library sees.

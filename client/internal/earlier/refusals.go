@@ -11,6 +11,7 @@ import (
 	"noterelay.example/noterelay/client/internal/partition"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/money"
 )
 
@@ -60,4 +61,20 @@ func refuseAll(w *partition.Writer, payments []*writer.Payment) (err error) {
 		}
 	}
 	return err
+}
+
+// RefusedAlone implements partition.FolderMigrations. Releases up to 0.7 refused an order that had not left by a record
+// in the folder. Its caller may have paid under a new id since, so a repeat must close the id at its source.
+func (w *migrator) RefusedAlone(id string) (bool, error) {
+	var (
+		terms   format.Hash
+		tries   uint64
+		refusal string
+	)
+	_, err := layout.Get(w.Book.Store, layout.PrivatePrefix+id, func(c *codec.Coder) {
+		terms.Code(c)
+		codec.Uint(c, &tries)
+		c.Text(&refusal, layout.AnyLength)
+	})
+	return refusal != "", err
 }

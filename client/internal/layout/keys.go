@@ -36,7 +36,7 @@ const (
 	// LinesKey is where a wallet's store has the lines of its last visits.
 	LinesKey = "l"
 
-	// PrivatePrefix, and an idempotency key, is the store's key of a privateID.
+	// PrivatePrefix, and an idempotency key, is where releases up to 0.7 counted and refused a wallet's tries.
 	PrivatePrefix = "q"
 
 	// PurseKey is where a wallet's store has its purse.

@@ -10,6 +10,7 @@
 //	receive.go       fetching and opening notes; turns.go says which call may, and passing.go lets purchases go first
 //	policy.go        whom to credit; banks.go and colleagues.go keep up with the account's members
 //	pay.go           taking payments; reserve.go and refuse.go keep an id from being used twice
+//	close_id.go      refusing an id before it is used
 //	repeat.go        checking a stored outcome before it is given again, with astray.go and lost_notes.go
 //	orders.go        a wallet's payments from its accounts; source.go binds their ids, and collect.go reads the advices
 //	build.go         the next transition; duties.go adds what no caller asks for, and errands.go a caller's step

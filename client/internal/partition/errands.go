@@ -26,7 +26,8 @@ type errand struct {
 	done      bool
 }
 
-// CommitStep has the next draft take a step, and returns once that is committed or Refused. The rule runs in the loop,
+// CommitStep has the next draft take a step, and returns once that is committed. A refusal waits for the commit too,
+// since only that shows that the draft's books were the chain's. The rule runs in the loop,
 // and runs again if it Waits, has NoRoom or its transition is dropped. After ErrInDoubt it may yet commit.
 func (w *Writer) CommitStep(ctx context.Context, rule func(*booking.Draft) money.Verdict) (money.Verdict, error) {
 	e := &errand{rule: rule}
@@ -57,14 +58,11 @@ func (w *Writer) draftErrands(now time.Time, d *booking.Draft) {
 			continue
 		}
 		if w.Leaving.final && !w.reconciling {
-			e.verdict.Outcome, e.err = money.Refused, api.Invalid(ErrStandsStill)
-		} else {
-			e.verdict = d.Step(func() money.Verdict { return e.rule(d) })
+			e.verdict.Outcome, e.err, e.done = money.Refused, api.Invalid(ErrStandsStill), true
+			continue
 		}
-		switch {
-		case e.verdict.Outcome == money.Refused:
-			e.done = true
-		case e.verdict.Done():
+		e.verdict = d.Step(func() money.Verdict { return e.rule(d) })
+		if e.verdict.Done() {
 			e.in, d.Needed = d.Event, true
 		}
 		e.notBefore = now.Add(ErrandEvery)

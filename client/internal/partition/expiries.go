@@ -2,6 +2,7 @@ package partition
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"noterelay.example/noterelay/client/internal/booking"
@@ -64,10 +65,10 @@ func (w *Writer) draftExpired(d *booking.Draft) (done bool) {
 	return true
 }
 
-// draftTidying releases the offers of desks that have left, and those from before a recovery.
+// draftTidying releases the offers of desks that have left, of wallets that have joined, and from before a recovery.
 func (w *Writer) draftTidying(d *booking.Draft) (done bool) {
 	tidy := func(key string) bool { return d.Step(func() money.Verdict { return d.Tidy(key) }).Done() }
-	for _, desk := range d.Account.Roster().Left {
+	for _, desk := range slices.Concat(d.Account.Roster().Left, d.Account.Roster().Joined) {
 		if !tidy(money.MakerKey(slip.WalletOf(desk))) {
 			return false
 		}

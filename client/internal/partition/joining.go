@@ -83,7 +83,8 @@ func (w *Writer) emptyOwnAccount(ctx context.Context) {
 		return
 	}
 	for _, b := range stated.Advice.Balances {
-		result, _ := w.order(ctx, keyed.NewSource(treasury, c.Now()), &api.Payment{To: self, Asset: b.Asset, Amount: api.UpTo64Bits(b.Amount)})
+		all := &api.Payment{To: self, Asset: b.Asset, Amount: api.UpTo64Bits(b.Amount)}
+		result, _ := w.order(ctx, keyed.NewSource(treasury, c.Now()), all, false)
 		if result.Outcome != api.Refused && (result.Err != nil || b.Amount.Hi > 0) {
 			due.Store(true)
 		}

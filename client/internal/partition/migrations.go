@@ -44,6 +44,8 @@ type FolderMigrations interface {
 	FindReach(context.Context) error
 	// CheckFolder returns nil once the folder is known to have all that the chain has.
 	CheckFolder(context.Context) error
+	// RefusedAlone reports a wallet's id that only this folder has called refused. No repeat may pay it.
+	RefusedAlone(id string) (bool, error)
 }
 
 // ChainMigrations bring a chain's records up to this release's. They do so in steps, which convert

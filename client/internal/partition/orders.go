@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"noterelay.example/noterelay/client/internal/api"
-	"noterelay.example/noterelay/client/internal/layout"
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/client/internal/remote"
 	"noterelay.example/noterelay/client/internal/tracing"
@@ -18,7 +17,6 @@ import (
 	"noterelay.example/noterelay/internal/clientcore/pool"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/till"
@@ -120,8 +118,9 @@ func (w *Writer) payAsWallet(id string, p api.Payment, done func(api.Result)) {
 	asked := time.Now()
 	err := w.ordering.start(orderBytes+len(p.Memo), func(ctx context.Context) {
 		terms := api.Fingerprint(&p, w.Client.Net)
-		if earlier, ended := w.beginPrivate(id, terms); ended {
-			done(earlier)
+		closes, err := w.Migrations.RefusedAlone(id)
+		if err != nil {
+			done(api.DoubtError(format.NoteID{}, err))
 			return
 		}
 		source, err := w.SourceOf(ctx, id, &p, terms, asked)
@@ -129,13 +128,15 @@ func (w *Writer) payAsWallet(id string, p api.Payment, done func(api.Result)) {
 		case errors.Is(err, writer.ErrKeyReused), errors.Is(err, api.ErrInvalid):
 			done(api.RefusalError(format.NoteID{}, err))
 		case err != nil:
-			done(w.neverLeft(id, terms, err))
+			done(NotOrdered(id, err))
+		case source.Treasury == format.Hash{} && closes:
+			done(w.CloseID(ctx, id, terms, errRefusedAlone))
 		case source.Treasury == format.Hash{}:
 			done(w.payFromOwn(ctx, id, &p))
 		default:
-			result, left := w.order(ctx, source, &p)
+			result, left := w.order(ctx, source, &p, closes)
 			if !left {
-				result = w.neverLeft(id, terms, result.Err)
+				result = NotOrdered(id, result.Err)
 			}
 			if result.Advice != nil {
 				w.StorePurse()
@@ -160,7 +161,7 @@ func (w *Writer) payFromOwn(ctx context.Context, id string, p *api.Payment) api.
 	w.Enqueue([]api.Outgoing{{ID: id, Payment: *p}}, func(r api.Result) { results <- r })
 	result := <-results
 	if bound, elsewhere := errors.AsType[boundError](result.Err); elsewhere && len(w.Client.Net.Tellers[bound.Treasury]) > 0 {
-		if ordered, left := w.order(ctx, keyed.Source(bound), p); left {
+		if ordered, left := w.order(ctx, keyed.Source(bound), p, false); left {
 			return ordered
 		}
 	}
@@ -176,7 +177,10 @@ func (w *Writer) namingOwn(result api.Result) api.Result {
 }
 
 // order has a teller pay. If no try can have left, the Result has only the cause.
-func (w *Writer) order(ctx context.Context, source keyed.Source, p *api.Payment) (result api.Result, left bool) {
+// One that closes has long expired, so it only fetches the id's first verdict, or has the id refused.
+func (w *Writer) order(
+	ctx context.Context, source keyed.Source, p *api.Payment, closes bool,
+) (result api.Result, left bool) {
 	c, self := w.Client, w.Key.Wallet()
 	order := slip.Order{Ref: source.Ref, Payee: p.To, Asset: p.Asset, Amount: p.Amount}
 	stack.Reserve()
@@ -186,7 +190,9 @@ func (w *Writer) order(ctx context.Context, source keyed.Source, p *api.Payment)
 	}
 	try := func() slip.Slip {
 		try := order
-		try.Deadline = till.Deadline(order.Ref, slip.At(c.Now().Add(tracing.OrderLife)))
+		if !closes {
+			try.Deadline = till.Deadline(order.Ref, slip.At(c.Now().Add(tracing.OrderLife)))
+		}
 		return &try
 	}
 	return w.AskVerdict(ctx, source, try, func(a *slip.Advice) bool { return a.Answers(&order) })
@@ -237,67 +243,14 @@ func (w *Writer) verdictIn(ctx context.Context, answer *api.Incoming, began slip
 	return result
 }
 
-// With PrivateIDs only this state can repeat an id. So it may refuse one of which nothing has left, if it remembers that.
+var errRefusedAlone = errors.New("an earlier release refused it in this state folder")
 
-type privateID struct {
-	terms   format.Hash
-	tries   uint64
-	refusal string
-}
-
-func (p *privateID) code(c *codec.Coder) {
-	p.terms.Code(c)
-	codec.Uint(c, &p.tries)
-	c.Text(&p.refusal, layout.AnyLength)
-}
-
-// changePrivate stores what change makes of an id's record. Without PrivateIDs it only reads that.
-func (w *Writer) changePrivate(id string, change func(*privateID)) (record privateID, err error) {
-	w.ordering.mu.Lock()
-	defer w.ordering.mu.Unlock()
-	if err := context.Cause(w.ordering.life); err != nil {
-		return record, err
-	}
-	if _, err := layout.Get(w.Book.Store, layout.PrivatePrefix+id, record.code); err != nil || !w.options.PrivateIDs {
-		return record, err
-	}
-	change(&record)
-	return record, w.Book.Write(layout.Put(layout.PrivatePrefix+id, record.code))
-}
-
-// beginPrivate counts a try of a private id, and returns its result if it must not be made.
-func (w *Writer) beginPrivate(id string, terms format.Hash) (_ api.Result, ended bool) {
-	if id == "" {
-		return api.Result{}, false
-	}
-	record, err := w.changePrivate(id, func(r *privateID) { r.tries++ })
-	switch {
-	case err != nil:
-		return api.DoubtError(format.NoteID{}, err), true
-	case record.refusal == "":
-		return api.Result{}, false
-	case record.terms != terms:
-		return api.KeyReused(id), true
-	}
-	return api.RefusedBefore(format.NoteID{}, record.refusal), true
-}
-
-// neverLeft returns the result of a try that has sent no order.
-func (w *Writer) neverLeft(id string, terms format.Hash, cause error) api.Result {
+// NotOrdered returns the result of a try that has sent no order. Only a teller's verdict can refuse an id.
+func NotOrdered(id string, cause error) api.Result {
 	if id == "" {
 		return api.RefusalError(format.NoteID{}, cause)
 	}
-	if known, err := w.knows(id); w.options.PrivateIDs && !known && err == nil {
-		record, err := w.changePrivate(id, func(r *privateID) {
-			if r.tries == 1 {
-				r.terms, r.refusal = terms, cause.Error()
-			}
-		})
-		if err == nil && record.refusal != "" {
-			return api.RefusalError(format.NoteID{}, cause)
-		}
-	}
-	return api.DoubtError(format.NoteID{}, remote.IDUnchecked(fmt.Errorf("%w; %w", cause, api.ErrNotOrdered)))
+	return api.DoubtError(format.NoteID{}, remote.IDUnchecked(api.NotOrderedError{Cause: cause}))
 }
 
 // StartOrder runs a call with no memo among the wallet's open orders, or returns why not.

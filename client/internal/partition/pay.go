@@ -113,6 +113,7 @@ func (w *Writer) Enqueue(batch []api.Outgoing, done func(api.Result)) {
 	if !w.options.Opaque && w.Account() == nil && keyed.IsPayID(next.ID) { // another device may bind it to an account
 		next.Reserved = false
 	}
+	next.MayBeOrder = w.MayOrder() && !w.Wallet.IsDesk()
 	for i := range batch {
 		if answersPayout(&batch[i]) { // whose Ref it keeps
 			continue
@@ -133,16 +134,20 @@ func (w *Writer) Enqueue(batch []api.Outgoing, done func(api.Result)) {
 			done(result)
 		}
 	}
-	ended := func(r writer.Result) {
-		if next.Recalled {
-			w.tellAgain(next.ID, r, tell)
+	if w.crashed.Load() || !w.Post(func() { w.queue(next, tell) }) {
+		tell(writer.NotTaken(next.ID, link.ErrClosed))
+	}
+}
+
+// queue gives the state machine a payment. It runs in the loop.
+func (w *Writer) queue(p *writer.Payment, tell func(writer.Result)) {
+	w.Core.Pay(p, func(r writer.Result) {
+		if p.Recalled {
+			w.tellAgain(p.ID, r, tell)
 		} else {
 			tell(r)
 		}
-	}
-	if w.crashed.Load() || !w.Post(func() { w.Core.Pay(next, ended) }) {
-		tell(writer.NotTaken(next.ID, link.ErrClosed))
-	}
+	})
 }
 
 func NewPayment(batch []api.Outgoing) *writer.Payment {
@@ -190,7 +195,7 @@ func (w *Writer) StoredResult(id string, terms *format.Hash) (writer.Result, boo
 		}
 		return result, true
 	case w.Reader.MayHaveForgotten(id): // another folder has used it since, which counts for more than the bar
-	case terms != nil && e.Fingerprint != *terms:
+	case terms != nil && !keyed.Match(e.Fingerprint, *terms):
 		return writer.KeyReused(id), true
 	case w.options.PrivateIDs:
 		return writer.Result{Outcome: writer.Refused, NoteID: e.Note, Cause: privateRefusal{e.Refusal.Again()}}, true

@@ -127,7 +127,7 @@ func (w *Writer) reserveOne(p *writer.Payment, earlier bool) (then func(), err e
 			w.Core.Withdraw(p, writer.Result{Outcome: writer.Refused, Cause: remote.UsedOtherwise(p.ID, false)})
 		case first.Terms == keyed.Refusal(p.Terms):
 			p.Reserved, p.Declined = true, cmp.Or(p.Declined, api.ClosedKey(refusedElsewhere))
-		case first.Terms != p.Terms:
+		case !keyed.Match(first.Terms, p.Terms):
 			w.Core.Withdraw(p, writer.KeyReused(p.ID))
 		case first.Treasury != format.Hash{}:
 			source, _ := first.Source(p.Terms) // which match

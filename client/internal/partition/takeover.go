@@ -128,7 +128,8 @@ func PayoutResult(id string, paid *ledger.PastPayout, terms *format.Hash, reason
 	if paid.Refuses() {
 		result = writer.Result{Outcome: writer.Refused, Cause: api.RefusalIn(&paid.Payout, reason).Again()}
 	}
-	if terms == nil || paid.Terms == [16]byte{} { // a rebooked payment has none, and rebookedResult judges its repeat
+	// A refusal of any terms records none. Nor does a rebooked payment, whose repeat rebookedResult judges.
+	if terms == nil || *terms == keyed.AnyTerms || paid.Terms == [16]byte{} {
 		return result
 	}
 	wanted := *terms

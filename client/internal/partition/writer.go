@@ -64,7 +64,8 @@ type WriterOptions struct {
 	// Zero means when it first claims the chain.
 	Began time.Time
 	// PrivateIDs declares that an idempotency key given to this state folder is given to no other.
-	// Without a majority, a keyed payment is then refused, and not in doubt, unless the writer is fenced.
+	// Without a majority, a keyed payment from the key's own balance is then refused, and not in doubt, unless
+	// the writer is fenced. It changes nothing for a wallet's order, which only a teller refuses: see ErrNotOrdered.
 	PrivateIDs bool
 	// Credit says whose notes are credited. The chain records it, so nil means what the last writer stated.
 	// If none did, a wallet credits the desks of the network's Trusted accounts. For a desk,

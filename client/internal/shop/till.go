@@ -108,7 +108,8 @@ func tryRequest(ctx context.Context, w *partition.Writer, r *till.Request) (id s
 	for try := range till.MaxTries {
 		id = keyed.Source{Treasury: r.Treasury, Ref: r.Try(try)}.ID(net, w.Key, api.Fingerprint(&p, net))
 		result, _ = w.Pay(ctx, id, p) // which has the error
-		if result.Outcome != api.Refused || result.Advice != nil && !result.Advice.Repeat && result.Advice.Entry > before.Number {
+		verdict := result.Advice      // only the teller closes a try, and every device must pass over the same ones
+		if result.Outcome != api.Refused || verdict == nil || !verdict.Repeat && verdict.Entry > before.Number {
 			break
 		}
 	}

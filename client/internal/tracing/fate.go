@@ -48,7 +48,7 @@ func FindAfter(ctx context.Context, c *remote.Conn, key format.Key, id string, a
 		return api.Sent{ID: id, Result: remote.RefusedVoid()}, nil
 	}
 	if source, ordered := keyed.ClaimedSource(id, c.Treasuries()); ordered {
-		return findOrder(ctx, c, key, api.Sent{ID: id}, source)
+		return FindOrder(ctx, c, key, api.Sent{ID: id}, source)
 	}
 	if _, own := keyed.ClaimedSource(id, []format.Hash{{}}); keyed.NamesSource(id) && !own {
 		return api.Sent{}, api.Invalid(keyed.ErrOtherTreasury)
@@ -62,7 +62,7 @@ func FindAfter(ctx context.Context, c *remote.Conn, key format.Key, id string, a
 		if wallets.IsUnlisted(c, source.Treasury) {
 			return api.Sent{}, wallets.ErrUnlisted(source.Treasury)
 		}
-		return findOrder(ctx, c, key, api.Sent{ID: id, To: record.To}, source)
+		return FindOrder(ctx, c, key, api.Sent{ID: id, To: record.To}, source)
 	}
 	if key.IsRecoveredWallet() { // whose other ids are its first key's
 		if sent, err := FindUnrecorded(ctx, c, key, id); !errors.Is(err, api.ErrUnknownKey) {
@@ -105,7 +105,9 @@ func FindAfter(ctx context.Context, c *remote.Conn, key format.Key, id string, a
 			sent.To = format.Address{}
 		}
 		movements, err := paidUnder(ctx, c, key, id, header.Number)
-		api.WhereaboutsOf(&sent).Place.Deal = len(movements) > 0 && isDeal(movements[0].Kind)
+		if len(movements) > 0 {
+			sent.Kind = dealIn(&movements[0])
+		}
 		if len(movements) == 1 {
 			m := movements[0]
 			sent.To, sent.Ref, api.WhereaboutsOf(&sent).Place.Asset, api.WhereaboutsOf(&sent).Place.Amount = m.Party, c.RefOf(key, id, 0), m.Asset, m.Amount
@@ -113,7 +115,7 @@ func FindAfter(ctx context.Context, c *remote.Conn, key format.Key, id string, a
 				sent.Ref, api.WhereaboutsOf(&sent).Place.Via = m.Ref, m.Via
 				api.WhereaboutsOf(&sent).Place.Deposit = m.Kind == movement.Deposited
 			}
-		} else if api.WhereaboutsOf(&sent).Place.Deal { // an offer's first share stands for them all
+		} else if sent.Kind == api.KindOffer { // an offer's first share stands for them all
 			sent.To, sent.Ref = movements[0].Party, movements[0].Ref
 		}
 		return sent, err

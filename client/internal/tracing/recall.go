@@ -26,7 +26,7 @@ func LegsOf(ctx context.Context, c *remote.Conn, key format.Key, id string) (leg
 	switch {
 	case err != nil:
 		return nil, err
-	case api.WhereaboutsOf(&sent).Place.Deal:
+	case sent.Kind == api.KindOffer, sent.Kind == api.KindTake:
 		return nil, api.Invalid(errors.New("the id is that of an offer or a take. An offer can be cancelled, and a trade is final"))
 	case sent.BeforeRecovery: // the verdict still names the payee, whose home knows whether the credit has survived
 		return []api.Leg{sent.Leg()}, nil

@@ -41,6 +41,17 @@ func isBanks(kind movement.Kind) bool {
 
 func isDeal(kind movement.Kind) bool { return kind == movement.Offered || kind == movement.Gave }
 
+// dealIn returns KindOffer or KindTake for a movement that makes or refuses one, and otherwise KindPlain.
+func dealIn(m *movement.Movement) api.Kind {
+	switch refused := m.Kind == movement.Refused && m.Trade != nil; {
+	case m.Kind == movement.Gave, refused && m.Trade.Taker:
+		return api.KindTake
+	case m.Kind == movement.Offered, refused:
+		return api.KindOffer
+	}
+	return api.KindPlain
+}
+
 // trailOf reads the mailbox and then the chain, since advices move that way.
 func trailOf(ctx context.Context, c *remote.Conn, key format.Key, source keyed.Source) (t trail, _ error) {
 	recovered, err := c.LastRecovery(ctx, key.Address())
@@ -90,21 +101,15 @@ func trailOf(ctx context.Context, c *remote.Conn, key format.Key, source keyed.S
 	return t, nil
 }
 
-// WasPaid reports whether a wallet has been told that its order was a payment or a take, and was made.
-func WasPaid(ctx context.Context, c *remote.Conn, key format.Key, source keyed.Source) (bool, error) {
-	t, err := trailOf(ctx, c, key, source)
-	return t.verdict != nil && (t.verdict.Kind == movement.Paid || t.verdict.Kind == movement.Gave), err
-}
-
 var errBeforeRecovery = errors.New("its verdict is from before the operators' last recovery, which may have lost that, or the money on its way")
 
-// findOrder is Find for an id that pays from an account.
-func findOrder(ctx context.Context, c *remote.Conn, key format.Key, sent api.Sent, source keyed.Source) (api.Sent, error) {
+// FindOrder is Find for an id that pays from an account.
+func FindOrder(ctx context.Context, c *remote.Conn, key format.Key, sent api.Sent, source keyed.Source) (api.Sent, error) {
 	t, err := trailOf(ctx, c, key, source)
 	sent.Result = api.DoubtError(format.NoteID{}, errors.New("no verdict on it has reached the wallet"))
 	if t.verdict != nil {
 		sent.To, sent.Result = t.verdict.Party, VerdictOf(source.Ref, t.verdict.Reason)
-		api.WhereaboutsOf(&sent).Place.Deal = isDeal(t.verdict.Kind) || t.verdict.Trade != nil
+		sent.Kind = dealIn(t.verdict)
 	}
 	if t.beforeRecovery {
 		sent.Result = api.DoubtError(sent.NoteID, errBeforeRecovery)
@@ -122,7 +127,7 @@ func FindUnrecorded(ctx context.Context, c *remote.Conn, key format.Key, id stri
 		} else if standing.Account != (format.Hash{}) {
 			break
 		}
-		sent, err := findOrder(ctx, c, key, api.Sent{ID: id}, keyed.Source{Treasury: treasury, Ref: keyed.OrderRef(c.Net, key, id)})
+		sent, err := FindOrder(ctx, c, key, api.Sent{ID: id}, keyed.Source{Treasury: treasury, Ref: keyed.OrderRef(c.Net, key, id)})
 		if err != nil || sent.Outcome != api.InDoubt || sent.BeforeRecovery {
 			return sent, err
 		}

@@ -17,7 +17,7 @@ import (
 	"noterelay.example/noterelay/internal/money"
 )
 
-// The calls of trades. A wallet's part is in wallet.go, and a desk's in desk.go.
+// The calls of trades. A wallet's part is in wallet.go, a desk's in desk.go, and cancels are in cancel.go.
 
 // ErrNoOffer reports an offer that is unknown, or has ended.
 var ErrNoOffer error = slip.NoSuchOffer
@@ -191,9 +191,9 @@ func Cancel(ctx context.Context, w *partition.Writer, offer string) (Cancelled, 
 	case err != nil:
 		done.Result = notBegun(err)
 	case t.account != nil:
-		done = cancelAsDesk(ctx, w, refOfOffer(w, offer, link))
+		done = cancelAsMember(ctx, w, offer, link)
 	default:
-		done = cancelAsWallet(ctx, w, offer, link)
+		done = cancelAsWallet(ctx, w, &t, offer, link)
 	}
 	return done, done.Err
 }

@@ -4,17 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/partition"
 	"noterelay.example/noterelay/client/internal/remote"
-	"noterelay.example/noterelay/client/internal/tracing"
-	"noterelay.example/noterelay/client/internal/wallets"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/keyed"
-	"noterelay.example/noterelay/internal/format/offerlink"
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/stack"
 )
@@ -71,8 +67,10 @@ func orderDeal(ctx context.Context, w *partition.Writer, id string, treasury for
 	pays := api.Payment{To: o.Payee, Asset: o.Asset, Amount: o.Amount, From: api.AccountIn(treasury)}
 	source, err := w.SourceOf(ctx, id, &pays, api.DealFingerprint(c.Net, treasury, terms), asked)
 	switch {
-	case err != nil:
+	case errors.Is(err, api.ErrInvalid), errors.Is(err, api.ErrKeyReused):
 		return notBegun(err)
+	case err != nil:
+		return partition.NotOrdered(id, err)
 	case source.Treasury != treasury: // the key's own balance has used it
 		return api.KeyReused(id)
 	}
@@ -81,7 +79,7 @@ func orderDeal(ctx context.Context, w *partition.Writer, id string, treasury for
 	deal := api.DealAt(terms, source.Ref, 0)
 	result, left := w.AskVerdict(ctx, source, try, func(a *slip.Advice) bool { return a.Decides(deal) })
 	if !left {
-		return notBegun(result.Err)
+		return partition.NotOrdered(id, result.Err)
 	}
 	if result.Advice != nil {
 		w.StorePurse()
@@ -90,55 +88,4 @@ func orderDeal(ctx context.Context, w *partition.Writer, id string, treasury for
 		result.Err = api.RefusalError(format.NoteID{}, slip.Expired).Err
 	}
 	return result
-}
-
-// cancelAsWallet returns what this call has released. After a repeat that is nothing.
-func cancelAsWallet(ctx context.Context, w *partition.Writer, id string, link *offerlink.Link) (done Cancelled) {
-	c := w.Client
-	source, err := sourceOfOffer(ctx, w, id, link)
-	if errors.Is(err, ErrNoOffer) {
-		return Cancelled{Result: api.RefusalError(format.NoteID{}, err)}
-	} else if err != nil {
-		return Cancelled{Result: notBegun(err)}
-	}
-	cancel := &slip.Cancel{Ref: keyed.NewSource(source.Treasury, c.Now()).Ref, Offer: source.Ref}
-	ended, err := askForOffers(ctx, w, c.HomeOf(source.Treasury, w.Key.Wallet()), api.KindCancel, cancel.Ref, cancel)
-	var stands bool
-	if err == nil && len(ended) == 0 && link == nil { // a teller's verdicts do not tell an offer from a payment
-		stands, err = tracing.WasPaid(ctx, c, w.Key, source)
-	}
-	switch {
-	case err != nil:
-		done.Result = api.DoubtError(format.NoteID{}, err)
-	case stands:
-		done.Result = api.RefusalError(format.NoteID{}, fmt.Errorf("%w: the id is that of a take or a payment, which stands", ErrNoOffer))
-	default:
-		done.Outcome = api.Saved
-	}
-	for _, o := range ended {
-		done.Asset, done.Released = o.Asset, o.Amount
-	}
-	done.Ref, done.Treasury = source.Ref, source.Treasury
-	return done
-}
-
-// sourceOfOffer finds where a wallet's offer lies. An id is bound before its order is sent, so one with no record has made no offer.
-func sourceOfOffer(ctx context.Context, w *partition.Writer, id string, link *offerlink.Link) (keyed.Source, error) {
-	c := w.Client
-	if link != nil {
-		return keyed.Source{Treasury: link.Treasury, Ref: link.Ref}, nil
-	}
-	if source, named := keyed.ClaimedSource(id, c.Treasuries()); named {
-		return source, nil
-	}
-	switch record, err := c.FindRecord(ctx, w.Key, id); {
-	case err != nil:
-		return keyed.Source{}, err
-	case record == nil || record.Treasury == format.Hash{}:
-		return keyed.Source{}, fmt.Errorf("%w: this key has made none under the id %.80q", ErrNoOffer, id)
-	case wallets.IsUnlisted(c, record.Treasury):
-		return keyed.Source{}, wallets.ErrUnlisted(record.Treasury)
-	default:
-		return record.Source(record.Terms)
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -43,12 +44,16 @@ func guardRepeats(s *session.Session, o *order, pay func() (client.Result, error
 		return client.Result{}, notAttempted{err}
 	}
 	defer func() { _ = lock.Close() }() // the lock ends with the process in any case
-	open, err := os.ReadFile(file)
+	filed, err := os.ReadFile(file)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
+	open, terms, _ := strings.Cut(string(filed), "\n")
 	if err == nil && o.drawn {
-		err = checkNotOpen(s, o.Payment, string(open))
+		err = checkNotOpen(s, o.Payment, open)
+	}
+	if err != nil && terms != "" {
+		err = fmt.Errorf("%w\nThat one's repeat needs its own terms: %s", err, terms)
 	}
 	if err == nil && o.drawn {
 		o.file = file
@@ -58,7 +63,11 @@ func guardRepeats(s *session.Session, o *order, pay func() (client.Result, error
 		return client.Result{}, notAttempted{err}
 	}
 	result, err := pay()
-	if settled := result.Outcome != client.InDoubt; settled && string(open) == o.id || o.drawn && (settled || hasNoOutcome(err)) {
+	if unsent, is := errors.AsType[client.NotOrderedError](err); is && o.drawn {
+		result, err = refusedUntried(unsent.Cause) // the id's only try has ended, and nobody will be given the id
+	}
+	result.Err = err
+	if result.Settled() && (o.drawn || open == o.id) || o.drawn && hasNoOutcome(err) {
 		_ = os.Remove(file) // if it stays, the next run asks for a repeat that does no harm
 	}
 	return result, err
@@ -67,7 +76,7 @@ func guardRepeats(s *session.Session, o *order, pay func() (client.Result, error
 // draw gives a payment its drawn id. Nothing may have been sent under the one that it had.
 func (o *order) draw(id string) error {
 	o.id = id
-	return files.Replace(o.file, []byte(id), 0o600)
+	return files.Replace(o.file, []byte(strings.TrimSpace(id+"\n"+o.exactly)), 0o600)
 }
 
 // checkNotOpen is mayBeARepeatOf for the id in a payment's file, or else for one that another program left in the writer's folder.

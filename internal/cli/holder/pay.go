@@ -93,7 +93,7 @@ func openPayer(s *session.Session, o *order, accountFile string) (_ *client.Writ
 		return nil, unopened, idUnchecked(unspared)
 	}
 	writer, err := s.OpenToTrade(accountFile, func(options *client.WriterOptions) error {
-		options.PrivateIDs = o.drawn // a drawn id is not printed if it is refused
+		options.PrivateIDs = o.drawn // no other folder has the id yet, and no repeat has this option
 		return nil
 	})
 	if err != nil {

@@ -78,6 +78,8 @@ type order struct {
 	drawn bool   // no --id was given, so the write draws one that nobody else has
 	file  string // that keeps a drawn id until some run has its outcome
 
+	exactly string // the arguments that its repeat needs, and that the Payment leaves out
+
 	emit func(client.Result) // prints the outcome, if it is not a payment's
 }
 

@@ -50,9 +50,14 @@ in doubt (4: repeat it with the same link and --id). One --id never trades twice
 		if err := cmp.Or(errors.Join(wrong[:]...), t.Check()); err != nil {
 			return command.BadInput(err)
 		}
+		exactly := t.Offer.String()
+		if t.Least > 0 {
+			exactly += fmt.Sprint(" --at-least ", t.Least)
+		}
 		return deal{
-			terms: client.Payment{To: t.Offer.Maker, Amount: t.Amount, Memo: t.Offer.Ref[:]}, // whatever its price has become
-			newID: func(w *client.Writer) string { return w.NewTakeID(t) },
+			exactly: exactly,
+			terms:   client.Payment{To: t.Offer.Maker, Amount: t.Amount, Memo: t.Offer.Ref[:]}, // whatever its price has become
+			newID:   func(w *client.Writer) string { return w.NewTakeID(t) },
 			make: func(at deskd.Trader, id string) (report, error) {
 				traded, err := at.Take(cmd.Context(), id, t)
 				text := fmt.Sprintf("traded\tpaid %s, got %s", money(t.Amount, t.Offer.For), money(traded.Got, t.Offer.Asset))

@@ -84,8 +84,10 @@ func checkSpelling(id string) error {
 // A deal is an offer or a take.
 type deal struct {
 	terms client.Payment // by which a run with no --id finds that an earlier one is in doubt
-	newID func(*client.Writer) string
-	make  func(at deskd.Trader, id string) (report, error)
+	// exactly has the arguments that the id is bound to besides.
+	exactly string
+	newID   func(*client.Writer) string
+	make    func(at deskd.Trader, id string) (report, error)
 }
 
 // A report is the outcome of a command of trades. Unless that is saved, its text and Dealt are not printed.
@@ -113,7 +115,7 @@ func (r report) emit(cmd *cobra.Command, id string) {
 // place makes the deal under the command's --id, with the guards and the outcomes of 'pay'.
 func (d deal) place(s *session.Session) error {
 	var told report
-	o := &order{Payment: d.terms}
+	o := &order{Payment: d.terms, exactly: d.exactly}
 	o.emit = func(result client.Result) {
 		told.Result = result
 		told.emit(s.Cmd, o.id)

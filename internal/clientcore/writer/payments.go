@@ -8,6 +8,7 @@ import (
 
 	"noterelay.example/noterelay/internal/clientcore/pool"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/keyed"
 )
 
 // A writer takes no further payment while this much is open.
@@ -25,6 +26,8 @@ var ErrKeyReused = errors.New("the idempotency key was already used for a differ
 var (
 	errFull   = fmt.Errorf("%w: the writer has too many payments open, and has not taken this one", pool.ErrBusy)
 	errQueued = fmt.Errorf("%w: the writer did not get to the payment in time", pool.ErrBusy)
+
+	errClosingID = fmt.Errorf("%w: a cancel of this id is under way", pool.ErrBusy)
 )
 
 // An Outcome is how a payment ended.
@@ -75,6 +78,8 @@ type Payment struct {
 	Declined error // why it must not be paid; it is refused once the operators hold that
 	Aside    bool  // they hold it beside a chain that has not begun
 
+	MayBeOrder bool // a teller may have paid its key, unless that is Reserved
+
 	Reserved bool // for the host: its key can go to nothing outside the chain
 	Searched bool // and that part of the chain which the host has skipped was searched for it
 	Familiar bool // the host has probably paid its key long ago, and must search for that
@@ -113,6 +118,9 @@ func (m *Machine) Pay(p *Payment, done func(Result)) {
 	switch {
 	case m.Closing():
 		done(NotTaken(p.ID, pool.ErrClosed))
+		return
+	case earlier != nil && earlier.Terms == keyed.AnyTerms: // whose result may be that of any payment
+		done(NotTaken(p.ID, errClosingID))
 		return
 	case earlier != nil && earlier.Terms != p.Terms:
 		done(KeyReused(p.ID))

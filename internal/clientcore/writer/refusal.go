@@ -71,7 +71,8 @@ func (m *Machine) giveUp(p *Payment, cause error) (ended bool) {
 // If another folder may have paid its key, or may yet, its callers hear that it is in doubt.
 func (m *Machine) fail(p *Payment, cause error) {
 	rivalled := errors.Is(cause, ErrFenced) || errors.Is(cause, errBeaten)
-	if p.ID == "" || m.PrivateIDs && !p.Familiar && !p.Derived && !rivalled {
+	mayBePaid := p.Familiar || p.MayBeOrder && !p.Reserved
+	if p.ID == "" || m.PrivateIDs && !mayBePaid && !p.Derived && !rivalled {
 		m.refuse(p, cause)
 		return
 	}

@@ -76,6 +76,12 @@ func Refusal(terms format.Hash) format.Hash {
 	return terms
 }
 
+// AnyTerms stands for the terms of whoever closes an id without knowing what it is for, as a cancel does.
+var AnyTerms = Refusal(format.Hash{})
+
+// Match reports whether two uses of an id can be the same.
+func Match(a, b format.Hash) bool { return a == b || a == AnyTerms || b == AnyTerms }
+
 func randomHex(size int) string {
 	bytes := make([]byte, size)
 	_, _ = rand.Read(bytes) // documented never to fail

@@ -149,7 +149,7 @@ func (b *Binding) Code(c *codec.Coder) {
 
 // Source returns the source of the payment with these terms, if b is the binding that won.
 func (b *Binding) Source(terms format.Hash) (Source, error) {
-	if !b.Paid || b.Saved || b.Terms != terms {
+	if !b.Paid || b.Saved || !Match(b.Terms, terms) {
 		return Source{}, slip.OtherTerms
 	}
 	return Source{b.Treasury, slip.Ref(b.Note[:])}, nil

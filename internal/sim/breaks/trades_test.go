@@ -30,7 +30,7 @@ var tradeRules = []breakage{
 
 	// One id
 	inTrades("a repeated take is judged anew", "lasting record rewritten", "takes.go", "if repeated {", "if repeated && (v.got == 0 || v.order != fingerprint(digest[:])) {"),
-	inTrades("a deal's terms are not compared", "false", "takes.go", "v.order == (fingerprint{}) ||", "true ||"),
+	inTrades("a deal's terms are not compared", "false", "takes.go", "v.isClosed() ||", "true ||"),
 	inTrades("a cancel leaves no verdict", "not told", "offers.go", "d.closeRef(a, from, c.Offer)", "_ = a"),
 
 	// Ending

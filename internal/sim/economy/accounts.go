@@ -276,7 +276,7 @@ func (j judge) order(a *account, o *slip.Order) {
 	switch {
 	case repeat && paid:
 		fail("an id paid twice", "%v's %v", a.holder, o.Ref)
-	case repeat && first.terms != o.Terms():
+	case repeat && first.terms != o.Terms() && first.terms != slip.Terms{}: // a cancel that came first knew none
 		first = verdict{reason: slip.OtherTerms, at: first.at}
 	case !repeat:
 		j.newOrder(a, o, paid)

@@ -246,7 +246,7 @@ func (e *economy) expire(teller *party) {
 		return
 	}
 	teller.roster = teller.treasury.Account
-	for _, desk := range teller.roster.Roster().Left {
+	for _, desk := range slices.Concat(teller.roster.Roster().Left, teller.roster.Roster().Joined) {
 		e.write(teller, step{tidied: e.byAddress[desk]}, func(d *money.Draft) money.Verdict { return d.Tidy(money.MakerKey(slip.WalletOf(desk))) })
 	}
 	for _, key := range teller.keysOf(money.ExpiryTable) {

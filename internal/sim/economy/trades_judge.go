@@ -47,6 +47,8 @@ func (o *oracle) whyEnded(s *share, roster *format.Account, now slip.Time) strin
 	switch q := o.quoteOf(s); {
 	case roster.HasLeft(s.maker.address):
 		return "its maker has left"
+	case s.stamp == nil && roster.Index(s.maker.address) >= 0:
+		return "its maker has become a desk"
 	case q.Want == 0:
 		return "the list that left it out"
 	case now > q.Until:
