@@ -23,6 +23,7 @@ The rest are for looking up, by subject.
 - [prior-work](prior-work.md): What earlier systems got right, and what they warn of
 - [lanes-and-terms](lanes-and-terms.md): Replication without an election
 - [rival-writers](rival-writers.md): Two writers that fight over one chain
+- [only-a-record-refuses](only-a-record-refuses.md): Why no folder, draft or tab says "refused" by itself
 - [spent-set](spent-set.md): Remembering which notes are consumed
 - [simulator](simulator.md): The simulator, and the faults that it found
 

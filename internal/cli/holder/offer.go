@@ -112,7 +112,7 @@ what this run has released.
 the next 'receive' prints.
 
 It ends as saved (exit status 0: nothing more can be taken), refused (3: there is no such
-offer) or in doubt (4). Repeating it is always safe.`,
+offer, and none will be made under that --id) or in doubt (4). Repeating it is always safe.`,
 		Example: "  noterelay cancel --key net/desks/0.key --id q1",
 	}
 	return asOfferChange(cmd, func(_ *session.Session, offer string) (func(deskd.Trader) report, error) {
