@@ -113,7 +113,7 @@ var (
 	ErrTrimmed      = api.ErrTrimmed
 	ErrUnhandled    = api.ErrUnhandled
 	ErrTellerSilent = api.ErrTellerSilent
-	// ErrNotOrdered comes with a wallet's payment, offer or take that is in doubt only because its id may have other tries.
+	// ErrNotOrdered comes with a wallet's order that is in doubt only because its id may have other tries.
 	// If it has had none, nothing was paid, and nothing will be unless the id is repeated.
 	ErrNotOrdered = api.ErrNotOrdered
 	// ErrNoRoomForAnswer comes with ErrTellerSilent if the key's own mailbox is too full for the answer.

@@ -104,7 +104,9 @@ func trailOf(ctx context.Context, c *remote.Conn, key format.Key, source keyed.S
 var errBeforeRecovery = errors.New("its verdict is from before the operators' last recovery, which may have lost that, or the money on its way")
 
 // FindOrder is Find for an id that pays from an account.
-func FindOrder(ctx context.Context, c *remote.Conn, key format.Key, sent api.Sent, source keyed.Source) (api.Sent, error) {
+func FindOrder(
+	ctx context.Context, c *remote.Conn, key format.Key, sent api.Sent, source keyed.Source,
+) (api.Sent, error) {
 	t, err := trailOf(ctx, c, key, source)
 	sent.Result = api.DoubtError(format.NoteID{}, errors.New("no verdict on it has reached the wallet"))
 	if t.verdict != nil {
@@ -127,7 +129,8 @@ func FindUnrecorded(ctx context.Context, c *remote.Conn, key format.Key, id stri
 		} else if standing.Account != (format.Hash{}) {
 			break
 		}
-		sent, err := FindOrder(ctx, c, key, api.Sent{ID: id}, keyed.Source{Treasury: treasury, Ref: keyed.OrderRef(c.Net, key, id)})
+		source := keyed.Source{Treasury: treasury, Ref: keyed.OrderRef(c.Net, key, id)}
+		sent, err := FindOrder(ctx, c, key, api.Sent{ID: id}, source)
 		if err != nil || sent.Outcome != api.InDoubt || sent.BeforeRecovery {
 			return sent, err
 		}

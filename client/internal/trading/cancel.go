@@ -118,7 +118,8 @@ func bindToCancel(ctx context.Context, w *partition.Writer, id string, treasury 
 	if api.IsMisspelt(id) { // which cannot be used for a first time
 		return ordered{}, nil
 	}
-	source, err := w.SourceOf(ctx, id, &api.Payment{Amount: 1, From: api.AccountIn(treasury)}, keyed.AnyTerms, time.Now())
+	pays := &api.Payment{Amount: 1, From: api.AccountIn(treasury)}
+	source, err := w.SourceOf(ctx, id, pays, keyed.AnyTerms, time.Now())
 	if err != nil || source.Treasury == (format.Hash{}) {
 		return ordered{}, err
 	}

@@ -56,8 +56,9 @@ in doubt (4: repeat it with the same link and --id). One --id never trades twice
 		}
 		return deal{
 			exactly: exactly,
-			terms:   client.Payment{To: t.Offer.Maker, Amount: t.Amount, Memo: t.Offer.Ref[:]}, // whatever its price has become
-			newID:   func(w *client.Writer) string { return w.NewTakeID(t) },
+			// Whatever its price has become.
+			terms: client.Payment{To: t.Offer.Maker, Amount: t.Amount, Memo: t.Offer.Ref[:]},
+			newID: func(w *client.Writer) string { return w.NewTakeID(t) },
 			make: func(at deskd.Trader, id string) (report, error) {
 				traded, err := at.Take(cmd.Context(), id, t)
 				text := fmt.Sprintf("traded\tpaid %s, got %s", money(t.Amount, t.Offer.For), money(traded.Got, t.Offer.Asset))
