@@ -12,7 +12,7 @@ var archived = []breakage{
 	broken("a restarted desk overlooks its crumbs", inClient+"TestAForgottenIDKeepsItsFirstOutcome", "a repeat gave",
 		edit{"../client/internal/folder/skip.go", "|| crumbs", "|| crumbs && false"}),
 	broken("a forgotten id is refused before it is searched for", inClient+"TestAForgottenIDThatCannotBeSearchedIsInDoubtAndHoldsUpNoOther", "want in_doubt",
-		edit{"clientcore/writer/refusal.go", " && !p.Familiar", ""}),
+		edit{"clientcore/writer/refusal.go", "p.Familiar || ", ""}),
 	broken("a crumb that is shared hides an id", inClient+"TestTwoIDsWithOneCrumbAreToldApart", "paid twice",
 		edit{"../client/internal/folder/crumbs.go", "len(wanted) > 0 && failure == nil {", "false {"}),
 	broken("a return is judged without its archived tag", inClient+"TestAnEarlierReturnIsJudgedByItsArchivedTag", "misjudged",

@@ -2,6 +2,8 @@ package economy
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
@@ -81,7 +83,15 @@ func (e *economy) actInWords() {
 		e.controlAsStaff(wallet, home)
 	case drawn < 16 && len(wallet.keys) > 0:
 		pick(e, wallet.keys).full = true
+	case drawn < 100 && len(wallet.keys) < 3 && holdsFor(home, wallet): // few would meet a held advice by chance
+		e.recoverWallet(wallet, home, whose)
 	}
+}
+
+func holdsFor(teller, mailbox *party) bool {
+	return slices.ContainsFunc(teller.keysOf(money.HeldTable), func(key string) bool {
+		return strings.HasPrefix(key, money.HeldTable+string(mailbox.address[:]))
+	})
 }
 
 func (e *economy) wordsOf(wallet *party, whose int) format.RecoveryKey {
