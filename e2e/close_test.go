@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -177,4 +178,21 @@ func TestTheFirstCloseFixesWhatAnEarlierReleaseLeft(t *testing.T) {
 	second := c.closeWith(c.desks()).exits(0)
 	equal(t, "the next takes openings on trust", strings.Contains(second.stdout, "accepted_openings"), false)
 	equal(t, "the totals", fmt.Sprint(object[closed](first).Totals, object[closed](second).Totals), "[{USD 18180 15830 2350}] [{USD 18100 16250 1850}]") // of 18,700 deposited, 520 were paid out
+}
+
+func TestACloseCountsATellersSuspenseAtTheTellers(t *testing.T) {
+	n := newNetwork(t)
+	staying, abandoned := n.threeDesks()[:2], n.desk(2)
+	n.deposit(staying[0], 100)
+	n.deposit(abandoned, 7600)
+	n.change("threshold", n.threeDesks(), "--threshold", "2")
+	n.client("offer", "--key", abandoned, "--give", "USD=7600", "--for", "EUR=8000", "--expires", "8h").exits(0)
+	n.amend([]string{"--remove", n.address(abandoned)}, "--abandon")
+	eventually(t, "the tellers have the offer's money in suspense", func() bool {
+		return !slices.ContainsFunc(n.tellerKeys(), func(teller string) bool {
+			return n.client("desk", "suspense", "--key", teller, "--state", "onlooker").exits(0).stdout == ""
+		})
+	})
+	total := object[closed](n.closeWith(staying, "--accept-openings").exits(0)).Totals[0]
+	equal(t, "what desks and tellers hold", total.Held+" and "+total.Owed, "100 and 7600")
 }

@@ -38,7 +38,7 @@ type Position struct {
 	// Opening hides the money that it had from an earlier release. The Shares of all members add up to the secret of all their Openings.
 	Opening pedersen.Commitment
 	Share   pedersen.Secret
-	Owed    Amount // to wallets
+	Owed    Amount // to wallets. For a teller that is all that it holds.
 	// Proof shows that the rest is not negative. A member that has paid what it did not have gives none.
 	Proof pedersen.Proof
 }
@@ -143,7 +143,11 @@ func (c *Cut) Answer(net *format.Network, key format.Key) (*Answer, error) {
 		return nil, ErrManyAssets
 	}
 	for _, asset := range slices.Sorted(maps.Keys(figures)) {
-		a.Positions = append(a.Positions, h.hide(asset, figures[asset], c.last != nil || slices.Contains(c.call.Opened, asset)))
+		f := figures[asset]
+		if spare := f.Spare(); spare.Sign() > 0 && c.call.Account.IsTeller(c.self) { // its suspense, which is no desk's
+			f.Owed = f.Owed.plus(spare)
+		}
+		a.Positions = append(a.Positions, h.hide(asset, f, c.last != nil || slices.Contains(c.call.Opened, asset)))
 	}
 	a.sign(net, key)
 	return a, nil

@@ -39,6 +39,7 @@ type Caveats struct {
 	Accepted   int              `json:"accepted"`
 	Losses     int              `json:"losses,omitempty"`
 	CannotTell bool             `json:"cannot_tell"`
+	Doubts     []string         `json:"doubts,omitempty"` // the first of what a close that has not ended cannot confirm
 	Waits      int              `json:"waits"`
 	WaitsFor   []format.Address `json:"waits_for"` // the first of those
 }
@@ -61,6 +62,9 @@ func (n *News) Add(call *Call, v *Verdict, expected bool) (err error) {
 	}
 	for _, wait := range firstOf(v.Waits) {
 		s.Caveats.WaitsFor = append(s.Caveats.WaitsFor, wait.Member)
+	}
+	for _, doubt := range firstOf(v.Doubts) {
+		s.Caveats.Doubts = append(s.Caveats.Doubts, doubt.Text)
 	}
 	for i := range s.Faults {
 		s.Faults[i].Members = nil

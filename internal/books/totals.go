@@ -12,8 +12,8 @@ import (
 type Total struct {
 	Asset   string   `json:"asset"`
 	Total   Amount   `json:"total"`
-	Held    Amount   `json:"held_by_desks"` // with all suspense
-	Owed    Amount   `json:"owed_to_wallets"`
+	Held    Amount   `json:"held_by_desks"`   // with their suspense
+	Owed    Amount   `json:"owed_to_wallets"` // with the tellers' suspense
 	Opening Amount   `json:"opening"`
 	Lost    Amount   `json:"lost,omitzero"`
 	Sources []Source `json:"sources"`

@@ -184,8 +184,11 @@ func (k *closing) newCall(ctx context.Context, opened []string) error {
 		return fmt.Errorf("the members state opening positions in over %d assets, which is too many for a close", books.MaxAssets)
 	}
 	k.record.waiting = call
-	_, err = WritePost(ctx, k.Conn, k.side, &k.record)
-	return err
+	if _, err := WritePost(ctx, k.Conn, k.side, &k.record); err != nil {
+		return err
+	}
+	// The live pages hear of it now, since this run may take long, or be interrupted.
+	return k.giveNotice(ctx, books.Gather(k.Net, call, k.record.openings).Verdict())
 }
 
 // freshRoot returns a root that covers all that was committed before the call, under the account's latest version.

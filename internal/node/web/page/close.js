@@ -16,13 +16,15 @@ async function open(notice, secret) {
 const latest = (closes) => closes.filter((close) => close?.time).sort((a, b) => new Date(b.time) - new Date(a.time))[0];
 
 // readClose returns whether each auditor's closes could be read, the last that has ended, and the latest of any later ones that have not.
-// It also returns the one to show. A later one that has found a fault is shown before all have answered, whoever has begun another since.
+// It also returns the one to show, which is the worst: a fault stands until its own auditor has closed again, or has gone.
 export async function readClose(view) {
   const opened = await Promise.allSettled(auditors().map(async ([, secret], i) => view.closes[i] && open(view.closes[i], secret)));
   if (!view.root || opened.some(({ status }) => status !== "fulfilled")) return { sure: false };
-  const last = latest(opened.map(({ value }) => value));
-  const later = opened.map(({ value }) => value?.open).filter((close) => close && latest([last, close]) === close);
-  const shown = latest(later.filter(({ faults }) => faults.length > 0)) ?? last;
+  const news = opened.map(({ value }) => value), last = latest(news);
+  const later = news.map((one) => one?.open).filter((close) => close && latest([last, close]) === close);
+  const stays = (i) => view.root.auditors.some((address) => address.startsWith(auditors()[i][2] ?? ""));
+  const standing = news.filter((_, i) => stays(i)).flatMap((one) => [one, one?.open]);
+  const shown = latest([...standing, ...later].filter((close) => close?.faults?.length > 0)) ?? last;
   return { sure: true, last, begun: latest(later), shown, root: view.root };
 }
 
@@ -55,6 +57,7 @@ function caveatsOf({ sure, last, begun, root }, name) {
   return [
     !root.auditors.every(covered) && "This link does not cover every auditor, so it may miss a later close. 'noterelay live' makes a new one, for the first eight.",
     begun && unended(begun, name),
+    ...(begun?.caveats.doubts ?? []).map((doubt) => `Not settled yet: ${doubt}.`),
     ...(last ? unchecked(last, root) : []),
   ].filter(Boolean);
 }
@@ -76,10 +79,10 @@ export function drawClose(close, names) {
   const [tone, text] = outcome(close.sure, shown, caveats), { totals = [], faults = [], whole = true } = shown ?? {};
   $("#outcome").className = `state ${tone}`;
   say($("#outcome"), text);
-  list($("#caveats"), "#fault", caveats, say);
-  list($("#faults"), "#fault", faults, (row, fault) => {
-    say(row, fault.text.replace(/nr[a-z2-7]{64}/g, (address) => (names.has(address) ? `${names.get(address)} (${address})` : address)));
-  });
+  const named = (address) => (names.has(address) ? `${names.get(address)} (${address})` : address);
+  const sayWithNames = (row, words) => say(row, words.replace(/nr[a-z2-7]{64}/g, named));
+  list($("#caveats"), "#fault", caveats, sayWithNames);
+  list($("#faults"), "#fault", faults.map((fault) => fault.text), sayWithNames);
   list($("#totals"), "#total", totals, (tile, total) => {
     say($("h3", tile), total.asset);
     for (const field of ["total", "held_by_desks", "owed_to_wallets"]) say($(`.${field}`, tile), BigInt(total[field]).toLocaleString("en"));
