@@ -101,3 +101,35 @@ func TestARunningDeskJudgesAReturnByTheLatestRoster(t *testing.T) {
 		return len(try.Value(desk.SuspenseEntries())) == 1 || t.Failed()
 	})
 }
+
+func TestATellerThatCannotReadTheRosterCreditsNoNewBankAsAWallet(t *testing.T) {
+	const working, silent = 0, 1
+	w, ctx := newHalvedWorld(t), t.Context()
+	teller, wallet, bank := w.keyOn(working), w.keyOn(working), w.keyOn(working)
+	tr := foundWith(w, 2, keysWithAccountOn(w, silent, teller)...)
+	tr.pay(tr.desks[0], usd(wallet, 10))
+	tr.awaitUSD(wallet, 10)
+	phone := tr.open(tr.connect(client.Options{Timeout: 2 * time.Minute}), wallet, client.WriterOptions{})
+	expect(t, result(phone.Pay(ctx, "", usd(w.keyOn(working), 1))), client.Saved)
+	try.OK(t, tr.tellerWriters[0].Close())
+	host := w.open(w.connect(client.Options{Timeout: 5 * time.Second}), teller, client.WriterOptions{})
+	try.OK(t, host.Receive(ctx)) // so that it has the old roster
+
+	tr.nameBank(bank)
+	for operator := range 3 {
+		w.Nodes[operator][silent].Stop()
+	}
+	go func() { _ = host.Follow(ctx) }() // a teller that stops fails whatever waits for it
+	cashOut := make(chan client.Result, 1)
+	go func() { cashOut <- result(phone.Pay(ctx, "", usd(bank, 2))) }()
+	for range 2 { // by the second, the teller has had the cash-out
+		expect(t, result(phone.Pay(ctx, "", usd(w.keyOn(working), 1))), client.Saved)
+	}
+	for operator := range 3 {
+		w.Nodes[operator][silent].Start()
+	}
+	expect(t, <-cashOut, client.Saved)
+	if got := tr.receive(bank, 1)[0]; got.Kind != client.KindTransfer {
+		t.Errorf("the bank got %+v, and no payout", got)
+	}
+}

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -140,5 +141,21 @@ func TestAWalletIsNotSentTheAdvicesThatItHasUnlessItRebuildsItsPurse(t *testing.
 	})
 	if inquiries.Load() > 0 {
 		t.Error("it lost its balance, and had to ask its teller")
+	}
+}
+
+func TestNeitherTidyingNorAClosedWriterTakesAnAdviceFromCollect(t *testing.T) {
+	tr := newTreasury(newWorld(t), 1)
+	wallet, folder := tr.paidWallet(100), client.WriterOptions{State: t.TempDir()}
+	phone := tr.open(tr.client, wallet, folder)
+	if state := try.Value(phone.Tidy(t.Context())); !state.Balances.Of("USD").Equals64(100) {
+		t.Errorf("tidying found %+v", state)
+	}
+	try.OK(t, phone.Close())
+	if late, err := phone.Collect(t.Context()); !errors.Is(err, client.ErrClosed) || len(late.Advices) > 0 {
+		t.Errorf("the closed writer gave %+v and %v", late.Advices, err)
+	}
+	if news := try.Value(tr.open(tr.client, wallet, folder).Collect(t.Context())).Advices; len(news) != 1 {
+		t.Errorf("the next run was given %+v", news)
 	}
 }

@@ -12,7 +12,7 @@ import (
 // unhandledBy has a new folder receive, and describes the notes past its bookmark.
 func (tr *treasury) unhandledBy(key client.Key, handles bool) (notes []string) {
 	tr.t.Helper()
-	writer := tr.open(tr.client, key, client.WriterOptions{KeepPayouts: true})
+	writer := tr.open(tr.client, key, client.WriterOptions{})
 	try.OK(tr.t, writer.Receive(tr.t.Context()))
 	for _, e := range try.All(writer.Events(try.Value(writer.Bookmark()))) {
 		for _, n := range spoken(e.Received) {

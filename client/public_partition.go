@@ -87,6 +87,11 @@ func (w *Writer) Collect(ctx context.Context) (Collected, error) {
 	return w.writer.Collect(ctx)
 }
 
+// Tidy is Collect for a caller that wants no advices. The new ones wait for the next Collect.
+func (w *Writer) Tidy(ctx context.Context) (State, error) {
+	return w.writer.Tidy(ctx)
+}
+
 // Confirm returns nil if no newer writer had claimed the chain when it was called, and otherwise ErrFenced. Call it after Claim.
 func (w *Writer) Confirm(ctx context.Context) error {
 	return w.writer.Confirm(ctx)

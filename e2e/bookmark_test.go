@@ -43,3 +43,16 @@ func TestABankThatLosesItsFolderStillHasItsPayouts(t *testing.T) {
 	equal(t, "the memo", again[0].Memo, "account 1234")
 	sameNotes(t, receive())
 }
+
+func TestABanksFirstFolderPrintsNoPayoutThatItsSecondHasHandled(t *testing.T) {
+	n := newNetwork(t)
+	receive := func(state string, flags ...string) []note {
+		return objects[note](t, n.client("receive", append(flags, "--key", n.bankKey(), "--state", state)...).exits(0).stdout)
+	}
+	n.fund(n.desk(0), 100)
+	payout := n.transfer("pay", n.desk(0), n.bankKey(), 40)
+	eventually(t, "the payout waits", func() bool { return len(n.inbox(n.bankKey())) == 1 })
+	sameNotes(t, receive("first"), payout)
+	sameNotes(t, receive("second", "--handled"), payout)
+	sameNotes(t, receive("first", "--handled"))
+}

@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // Neither of the desks that paid the wallet runs, and it has never received.
@@ -104,4 +107,21 @@ func TestReceiveDoesNotTellOfARepeatAsASecondPayment(t *testing.T) {
 	}
 	told := "\n" + n.client("receive", "--key", n.wallet).exits(0, "A repeat changed nothing").stderr
 	equal(t, "payments told of", strings.Count(told, "\nPaid 7 USD"), 1)
+}
+
+func TestPayLeavesACreditForTheNextCollect(t *testing.T) {
+	n := newNetwork(t)
+	n.fund(n.desk(0), 1000)
+	n.transfer("pay", n.desk(0), n.wallet, 100, "--memo", "invoice")
+	eventually(t, "the credit waits", func() bool { return len(n.inbox(n.wallet)) == 1 })
+	folder := t.TempDir()
+	n.transfer("pay", n.wallet, n.desk(1), 1, "--state", folder)
+	key := try.Value(client.LoadKey(n.wallet))
+	app := try.Value(n.library().OpenWriter(t.Context(), key, client.WriterOptions{State: folder}))
+	defer func() { try.OK(t, app.Close()) }()
+	var memos []string
+	for _, advice := range try.Value(app.Collect(t.Context())).Advices {
+		memos = append(memos, string(advice.Memo))
+	}
+	equal(t, "what is new", fmt.Sprint(memos), "[invoice]")
 }

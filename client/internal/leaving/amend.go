@@ -21,9 +21,10 @@ func announceBanks(ctx context.Context, c *remote.Conn, key format.Key, before, 
 	if !slices.ContainsFunc(after.AllBanks(), func(bank format.Address) bool { return before.IsBank(bank) != after.IsBank(bank) }) {
 		return nil
 	}
+	added := slices.DeleteFunc(slices.Clone(after.AllBanks()), before.EverBank)
 	var notes []format.Note
 	for _, teller := range before.Tellers.Addresses {
-		note, err := api.Seal(c.Net, remote.FirstKey(key), api.Payment{To: teller, Memo: []byte(partition.BanksChanged)})
+		note, err := api.Seal(c.Net, remote.FirstKey(key), api.Payment{To: teller, Memo: partition.BanksChanged(added)})
 		if err != nil {
 			return err
 		}

@@ -1,8 +1,10 @@
 package partition
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -18,7 +20,8 @@ import (
 // Money enters and leaves a treasury at the banks that its roster names. A desk reads the roster after it has fetched money from
 // outside, before it judges that, and before it pays a bank or refuses a payee for what the roster lacks.
 // A teller cannot afford to for each order. So whoever changes the banks then sends it a note,
-// which it fetches no later than the orders that follow, and it reads the roster for that. Until it has, no note from or to a bank is judged.
+// which it fetches no later than the orders that follow, and it reads the roster for that.
+// Until it has, it judges no note from or to a bank that it knows, or one that the note names.
 
 // isDeposit reports a note by which one of an account's banks brings money in. A bank's own balance
 // is what was paid out to it, so a payment from that is none, unless the bank is another treasury's desk.
@@ -38,7 +41,8 @@ func (w *Writer) meetBanks(ctx context.Context, notes []api.Incoming, silent *re
 		return
 	}
 	unsure := func(n api.Incoming) bool {
-		return Announces(&n, account) || silent.BanksUnknown != nil && namesBank(&n, account)
+		mayBeBank := silent.NewBanks[n.From] || silent.NewBanks[n.Payee]
+		return Announces(&n, account) || silent.BanksUnknown != nil && (namesBank(&n, account) || mayBeBank)
 	}
 	id := account.ID(w.Client.Net)
 	if !w.IsTeller() {
@@ -53,8 +57,14 @@ func (w *Writer) meetBanks(ctx context.Context, notes []api.Incoming, silent *re
 		_, err := w.RefreshAccount(ctx, account)
 		return err
 	})
+	if silent.BanksUnknown == nil {
+		return
+	}
 	for i := range notes {
-		if silent.BanksUnknown != nil && unsure(notes[i]) {
+		noteNewBanks(&notes[i], silent)
+	}
+	for i := range notes {
+		if unsure(notes[i]) {
 			api.PostponeOn(&notes[i], silent.BanksUnknown)
 		}
 	}
@@ -97,13 +107,38 @@ func (w *Writer) informQueued(account *format.Account) {
 	}()
 }
 
-const BanksChanged = "the treasury's banks have changed"
+const banksChanged = "the treasury's banks have changed"
+
+// BanksChanged returns the memo of that note, for a change that adds these banks.
+func BanksChanged(added []format.Address) []byte {
+	memo := []byte(banksChanged)
+	for _, bank := range added {
+		memo = fmt.Append(memo, " ", bank.String())
+	}
+	return memo
+}
+
+// noteNewBanks takes in the addresses of such a note. A false one only makes their notes wait for the roster.
+func noteNewBanks(n *api.Incoming, silent *remote.Silences) {
+	names, announces := bytes.CutPrefix(n.Memo, []byte(banksChanged))
+	if !announces {
+		return
+	}
+	if silent.NewBanks == nil {
+		silent.NewBanks = map[format.Address]bool{}
+	}
+	for name := range bytes.FieldsSeq(names) {
+		if bank, err := format.ParseAddress(string(name)); err == nil {
+			silent.NewBanks[bank] = true
+		}
+	}
+}
 
 // Announces reports that note, or the recall of a desk that may just have left. The note counts whoever sent it,
 // since its sender may be too new for the teller's roster. It proves nothing, and costs one read for a whole page.
 func Announces(n *api.Incoming, account *format.Account) bool {
 	return n.Direct() && (n.Kind == api.KindPlain || n.Kind == api.KindRecall) &&
-		(string(n.Memo) == BanksChanged || account.Index(n.From) >= 0 || account.Admits(n.From))
+		(bytes.HasPrefix(n.Memo, []byte(banksChanged)) || account.Index(n.From) >= 0 || account.Admits(n.From))
 }
 
 func (w *Writer) dependsOnBanks(note *api.Incoming, account format.Hash, policy *ledger.Policy) bool {

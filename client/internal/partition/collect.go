@@ -68,7 +68,15 @@ func (w *Writer) ClearIfDue(ctx context.Context) {
 // It makes a transition only once ClearAt advices wait, and then consumes only those. Receive consumes every note at once.
 // With a state folder it counts and consumes only advices that an earlier call has returned.
 // A fenced writer goes on collecting, and leaves that to its successor. If none runs, open the writer again.
-func (w *Writer) Collect(ctx context.Context) (wallets.Collected, error) {
+func (w *Writer) Collect(ctx context.Context) (wallets.Collected, error) { return w.collect(ctx, true) }
+
+// Tidy is Collect for a caller that wants no advices. The new ones wait for the next Collect.
+func (w *Writer) Tidy(ctx context.Context) (api.State, error) {
+	collected, err := w.collect(ctx, false)
+	return collected.State, err
+}
+
+func (w *Writer) collect(ctx context.Context, gives bool) (wallets.Collected, error) {
 	stack.Reserve()
 	w.Wallet.Reading.Lock()
 	defer w.Wallet.Reading.Unlock()
@@ -78,25 +86,45 @@ func (w *Writer) Collect(ctx context.Context) (wallets.Collected, error) {
 	}
 	state.Unclaimed = w.Wallet.ShowUse(ctx, g.Begun)
 	fresh, remembers := g.Fresh, w.options.State != ""
+	if !gives {
+		fresh = slices.DeleteFunc(fresh, isNews)
+	}
 	if remembers { // the next call can clear these, so none need be consumed before the application has it
 		w.clear(ctx, g.Whole)
 	}
-	w.Wallet.With(func(p *wallets.Purse) {
-		for i := range fresh {
-			p.See(&fresh[i])
-		}
-	})
+	if err := w.markGiven(fresh); err != nil {
+		return wallets.Collected{}, err
+	}
 	if !remembers {
 		w.clear(ctx, g.Whole)
 	}
-	news := slices.DeleteFunc(fresh, func(n api.Incoming) bool { return n.Advice == nil || n.Silent() || n.Advice.Repeat })
+	news := slices.DeleteFunc(fresh, func(n api.Incoming) bool { return !isNews(n) })
 	for i := range news {
 		news[i].BeforeRecovery = money.MayBeLost(slip.At(news[i].ID.Time()), g.Recovered)
 	}
-	if len(news) > 0 {
-		w.StorePurse()
-	}
 	return wallets.Collected{State: state, Advices: news}, nil
+}
+
+func isNews(n api.Incoming) bool { return n.Advice != nil && !n.Silent() && !n.Advice.Repeat }
+
+// markGiven records that the application has some notes. Close waits for it, and it fails after Close.
+func (w *Writer) markGiven(notes []api.Incoming) error {
+	marked := make(chan struct{})
+	err := w.ordering.start(0, func(context.Context) {
+		defer close(marked)
+		w.Wallet.With(func(p *wallets.Purse) {
+			for i := range notes {
+				p.See(&notes[i])
+			}
+		})
+		if slices.ContainsFunc(notes, isNews) {
+			w.StorePurse()
+		}
+	})
+	if err == nil {
+		<-marked
+	}
+	return err
 }
 
 // StorePurse has the state folder know what the application is about to be given, so that a crash does not make that new again.

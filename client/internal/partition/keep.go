@@ -114,7 +114,7 @@ func (w *Writer) untilBookmark(now time.Time) time.Duration {
 
 // askToKeep returns what the next transition asks of operators, or nil, and has that stored with it.
 func (w *Writer) askToKeep(d *booking.Draft) *format.Keep {
-	if w.options.KeepPayouts && d.Account == nil && hasPayout(d.Event.Received) {
+	if d.Account == nil && hasPayout(d.Event.Received) { // its memo says whom to pay outside, and nothing else has that
 		w.keeper.TurnOn()
 	}
 	keep := w.keeper.Ask()

@@ -87,11 +87,12 @@ type WriterOptions struct {
 	// so that a writer which takes over has their events. All later writers of the chain go on doing so.
 	// It is off by default, since it costs operators a second write of each note and needs a bookmark.
 	// Turn it on unless a note is safe once OnCommit has seen it. See journal/unhandled-notes.md.
+	// A bank needs no option: its notes are kept from the transition that credits its first payout.
 	KeepUnhandled bool
-	// KeepPayouts is KeepUnhandled for a bank, or for a key that may be one. It begins with the transition
-	// in which a chain with no account credits a treasury's payout, so it changes nothing for a wallet or a desk.
+	// KeepPayouts has a bank's chain record each payout, so that it can be settled or returned.
+	// It changes nothing for a wallet or a desk.
 	KeepPayouts bool
-	// Bank is for a bank's long-lived writer. It is KeepPayouts from the first transition on, and archives the
+	// Bank is for a bank's long-lived writer. It is KeepPayouts and KeepUnhandled, and archives the
 	// chain as a desk's writer does. The chain must have no account.
 	Bank bool
 	// MaxUnhandled bounds what is kept, in bytes. Past it further notes wait in the mailbox until the

@@ -28,7 +28,8 @@ const (
 // So a shard that is down costs the notes behind its senders' one timeout, and not one for each page.
 type Silences struct {
 	sync.Map
-	BanksUnknown error // why the pass could not read the roster when it last had to
+	BanksUnknown error                   // why the pass could not read the roster when it last had to
+	NewBanks     map[format.Address]bool // that were announced to a teller meanwhile
 }
 
 // Ask puts a question to a shard, unless that has been silent.

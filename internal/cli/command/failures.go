@@ -52,12 +52,12 @@ var Failures = []Failure{
 	{Is: client.ErrRefused, Code: "refused", HTTP: http.StatusUnprocessableEntity, Status: StatusRefused},
 	{Is: client.ErrTrimmed, Code: "trimmed", HTTP: http.StatusGone},
 	{Is: client.ErrTellerSilent, Status: StatusRefused},
-	{Is: client.ErrUnreachable, Test: isOutage, Code: "cut_off", HTTP: http.StatusServiceUnavailable, Status: StatusRefused},
+	{Is: client.ErrUnreachable, Test: IsOutage, Code: "cut_off", HTTP: http.StatusServiceUnavailable, Status: StatusRefused},
 	{Is: client.ErrBusy, Code: "busy", HTTP: http.StatusServiceUnavailable, Status: StatusRefused},
 }
 
-// isOutage reports a call that ran out of time, whatever its last cause was, or that operators could not serve.
-func isOutage(err error) bool {
+// IsOutage reports a call that ran out of time, whatever its last cause was, or that operators could not serve.
+func IsOutage(err error) bool {
 	problem, declined := errors.AsType[*client.Problem](err)
 	if errors.Is(err, client.ErrBusy) || declined && problem.Reason == wire.Denied {
 		return false

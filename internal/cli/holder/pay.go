@@ -121,8 +121,8 @@ func payAsWriter(s *session.Session, o *order, accountFile string) (client.Resul
 	result, err := writer.Pay(s.Cmd.Context(), o.id, o.Payment)
 	switch {
 	case result.Advice != nil:
-		news, _ := writer.Collect(s.Cmd.Context()) // so that the next command finds the verdict, and few advices wait
-		if errors.Is(err, client.ErrOverdraft) && !errors.Is(err, slip.FromBank) && len(sourcesOf(news.State)) > 1 {
+		state, _ := writer.Tidy(s.Cmd.Context()) // so that the next command finds the verdict, and few advices wait
+		if errors.Is(err, client.ErrOverdraft) && !errors.Is(err, slip.FromBank) && len(sourcesOf(state)) > 1 {
 			err = fmt.Errorf("%w\n'balance' lists the wallet's other sources, and --from names one", err)
 		}
 	case errors.Is(err, client.ErrOverdraft) && seesNoAccounts(s):

@@ -253,8 +253,10 @@ func receive(s *session.Session, account string, follow bool) error {
 	if !follow {
 		return receiveAll(s, writer)
 	}
-	if err := PrintConsumed(s, writer, writer.Follow); cmd.Context().Err() == nil {
-		return err
+	for cmd.Context().Err() == nil {
+		if err := PrintConsumed(s, writer, writer.Follow); cmd.Context().Err() == nil && !command.IsOutage(err) {
+			return err
+		}
 	}
 	return nil // an interrupt is how following ends
 }
@@ -298,18 +300,35 @@ func firstPlace(s *session.Session, bookmark, cursor uint64) uint64 {
 	return max(bookmark, cursor)
 }
 
+// unhandledFrom is firstPlace for a state folder. Another may have handled its notes since, which only a claim shows.
+func unhandledFrom(s *session.Session, writer *client.Writer) (uint64, error) {
+	cursor, err := writer.Cursor()
+	if err != nil {
+		return 0, err
+	}
+	bookmark, err := writer.Bookmark()
+	if err != nil {
+		return 0, err
+	}
+	for event, err := range writer.Events(firstPlace(s, bookmark, cursor)) {
+		if err == nil && len(event.Received) > 0 {
+			if err := writer.Claim(s.Cmd.Context()); err != nil {
+				return 0, err
+			}
+			break
+		}
+	}
+	bookmark, err = writer.Bookmark()
+	return firstPlace(s, bookmark, cursor), err
+}
+
 // PrintConsumed runs consume, and prints the notes of the commits that are
 // new to this command. Its place moves after printing, so a crash can repeat a line but not lose one.
 func PrintConsumed(s *session.Session, writer *client.Writer, consume func(context.Context) error) error {
-	bookmark, err := writer.Bookmark()
+	printed, err := unhandledFrom(s, writer)
 	if err != nil {
 		return err
 	}
-	cursor, err := writer.Cursor()
-	if err != nil {
-		return err
-	}
-	printed := firstPlace(s, bookmark, cursor)
 	ctx, stop := context.WithCancel(s.Cmd.Context())
 	consumed := make(chan error, 1)
 	go func() {

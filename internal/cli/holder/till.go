@@ -183,7 +183,7 @@ func payRequest(s *session.Session, link string) error {
 		return err
 	}
 	if result.Advice != nil {
-		_, _ = writer.Collect(s.Cmd.Context()) // only so that few advices wait
+		_, _ = writer.Tidy(s.Cmd.Context()) // only so that few advices wait
 	}
 	emitOutcome(s.Cmd, id, result)
 	if result.Outcome == client.InDoubt {

@@ -161,7 +161,7 @@ func (d deal) try(s *session.Session, o *order) (told report, err error) {
 		err = fmt.Errorf("%w: the take is sent, and the desk needs 'receive --credit-from' for its answer", client.ErrInDoubt)
 	}
 	if told.Advice != nil {
-		_, _ = writer.Collect(s.Cmd.Context()) // so that the next command finds the verdict, and few advices wait
+		_, _ = writer.Tidy(s.Cmd.Context()) // so that the next command finds the verdict, and few advices wait
 	}
 	return told, err
 }
