@@ -34,4 +34,4 @@ One full run shared its cores with other tests, and failed three steps. The next
 ## A wallet that paid with a mailbox that had filled again
 
 `TestTwoTreasuriesKeepTheirBooksWhileTheirDesksChange` failed once on quiet cores, with an order in doubt since its mailbox had no room for the verdict. That answer is right.
-The test had the wallet collect once before it paid. By the code, the notes that waited at a desk could then fill the mailbox again. It now collects until none waits, so a clog can end sooner. Its checks are unchanged. The failure was not reproduced, and nobody else has read this change.
+The test had the wallet collect once before it paid. By the code, the notes that waited at a desk could then fill the mailbox again. It now collects until none waits, so a clog can end sooner. Its checks are unchanged. A second reader later reproduced it, with a wait of 3 s before each such payment: the old test then failed 1 of 6 seeds with that very answer, and the new one none.

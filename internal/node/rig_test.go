@@ -65,8 +65,12 @@ func newSoleRig(t *testing.T, sizes []int, changes ...func(*node.Config)) *rig {
 
 // startRig waits for no operator to vote.
 func startRig(t *testing.T, sizes []int, changes ...func(*node.Config)) *rig {
+	return startRigOf(t, rigShards, sizes, changes...)
+}
+
+func startRigOf(t *testing.T, shards int, sizes []int, changes ...func(*node.Config)) *rig {
 	try.Long(t)
-	cluster := testnet.New("rig", rigShards, testnet.NewKeys(len(sizes)), func(operator int) int { return min(sizes[operator], 2) })
+	cluster := testnet.New("rig", shards, testnet.NewKeys(len(sizes)), func(operator int) int { return min(sizes[operator], 2) })
 	t.Cleanup(cluster.Close)
 	r := &rig{T: t, Cluster: cluster, net: cluster.Network, changes: changes, machines: make([][]*machine, len(sizes))}
 	for i, size := range sizes {

@@ -6,7 +6,7 @@
 | test | cause | fix | guarded by |
 | --- | --- | --- | --- |
 | `TestTheBrowserClientClearsItsAdvicesAndHidesNoCredit` | A node ends a page before a note that may not be on a majority yet. The browser's clearing committed at each page's end, so a page of 16 and one of 1 made two transitions. | A clearing leaves a rest of under 16 advices. | "a clearing makes no transition for a few advices", in `ts/test/collector.test.ts` |
-| `TestLivePageOfAnOperatorThatLostItsDiskGivesOnlyTrueDepthsUnmarked` | A census that was cut after its 10 ms passed for a whole one, so the page said that no note waits. | An empty list is a count only once the census has made a lap since the node caught up. | That test |
+| `TestLivePageOfAnOperatorThatLostItsDiskGivesOnlyTrueDepthsUnmarked` | A census that was cut after its 10 ms passed for a whole one, so the page said that no note waits. | An empty list is a count only once the census has made a lap since the node caught up. | `TestACensusThatIsCutShortIsNoCount` |
 | `TestATallyMarksWhatAWalletCannotHaveSpent` | It tallied just after the commit of a return, which is delivered a moment later. | It waits for the return. | The same checks |
 | `TestMoreGatewaysGiveATokenNoMore` | A gateway rightly turns a hello away while its node is 100 ms late, and the test wants another refusal. | Every test's gateway bears a late node, but for the two tests of a silent one. | The same checks |
 | `TestWipedOperatorDoesNotMakeAMajority` | A returning wallet's write left in its first packet. | [Every visit asks first.](doubt-in-an-outage.md) Over UDP that was so already. | That test |
