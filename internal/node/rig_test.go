@@ -70,7 +70,8 @@ func startRig(t *testing.T, sizes []int, changes ...func(*node.Config)) *rig {
 
 func startRigOf(t *testing.T, shards int, sizes []int, changes ...func(*node.Config)) *rig {
 	try.Long(t)
-	cluster := testnet.New("rig", shards, testnet.NewKeys(len(sizes)), func(operator int) int { return min(sizes[operator], 2) })
+	seeds := func(operator int) int { return min(sizes[operator], 2) }
+	cluster := testnet.New("rig", shards, testnet.NewKeys(len(sizes)), seeds)
 	t.Cleanup(cluster.Close)
 	r := &rig{T: t, Cluster: cluster, net: cluster.Network, changes: changes, machines: make([][]*machine, len(sizes))}
 	for i, size := range sizes {
