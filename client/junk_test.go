@@ -146,3 +146,21 @@ func TestAForgerWithManyKeysDelaysNoReturnOfKnownMoneyAndNoLaterOne(t *testing.T
 		t.Error("a later note's return waits behind the forger's")
 	}
 }
+
+func TestListsOfPricesAreNeverKept(t *testing.T) {
+	tr, ctx := newTreasury(newWorld(t), 2), t.Context()
+	options := client.WriterOptions{KeepUnhandled: true}
+	desk := tr.open(tr.client, tr.desks[0], options)
+	try.OK(t, desk.Claim(ctx))
+	for range 3 {
+		try.Value(desk.Offers(ctx, client.Hash{}, tr.desks[1].Address()))
+		try.OK(t, desk.Receive(ctx))
+	}
+	standby := tr.open(tr.client, tr.desks[0], options)
+	try.OK(t, standby.Claim(ctx))
+	for _, writer := range []*client.Writer{desk, standby} {
+		if kept := writer.Unhandled(); kept.Bytes > 0 {
+			t.Errorf("operators keep %+v", kept)
+		}
+	}
+}

@@ -23,12 +23,15 @@ func (g *guarded) Code(c *codec.Coder) {
 	codec.Uint(c, &g.others)
 }
 
-// passGuard records an order's payment under its entry, unless its device has missed another's.
-func (d *Draft) passGuard(w slip.Wallet, guard *slip.Guard, entry uint64) bool {
+// passGuard records a payment or a take as the next entry of an account that the caller will store, unless its device
+// has missed another's. One with no guard may be any device's.
+func (d *Draft) passGuard(a *account, guard *slip.Guard) bool {
+	entry := a.Number + 1
 	if guard == nil {
+		a.Unguarded = entry
 		return true
 	}
-	g, _ := load[guarded](d, guardKey(w))
+	g, _ := load[guarded](d, guardKey(a.wallet))
 	if g.device != guard.Device {
 		g.others = g.last
 	}
@@ -36,9 +39,9 @@ func (d *Draft) passGuard(w slip.Wallet, guard *slip.Guard, entry uint64) bool {
 	if MayBeLost(d.noteTime, d.reconciled().Mark) { // it may name an entry that was lost, whose number is in use again
 		seen = 0
 	}
-	if g.others > seen {
+	if max(g.others, a.Unguarded) > seen {
 		return false
 	}
-	d.put(guardKey(w), &guarded{guard.Device, entry, g.others})
+	d.put(guardKey(a.wallet), &guarded{guard.Device, entry, g.others})
 	return true
 }

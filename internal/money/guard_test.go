@@ -32,3 +32,11 @@ func TestARebookedPaymentStopsAGuardThatHasNotSeenIt(t *testing.T) {
 	home.book(t, Refused, guardedPurchase(2, 2, 1))
 	home.book(t, Paid, guardedPurchase(3, 2, 3))
 }
+
+func TestAPaymentWithNoGuardStopsAGuardThatHasNotSeenIt(t *testing.T) {
+	home := newChain(teller)
+	home.book(t, Credited, wages(alice, "USD", 100))
+	home.book(t, Paid, purchase(alice, 1, shop, "USD", 10))
+	home.book(t, Refused, guardedPurchase(2, 1, 1))
+	home.book(t, Paid, guardedPurchase(3, 1, 2))
+}

@@ -146,12 +146,13 @@ func (d *Draft) orderDeal(note *Note, deal slip.Deal) Verdict {
 // makeDeal changes an account that the caller will store. After a reason the caller must take all back.
 func (d *Draft) makeDeal(a *account, from format.Address, deal slip.Deal) (got uint64, reason slip.Reason) {
 	o := deal.Order()
+	t, isTake := deal.(*slip.Take)
 	switch {
 	case d.facts.inRoster(from):
 		return 0, slip.FromMember
 	case d.facts.Account.EverBank(from):
 		return 0, slip.FromBank
-	case !d.passGuard(a.wallet, o.Guard, a.Number+1):
+	case isTake && !d.passGuard(a, o.Guard):
 		return 0, slip.PaidSince
 	case !d.debitAccount(a, o.Asset, amount{Lo: o.Amount}):
 		return 0, slip.LowBalance
@@ -159,7 +160,6 @@ func (d *Draft) makeDeal(a *account, from format.Address, deal slip.Deal) (got u
 	if barred := d.allow(a, &o); barred != slip.None {
 		return 0, barred
 	}
-	t, isTake := deal.(*slip.Take)
 	switch {
 	case isTake:
 		got, reason = d.fill(from, false, t)

@@ -1,6 +1,6 @@
 // The form that buys at a desk's price. Each look costs a teller two notes, so it asks only when its user does something.
 import { buys, formatAddress, isOffer, parseAddress, parseOffer, type OfferLink, type Take } from "../src/index.js";
-import { makeDeal, reviewDeal } from "./dealing.js";
+import { reviewAndMake } from "./dealing.js";
 import { field, find, make, onSubmit, say, tell } from "./dom.js";
 import { decimal, formatMoney, formatPrice, parseAmount, unitOf } from "./money.js";
 import { nameOf } from "./names.js";
@@ -111,7 +111,7 @@ export function wireBuying(session: Session): () => void {
     const offer = chosen();
     if (!offer) return askPrices();
     const take = readTake(offer);
-    const confirmed = await reviewDeal(session, {
+    const proposal = {
       title: `Buy ${offer.asset} from ${nameOf(offer.maker)}?`,
       gives: { label: "You pay", asset: offer.for, amount: take.amount },
       gets: { label: "You get at least", asset: offer.asset, amount: take.least },
@@ -119,9 +119,10 @@ export function wireBuying(session: Session): () => void {
       party: offer.maker,
       promise: "Both happen together. If you would get less, nothing is traded, and you keep your money. A trade cannot be undone.",
       treasury: offer.treasury,
-    });
-    if (!confirmed) return;
-    const { outcome, obstacle } = await makeDeal(session, "#buying", () => session.wallet.take(undefined, take));
+    };
+    const traded = await reviewAndMake(session, "#buying", proposal, (seen) => session.wallet.take(undefined, take, seen));
+    if (!traded) return;
+    const { outcome, obstacle } = traded;
     if (outcome !== "refused") field("spend").value = "";
     showPurchase();
     if (outcome !== "in_doubt" && obstacle !== "no_answer" && obstacle !== "busy") await askPrices();

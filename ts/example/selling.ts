@@ -1,6 +1,6 @@
 // The form that makes an offer, and the list of those that are open.
 import type { OfferLink } from "../src/index.js";
-import { makeDeal, reviewDeal } from "./dealing.js";
+import { makeDeal, reviewAndMake } from "./dealing.js";
 import { copyOnClick, field, find, make, onSubmit, say, show } from "./dom.js";
 import { formatMoney, formatPrice, parseAmount } from "./money.js";
 import { readAsset } from "./payment.js";
@@ -32,18 +32,17 @@ async function makeOffer(session: Session): Promise<void> {
   if (asset === other) throw new Error(`Name two different assets. Both are ${asset}.`);
   const [amount, want] = [parseAmount(field("give").value, asset), parseAmount(field("want").value, other)];
   const [lifeMs, whole, treasury] = [Number(field("life").value) * hourMs, field("whole").checked, chosenTreasury()];
-  const confirmed = await reviewDeal(session, {
+  const proposal = {
     title: "Make this offer?",
     gives: { label: whole ? "You sell" : "You sell up to", asset, amount },
     gets: { label: "For all of it you get", asset: other, amount: want },
     price: `That is ${formatPrice({ asset, give: amount, for: other, want })}.`,
     promise: `The money leaves your balance now. Any desk can buy ${whole ? "all" : "all or part"} of it until ${when(session.wallet.now() + lifeMs)}. What is not sold comes back then, or when you cancel.`,
     treasury,
-  });
-  if (!confirmed) return;
+  };
   const offer = { asset, amount, for: other, want, lifeMs, whole, treasury };
-  const { outcome } = await makeDeal(session, "#selling", () => session.wallet.offer(undefined, offer));
-  if (outcome !== "refused") field("give").value = field("want").value = "";
+  const made = await reviewAndMake(session, "#selling", proposal, () => session.wallet.offer(undefined, offer));
+  if (made && made.outcome !== "refused") field("give").value = field("want").value = "";
 }
 
 export function wireSelling(session: Session): void {

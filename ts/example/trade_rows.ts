@@ -1,5 +1,5 @@
 // Turns offers and trades into rows of Activity. What moved comes from the statement, and the rest from this browser's store.
-import { refusalFor, signOf, type Deal, type StatementEntry, type Verdict } from "../src/index.js";
+import { decisionOn, refusalFor, signOf, type Deal, type StatementEntry, type Verdict } from "../src/index.js";
 import type { Entry } from "./activity.js";
 import { formatMoney } from "./money.js";
 import { nameOf } from "./names.js";
@@ -21,9 +21,20 @@ const isMadeBy = (entry: StatementEntry, deal: Deal) =>
 
 export const isOfTrade = ({ kind, trade }: StatementEntry): boolean => kinds.includes(kind) || trade !== undefined;
 
+/** Gives a deal that is stored as in doubt the verdict that the statement has already. */
+export function asStated(deal: Deal, entries: StatementEntry[]): Deal {
+  if (deal.kind === "cancel" || deal.outcome !== "in_doubt") return deal;
+  const { outcome, entry } = decisionOn(entries, deal.treasury, deal.ref) ?? {};
+  if (!entry || entry.beforeRecovery) return deal;
+  if (outcome === "refused") return { ...deal, ...refusalFor(entry.reason ?? 0) };
+  return { ...deal, outcome: "saved", ...(entry.trade && { got: entry.trade.amount }) };
+}
+
 /** Says why an offer or a take was refused. */
-export const whyNotMade = (deal: Verdict & { withdrawn?: true }): string =>
-  deal.obstacle === "expired" || (deal.withdrawn && deal.obstacle === "offer_over") ? "It did not get through in time." : why(deal);
+export function whyNotMade(deal: Verdict & { withdrawn?: true }): string {
+  if (deal.obstacle === "paid_since") return "This wallet made another trade or payment meanwhile, which may be the same one.";
+  return deal.obstacle === "expired" || (deal.withdrawn && deal.obstacle === "offer_over") ? "It did not get through in time." : why(deal);
+}
 
 const notMade = (what: string, money: string, verdict: Verdict) => ({
   title: what,

@@ -7,7 +7,7 @@ import { clearAt, type Collector } from "./collector.js";
 import { encode } from "./codec.js";
 import { check, Rejected } from "./errors.js";
 import { zeroHash } from "./format.js";
-import type { History } from "./history.js";
+import type { History, Statement } from "./history.js";
 import { anyTerms, bindID, drawnAt, isVoid, recordOf, reused, termsMatch, voidID, type IDRecord } from "./keyed.js";
 import { formatAddress, parseAddress } from "./keys.js";
 import type { Head } from "./ledger.js";
@@ -28,6 +28,7 @@ import { failed, refusedBefore, saved, unproved, unsent, type Verdict } from "./
 import type { Payer } from "./payer.js";
 import type { Pool } from "./pool.js";
 import type { Flagged } from "./recovery.js";
+import type { Guard } from "./slips/fields.js";
 import { reasons, reasonText } from "./slips/reasons.js";
 import { answers, Slip, type SlipOf } from "./slips/slip.js";
 import { claimedSource, idOf, namesSource, newRef, noteIDOf, orderRef, otherTreasury, sourceOf, type Source } from "./slips/source.js";
@@ -69,6 +70,8 @@ export type Deal = Offered | Traded | Cancelled;
 interface Letter {
   deal: Offered | Traded;
   terms: Terms;
+  /** Of a take. It is no part of the terms, and each try has it. */
+  guard?: Guard | undefined;
 }
 
 const placeOf = (deal: Deal) => (deal.kind === "cancel" ? `cancel/${deal.offer}` : `id/${deal.id}`);
@@ -106,8 +109,10 @@ export class Deals {
     return (await this.#post(id, offerTerms(offer), offer.treasury)) as Offered;
   }
 
-  async take(id: string | undefined, take: Take): Promise<Traded> {
-    return (await this.#post(id, takeTerms(take), take.offer.treasury)) as Traded;
+  async take(id: string | undefined, take: Take, seen?: Statement): Promise<Traded> {
+    const terms = takeTerms(take);
+    const guard = seen && (await this.orders.guardAfter(seen, take.offer.treasury));
+    return (await this.#post(id, terms, take.offer.treasury, guard)) as Traded;
   }
 
   async cancel(offer: string): Promise<Cancelled> {
@@ -175,7 +180,7 @@ export class Deals {
     return this.pool.login.network.digest("deal", hexToBytes(treasury), encode(Slip, terms));
   }
 
-  async #post(given: string | undefined, terms: Terms, named: string | undefined): Promise<Offered | Traded> {
+  async #post(given: string | undefined, terms: Terms, named: string | undefined, guard?: Guard): Promise<Offered | Traded> {
     const { network, key } = this.pool.login;
     const treasury = bytesToHex(this.#treasury(named));
     check(!equalBytes(partyTo(terms) ?? zeroHash, key.wallet), "bad_trade", "a key cannot trade with itself");
@@ -193,7 +198,7 @@ export class Deals {
         if (error instanceof Rejected) throw error;
         return unsent(error);
       });
-      return "outcome" in head ? { ...draft(voidID(draw())), ...head } : this.#attempt({ deal: draft(draw()), terms }, head);
+      return "outcome" in head ? { ...draft(voidID(draw())), ...head } : this.#attempt({ deal: draft(draw()), terms, guard }, head);
     }
     checkID(given);
     const deal = draft(given);
@@ -201,12 +206,12 @@ export class Deals {
     check(drawnAt(given) === undefined, "id_reused", "an id from newID is for send");
     const stored = (await this.store.get(placeOf(deal))) as Letter | undefined;
     check(!stored || equalBytes(this.#fingerprint(stored.deal.treasury, stored.terms), fingerprint), "id_reused", reused);
-    return this.#attempt(stored ?? { deal, terms });
+    return this.#attempt(stored ?? { deal, terms, guard });
   }
 
   /** Takes a letter as far as it will go. The store is a cache, so the teller is asked about one that has ended too. */
-  async #attempt({ deal, terms }: Letter, known?: Head): Promise<Offered | Traded> {
-    const keep = (deal: Letter["deal"]) => this.store.put(placeOf(deal), { deal, terms } satisfies Letter);
+  async #attempt({ deal, terms, guard }: Letter, known?: Head): Promise<Offered | Traded> {
+    const keep = (deal: Letter["deal"]) => this.store.put(placeOf(deal), { deal, terms, guard } satisfies Letter);
     const isOpen = deal.outcome === "in_doubt";
     if (isOpen) await keep(deal);
     // Only this try's verdict may say what it came to, since a recovery may have lost the last one.
@@ -217,7 +222,8 @@ export class Deals {
       const source = await this.#bind(deal, terms, head);
       deal = { ...deal, ref: bytesToHex(source.ref) };
       if (isOpen) await keep(deal);
-      ended = { ...deal, ...(await this.#order(terms, source, head, deal.withdrawn ?? deal.outcome === "refused")) };
+      const guarded = terms.type === "take" ? { ...terms, guard } : terms;
+      ended = { ...deal, ...(await this.#order(guarded, source, head, deal.withdrawn ?? deal.outcome === "refused")) };
     } catch (error) {
       if (!(error instanceof Rejected) || !turnedDown.includes(error.failure) || deal.ref) return { ...deal, ...failed(error, true) };
       await this.store.delete(placeOf(deal)); // so that the id's first use can still be repeated here

@@ -29,5 +29,6 @@ export { reasonText } from "./slips/reasons.js";
 export { browserStore, memoryStore, type Store } from "./store.js";
 export { isRequest, isTryOf, parseRequest, requestOf, triedBy, type PaymentRequest } from "./till.js";
 export { expiryOf, holderOf } from "./token.js";
+export { decisionOn, type Decision } from "./verdicts.js";
 export { Wallet, type WalletOptions } from "./wallet.js";
 export { confirmWords, newWords, parseWords } from "./words.js";

@@ -9,7 +9,7 @@ import { deskKey, type Chain } from "./chain.js";
 import { clearAt, type Collector } from "./collector.js";
 import { check, Rejected } from "./errors.js";
 import { zeroHash } from "./format.js";
-import type { History } from "./history.js";
+import type { History, Statement } from "./history.js";
 import { bindID, isPayID, isRefusal, isUseOf, recordOf, reused, termsOf } from "./keyed.js";
 import { formatAddress } from "./keys.js";
 import type { Head } from "./ledger.js";
@@ -29,6 +29,7 @@ import type { Store } from "./store.js";
 import type { Tellers } from "./teller.js";
 import { expiryIn } from "./till.js";
 import { checkListed, isUnlisted, treasuriesOf } from "./unlisted.js";
+import { decisionIn } from "./verdicts.js";
 
 /** A teller refuses an order that is older, so that nobody is charged long after leaving the till. */
 const lifeMs = 5 * 60_000;
@@ -160,16 +161,22 @@ export class Orders {
    */
   async #lookForOthers({ seen, madeHere }: Paying, source: Source): Promise<{ replaced: boolean; guard?: Guard }> {
     if (seen === undefined) return { replaced: false };
-    const verdicts = (await this.history.statement()).entries.filter(({ kind }) => kind === "paid" || kind === "refused");
-    // A teller uses the numbers again that a recovery has lost.
-    const ofSource = verdicts.filter(({ treasury, beforeRecovery }) => treasury === bytesToHex(source.treasury) && !beforeRecovery);
-    const guard = { device: await this.#device(), seen: ofSource.reduce((last, { entry = 0n }) => (entry > last ? entry : last), 0n) };
+    const statement = await this.history.statement();
+    const verdicts = statement.entries.filter(({ kind }) => kind === "paid" || kind === "refused");
+    const guard = await this.guardAfter(statement, bytesToHex(source.treasury));
     if (verdicts.some(({ treasury, ref }) => treasury && ref === bytesToHex(source.ref))) return { replaced: false, guard };
     const here = await madeHere();
     const since = verdicts.filter(({ kind, number }) => kind === "paid" && (number === undefined || number > seen));
     // A payment from the key's own balance looks for others from there by itself, under its claim.
     const replaced = since.some(({ treasury, ref = "" }) => (treasury ? !here.has(ref) : !equalBytes(source.treasury, zeroHash)));
     return { replaced, guard };
+  }
+
+  /** Returns the guard of an order whose user knows of all that a statement has. */
+  async guardAfter({ entries }: Statement, treasury: string): Promise<Guard> {
+    // A teller uses the numbers again that a recovery has lost.
+    const verdicts = entries.filter((entry) => entry.treasury === treasury && !entry.beforeRecovery && decisionIn(entry));
+    return { device: await this.#device(), seen: verdicts.reduce((last, { entry = 0n }) => (entry > last ? entry : last), 0n) };
   }
 
   /** Returns this store's name in guards. A store that is cleared forgets its orders, so it must get a new name too. */

@@ -182,7 +182,7 @@ export class Wallet {
    *
    * `seen` is the last transition that the user knew of. With it, nothing is paid if a later one has made another payment, or if
    * another store has paid from an account since: the first try throws a Rejected of class "paid_since", and a repeat is refused with that obstacle.
-   * If two stores give `seen`, and neither knows of the other's order, the teller pays one and refuses the other with that obstacle.
+   * The teller refuses it so too if it has first paid an order that this store could not see: another store's, or any that gave no `seen`.
    */
   async pay(id: string | undefined, payment: Payment & From, seen?: bigint): Promise<Sent> {
     if (this.#first && (await paysFromOwn(this.#pool, id, payment))) return this.#first.pay(id, { ...payment, from: "own" });
@@ -231,9 +231,12 @@ export class Wallet {
     return this.#use.after(this.#deals.offer(id, offer));
   }
 
-  /** Buys from a desk's offer. Saved means that both legs are paid, and refused that neither is. The id trades once, from any device. */
-  take(id: string | undefined, take: Take): Promise<Traded> {
-    return this.#use.after(this.#deals.take(id, take));
+  /**
+   * Buys from a desk's offer. Saved means that both legs are paid, and refused that neither is. The id trades once, from any device.
+   * `seen` is the statement that the user knew of. With it, the take is refused as "paid_since" if another store has paid or traded since.
+   */
+  take(id: string | undefined, take: Take, seen?: Statement): Promise<Traded> {
+    return this.#use.after(this.#deals.take(id, take, seen));
   }
 
   /**

@@ -14,6 +14,7 @@ import (
 // Junk is a consumed note that the desk's software need not act on: it could not be opened, or its
 // money went back or was passed on. A standby's statement is fuller with it, so it is kept while
 // there is plenty of room. After that transitions name it, and operators keep only the other notes.
+// A silent note is never kept. No software is shown it, so none would move the bookmark past it.
 
 // junkShare is the part of the limit, one in so many, past which no junk is kept.
 const junkShare = 8
@@ -79,11 +80,11 @@ func (w *Writer) leaveOutJunk(p *folder.Pending) (junk format.Junk) {
 	}
 	load := weighKept(p.Event, p.Signed.Sources, p.Sizes, &junk)
 	marksFit := len(p.Received) <= format.MaxJunkMarks // a bank's first payout may come among more
-	if held := w.Unhandled(); marksFit && held.Bytes+w.pendingLoad().Weight+load.Weight > held.Limit/junkShare {
-		for i := range p.Received {
-			if isJunk(&p.Received[i]) {
-				junk.Mark(i)
-			}
+	held := w.Unhandled()
+	crowded := held.Bytes+w.pendingLoad().Weight+load.Weight > held.Limit/junkShare
+	for i := range p.Received {
+		if n := &p.Received[i]; marksFit && (n.Silent() || crowded && isJunk(n)) {
+			junk.Mark(i)
 		}
 	}
 	if junk.Bits != nil {

@@ -28,7 +28,9 @@ func receiveAtDesk(s *session.Session, desk *deskd.Remote, stated *session.State
 	}
 	after := firstPlace(s, info.Bookmark, info.Cursor)
 	if follow {
-		if err := printDeskEvents(s.Cmd.Context(), s, desk, after, func(*deskd.Event) bool { return false }); s.Cmd.Context().Err() == nil {
+		ctx := s.Cmd.Context()
+		err := printDeskEvents(ctx, s, desk, after, info.Number, func(*deskd.Event) bool { return false })
+		if ctx.Err() == nil {
 			return err
 		}
 		return nil // an interrupt is how following ends
@@ -48,7 +50,7 @@ func receiveAtDesk(s *session.Session, desk *deskd.Remote, stated *session.State
 	defer cancel(nil)
 	stall := time.AfterFunc(s.Flags.Timeout, func() { cancel(errDeskStalled) })
 	defer stall.Stop()
-	err = printDeskEvents(ctx, s, desk, after, func(event *deskd.Event) bool {
+	err = printDeskEvents(ctx, s, desk, after, info.Number, func(event *deskd.Event) bool {
 		stall.Reset(s.Flags.Timeout)
 		for _, note := range event.Received {
 			delete(waiting, note.NoteID)
@@ -87,14 +89,18 @@ func backlog(s *session.Session) (map[client.NoteID]bool, uint64, error) {
 	return waiting, head.Number, err
 }
 
-// isDue reports whether a desk is sure to consume a note soon. One that is leaving takes only direct
+// isDue reports whether a desk is sure to show a note in an event soon. One that is leaving takes only direct
 // notes, and the return of an earlier desk's payment may have to wait until a colleague has left.
 func isDue(note *client.Incoming, desk client.Address, leaving bool) bool {
 	inherited := note.Returns != nil && note.Returns.Partition != desk
-	return note.Direct() || !leaving && !inherited
+	return !note.Silent() && (note.Direct() || !leaving && !inherited)
 }
 
-func printDeskEvents(ctx context.Context, s *session.Session, desk *deskd.Remote, after uint64, last func(*deskd.Event) bool) error {
+// printDeskEvents moves the reader's place at each event that shows a note, and at the head that it began with.
+// The events before that may hold only silent notes, which an earlier release had kept.
+func printDeskEvents(
+	ctx context.Context, s *session.Session, desk *deskd.Remote, after, head uint64, last func(*deskd.Event) bool,
+) error {
 	setPlace := desk.SetCursor
 	if handles(s) {
 		setPlace = desk.SetBookmark
@@ -103,7 +109,7 @@ func printDeskEvents(ctx context.Context, s *session.Session, desk *deskd.Remote
 		for i := 0; err == nil && i < len(event.Received); i++ {
 			err = emitNote(s.Cmd, event.Received[i], false)
 		}
-		if err == nil && len(event.Received) > 0 {
+		if err == nil && (len(event.Received) > 0 || event.Number == head) {
 			err = setPlace(s.Cmd.Context(), event.Number)
 		}
 		if err != nil {

@@ -14,4 +14,7 @@ func TestReceiveWaitsOnlyForNotesThatTheDeskIsSureToConsume(t *testing.T) {
 	if own, inherited := isDue(returnTo(desk), desk, false), isDue(returnTo(leaver), desk, false); !own || inherited {
 		t.Errorf("it waits for its own return: %v, and for a leaver's: %v", own, inherited)
 	}
+	if isDue(&client.Incoming{Stamp: new(client.Stamp), Kind: client.KindOffers}, desk, false) {
+		t.Error("it waits for a list of prices, which no event shows")
+	}
 }

@@ -6,9 +6,9 @@ import (
 	"noterelay.example/noterelay/internal/format/slip"
 )
 
-// A guardedPayment is a paid order that had a guard.
+// A guardedPayment is a payment or a take that a guard must have seen, unless it is of the same device.
 type guardedPayment struct {
-	device slip.Device
+	device *slip.Device // nil if it had no guard
 	entry  uint64
 }
 
@@ -21,10 +21,10 @@ func (e *economy) someGuard(in *intent) *slip.Guard {
 	return &slip.Guard{Device: slip.Device{byte(e.rand.IntN(3))}, Seen: number - min(number, e.rand.Uint64N(8))}
 }
 
-// checkGuard holds a new order's verdict to all the guarded payments of its account.
+// checkGuard holds a new order's verdict to all the payments and takes of its account.
 func (j judge) checkGuard(a *account, o *slip.Order, paid bool) {
 	missed := o.Guard != nil && slices.ContainsFunc(a.guarded, func(p guardedPayment) bool {
-		return p.device != o.Guard.Device && p.entry > o.Guard.Seen
+		return (p.device == nil || *p.device != o.Guard.Device) && p.entry > o.Guard.Seen
 	})
 	switch {
 	case paid && missed:
@@ -32,6 +32,8 @@ func (j judge) checkGuard(a *account, o *slip.Order, paid bool) {
 	case j.verdict.Reason == slip.PaidSince && !missed:
 		fail("false verdict", "%v's device has missed none of %v: %+v", a.holder, a.guarded, o.Guard)
 	case paid && o.Guard != nil:
-		a.guarded = append(a.guarded, guardedPayment{o.Guard.Device, a.number() + 1})
+		a.guarded = append(a.guarded, guardedPayment{&o.Guard.Device, a.number() + 1})
+	case paid:
+		a.guarded = append(a.guarded, guardedPayment{nil, a.number() + 1})
 	}
 }
