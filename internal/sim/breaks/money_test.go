@@ -51,7 +51,8 @@ var tellerRules = []breakage{
 	inEconomy("the archive is searched for every id", "a new id is searched for", "teller.go", "if ref.Time() <= a.Latest {", "if true {"),
 
 	// Guard
-	inEconomy("an order is paid past its guard", "paid what it must refuse", "guard.go", "max(g.others, a.Unguarded) > seen", "a.Unguarded > seen"),
+	inEconomy("an order is paid past its guard", "paid what it must refuse", "guard.go",
+		"max(g.others, a.Unguarded) > seen", "a.Unguarded > seen"),
 	inEconomy("a guard overlooks orders that have none", "paid what it must refuse", "guard.go",
 		"a.Unguarded = entry", ""),
 	inEconomy("a device's own payments stop its orders", "false verdict", "guard.go", "if g.device != guard.Device {", "if true {"),
