@@ -14,6 +14,7 @@ import (
 // nameBank has the first two desks add a bank to the roster.
 func (tr *treasury) nameBank(bank client.Key) {
 	tr.t.Helper()
+	tr.banks = append(tr.banks, bank)
 	tr.amend(func(r *client.Roster) { r.AddBank(bank.Address()) }, tr.desks...)
 }
 

@@ -186,39 +186,16 @@ func TestABankTurnsDownALeaversPayoutWithOneReceive(t *testing.T) {
 }
 
 func TestAPayoutThatABankReturnsAgainAfterARecoveryIsCreditedOnce(t *testing.T) {
-	a := newHalvedAudited(t, 2, spared, spared, spared)
-	desk, bank := a.desks[0], a.keyOn(restored)
-	a.amend(func(r *client.Roster) { r.AddBank(bank.Address()) }, a.desks...)
-	a.pay(desk, usd(bank, 100)) // which would cover a second return
-	a.receive(bank, 1)
-	a.pay(desk, usd(bank, 40))
-	a.awaitWaiting(bank, 1)
-	turnsItDown := func() {
-		a.receiveWith(bank, turnDown, 1)
-		a.receive(desk, 1)
-		a.expectBalance(desk, deposit-100)
-	}
-	a.losingWithoutTellers(turnsItDown)
-	a.reconcile(bank)
-	a.reconcileAll(desk)
-	turnsItDown()
+	a, desk, bank := loseABanksReturn(t)
+	a.receiveWith(bank, turnDown, 1)
+	a.receive(desk, 1)
+	a.expectBalance(desk, deposit-100)
 	a.closesWith(2*deposit-100, 0)
 }
 
 func TestABankThatHasReconciledKeepsNoPayoutThatItHadReturned(t *testing.T) {
-	a := newHalvedAudited(t, 2, spared, spared, spared)
-	desk, bank := a.desks[0], a.keyOn(restored)
-	a.amend(func(r *client.Roster) { r.AddBank(bank.Address()) }, a.desks...)
-	a.pay(desk, usd(bank, 100))
-	a.receive(bank, 1)
-	a.pay(desk, usd(bank, 40))
-	a.awaitWaiting(bank, 1)
-	a.losingWithoutTellers(func() {
-		a.receiveWith(bank, turnDown, 1)
-		a.receive(desk, 1)
-	})
+	a, desk, bank := loseABanksReturn(t)
 	a.reconcile(bank, desk)
-	a.reconcileAll(desk)
 	if note := a.receive(bank, 1)[0]; !note.Returned {
 		t.Errorf("the bank saw %+v", note)
 	}
@@ -227,35 +204,74 @@ func TestABankThatHasReconciledKeepsNoPayoutThatItHadReturned(t *testing.T) {
 	a.closesWith(2*deposit-100, 0)
 }
 
-func TestABankThatHasKeptAPayoutWhichItHadReturnedIsDebitedByLateRows(t *testing.T) {
+// loseABanksReturn has a bank keep a payout of 100 and turn down one of 40, and a recovery lose the latter.
+func loseABanksReturn(t *testing.T) (a *audited, desk, bank client.Key) {
+	a = newHalvedAudited(t, 2, spared, spared, spared)
+	desk, bank = a.desks[0], a.keyOn(restored)
+	a.nameBank(bank)
+	a.pay(desk, usd(bank, 100)) // which would cover a second return
+	a.receive(bank, 1)
+	a.pay(desk, usd(bank, 40))
+	a.awaitWaiting(bank, 1)
+	a.losingWithoutTellers(func() {
+		a.receiveWith(bank, turnDown, 1)
+		a.receive(desk, 1)
+	})
+	a.reconcileAll(desk)
+	return a, desk, bank
+}
+
+func TestABankCreditsNoEarlierPayoutUntilItsPayerHasListed(t *testing.T) {
 	for _, language := range []string{"Go", "TypeScript"} {
 		t.Run(language, func(t *testing.T) {
-			a := newHalvedAudited(t, 2, spared, spared, spared)
-			desk, bank := a.desks[0], a.keyOn(restored)
-			a.amend(func(r *client.Roster) { r.AddBank(bank.Address()) }, a.desks...)
-			a.pay(desk, usd(bank, 100))
-			a.receive(bank, 1)
-			a.pay(desk, usd(bank, 40))
-			a.awaitWaiting(bank, 1)
-			a.losingWithoutTellers(func() {
-				a.receiveWith(bank, turnDown, 1)
-				a.receive(desk, 1)
-			})
-			a.reconcileAll(desk)
-			if language == "Go" {
-				a.receive(bank, 1)
-			} else {
-				a.newDevice().call("collect", bank, "", client.Payment{})
+			a, desk, bank := loseABanksReturn(t)
+			collects := func() (all bool) {
+				if language == "TypeScript" {
+					return a.newDevice().ask("collect", bank, "", client.Payment{}).Outcome == "saved"
+				}
+				writer := a.open(a.client, bank, client.WriterOptions{})
+				err := writer.Receive(t.Context())
+				if !errors.Is(err, client.ErrUnreconciled) {
+					try.OK(t, err)
+				}
+				try.OK(t, writer.Close())
+				return err == nil
 			}
-			a.reconcile(bank) // to which nothing shows the return
-			a.expectBalance(bank, 140)
-			for range 2 {
-				a.reconcile(bank, desk)
-				a.expectBalance(bank, 100)
+			a.pay(desk, usd(bank, 7))
+			a.awaitWaiting(bank, 2)
+			for _, giveUp := range []bool{false, true} {
+				done, err := a.client.Reconcile(t.Context(), bank, client.ReconcileOptions{GiveUp: giveUp})
+				if errors.Is(err, client.ErrUnheard) == giveUp || len(done.Unheard) != 1 || done.Unheard[0].Address != desk.Address() {
+					t.Fatalf("with no rows it ends with %+v, %v", done, err)
+				}
+				if collects() {
+					t.Error("the bank is not told that a payout waits")
+				}
+				a.expectBalance(bank, 107)
 			}
-			a.expectBalance(desk, deposit-100)
+			a.reconcile(bank, desk)
+			if !collects() {
+				t.Error("a payout still waits")
+			}
+			a.awaitWaiting(bank, 0)
+			a.expectBalance(bank, 107)
+			a.expectBalance(desk, deposit-107)
 		})
 	}
+}
+
+func TestABankThatHasKeptAPayoutWhichItHadReturnedIsDebitedByLateRows(t *testing.T) {
+	a, desk, bank := loseABanksReturn(t)
+	alone := patient
+	alone.ReconcileAlone = true
+	writer := a.open(a.connect(alone), bank, client.WriterOptions{})
+	try.OK(t, errors.Join(writer.Receive(t.Context()), writer.Close()))
+	a.expectBalance(bank, 140)
+	for range 2 {
+		a.reconcile(bank, desk)
+		a.expectBalance(bank, 100)
+	}
+	a.expectBalance(desk, deposit-100)
 }
 
 func TestEqualPartsOfOneTransitionAreCreditedAfterARecovery(t *testing.T) {
@@ -277,19 +293,8 @@ func TestEqualPartsOfOneTransitionAreCreditedAfterARecovery(t *testing.T) {
 
 // leaverWithALostReturn has a desk credit a bank's return of 40, and a recovery lose the bank's transition that sent it.
 func leaverWithALostReturn(t *testing.T) (a *audited, leaver, heir, bank client.Key) {
-	a = newHalvedAudited(t, 2, spared, spared, spared)
-	leaver, heir, bank = a.desks[0], a.desks[1], a.keyOn(restored)
-	a.amend(func(r *client.Roster) { r.AddBank(bank.Address()) }, a.desks...)
-	a.pay(leaver, usd(bank, 100)) // which would cover a second return
-	a.receive(bank, 1)
-	a.pay(leaver, usd(bank, 40))
-	a.awaitWaiting(bank, 1)
-	a.losingWithoutTellers(func() {
-		a.receiveWith(bank, turnDown, 1)
-		a.receive(leaver, 1)
-	})
-	a.reconcileAll(leaver)
-	return a, leaver, heir, bank
+	a, leaver, bank = loseABanksReturn(t)
+	return a, leaver, a.desks[1], bank
 }
 
 func TestAnHeirWithNoHandOverDropsTheRepeatOfAReturn(t *testing.T) {

@@ -77,6 +77,7 @@ func TestARebookedRefundCountsAgainstItsSale(t *testing.T) {
 // suspendPayout has a bank return a payout of 20 after it was removed.
 func (a *audited) suspendPayout(payer client.Key) (bank client.Key) {
 	bank = a.keyOn(spared)
+	a.banks = append(a.banks, bank)
 	amend := func(change func(*client.Roster)) {
 		try.OK(a.t, a.tellerWriters[0].Close()) // a running one would hear of it a moment later
 		a.amend(change, a.desks...)
@@ -252,7 +253,9 @@ func TestALoneKeysLastReturnIsNoSignOfALoss(t *testing.T) {
 			}
 			w.awaitWaiting(other, 2)
 			w.markRecovery()
-			w.reconcile(key)
+			if done, _ := w.client.Reconcile(t.Context(), key, client.ReconcileOptions{}); done.Unheard[0].Number > 0 {
+				t.Errorf("with no rows it comes to %+v", done)
+			}
 			if done := w.reconcile(key, other); len(done.Rebooked)+len(done.Awaited) > 0 {
 				t.Errorf("with the rows it comes to %+v", done)
 			}

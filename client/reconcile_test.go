@@ -31,11 +31,11 @@ func (w *world) markRecovery() {
 	})
 }
 
-// reconcile has a payer go on, with what these payees list.
+// reconcile has a payer go on, with what these payees and the named banks list.
 func (w *world) reconcile(payer client.Key, payees ...client.Key) client.Reconciled {
 	w.t.Helper()
 	var options client.ReconcileOptions
-	for _, payee := range payees {
+	for _, payee := range slices.Concat(payees, w.banks) {
 		options.Listings = append(options.Listings, *try.Value(w.client.ListSurvivors(w.t.Context(), payee, payer.Address(), 0)))
 	}
 	done, err := w.client.Reconcile(w.t.Context(), payer, options)
@@ -91,7 +91,7 @@ func TestADeskPaysNothingTwiceAfterARecoveryHasLostItsDebits(t *testing.T) {
 	a, ctx := newHalvedAudited(t, 3, restored, spared, spared, spared), t.Context()
 	payer, prompt, absent, home := a.desks[0], a.desks[1], a.desks[2], a.tellers[0]
 	wallet, bank := a.keyOn(spared), a.keyOn(spared)
-	a.amend(func(r *client.Roster) { r.AddBank(bank.Address()) }, a.desks...)
+	a.nameBank(bank)
 	payments := map[string]client.Payment{"consumed": usd(prompt, 400), "waiting": usd(absent, 30), "wages": usd(wallet, 20), "payout": usd(bank, 5)}
 	a.losingWithoutTellers(func() {
 		for id, p := range payments {
@@ -425,14 +425,14 @@ func TestABanksLateRowsAreToldFromNewPayoutsOfTheSameNumbers(t *testing.T) {
 		}
 		tr.receive(bank, 6)
 	})
-	try.Value(w.client.Reconcile(ctx, payer, client.ReconcileOptions{})) // to which nothing shows them
+	try.Value(w.client.Reconcile(ctx, payer, client.ReconcileOptions{GiveUp: true}))
 	for _, id := range []string{"new", "", "newer"} {
 		expect(t, w.payOnce(payer, id, usd(bank, 10)), client.Saved)
 	}
 	tr.receive(bank, 3)
 	for range 2 { // as when another operator's 'node recover' ends later
 		w.markRecovery()
-		w.reconcile(payer)
+		try.Value(w.client.Reconcile(ctx, payer, client.ReconcileOptions{GiveUp: true}))
 	}
 	if done := w.reconcile(payer, bank); len(done.Rebooked) != 6 {
 		t.Errorf("it rebooks %+v", done.Rebooked)

@@ -47,6 +47,7 @@ type world struct {
 	*testnet.Cluster
 	t      *testing.T
 	client *client.Client
+	banks  []client.Key // that nameBank has named
 }
 
 // All worlds share one heap and one collector, so more of them at once only starve each other.

@@ -42,7 +42,7 @@ func checkFields(table map[string]any, kind reflect.Type, language, place string
 				value = table[key]
 			}
 		}
-		if name == "" || value == nil && strings.Contains(options, "omit") {
+		if name == "" || name == "-" || value == nil && strings.Contains(options, "omit") {
 			continue
 		}
 		if err := checkRequired(value, field.Type, language, fmt.Sprintf(" of %q%s", name, place)); err != nil {

@@ -116,6 +116,9 @@ func (d *Draft) openPayout(note format.NoteID) (Payout, slip.Reason) {
 func (d *Draft) SettlePayout(note format.NoteID) Verdict {
 	return d.whole(func() slip.Reason {
 		payout, reason := d.openPayout(note)
+		if reason == slip.None && d.hasRebooked() && d.get(survivorKey(payout.Ref, true)) != nil {
+			return slip.BankReturned // by a lost transition
+		}
 		if reason == slip.None {
 			d.output(payout.By, &slip.Settlement{Payment: payout.Payment})
 		}

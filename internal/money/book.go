@@ -178,6 +178,9 @@ func (d *Draft) transfer(note *Note, t *slip.Transfer) Verdict {
 	case d.wasSentBack(note, t):
 		why.Reason = slip.TurnedDown
 	case t.Payee == d.facts.Self:
+		if d.mayHaveReturned(note) {
+			d.ask(Need{Question: RowsIn})
+		}
 		why = d.acceptTransfer(note, t)
 		if why.Reason == slip.None {
 			d.recordPayout(note, t)

@@ -22,8 +22,8 @@ const (
 	sentAheadPrefix = ReconciledKey + "o" // a ledger.Sum for each record that had less than a rebooked Parcel took from it
 )
 
-// UnheardPrefix has a record for each colleague that may have a Parcel or a leg: the transition after which it must
-// list them.
+// UnheardPrefix has a record for each party that a member has given up on: the transition after which it must list
+// what it has.
 const UnheardPrefix = ReconciledKey + "u"
 
 // A Parcel is a sweep or an estate, as its recipient got it. It has none of an estate's keys.
@@ -193,8 +193,8 @@ func (d *Draft) dropSent(key string) {
 // UnheardKey is in the register while a colleague has not listed what it has of this member's lost transitions.
 func UnheardKey(colleague format.Address) string { return UnheardPrefix + string(colleague[:]) }
 
-// GiveUpOn records such a colleague. It may have a parcel, so none is sent until it is heard, or has left.
-// It may have a leg of a trade too: see mayHaveSold.
+// GiveUpOn records such a colleague, or a teller's bank. A colleague may have a parcel, so none is sent until it is
+// heard, or has left. For what a teller holds back, see mayHaveSold and mayHavePaid.
 func (d *Draft) GiveUpOn(colleague format.Address, after uint64) {
 	if key := UnheardKey(colleague); d.get(key) == nil {
 		d.set(key, binary.AppendUvarint(nil, after))
@@ -222,6 +222,34 @@ func (d *Draft) awaitsRows() bool {
 	return d.facts.Account != nil && d.hasRebooked() && Unheard(d.facts.Account, d.get) != nil
 }
 
-func (d *Draft) isUnheard(key format.Address) bool {
-	return d.hasRebooked() && d.facts.inRoster(key) && !d.facts.Account.HasLeft(key) && d.get(UnheardKey(key)) != nil
+// IsUnheard reports a party that a member has given up on, and that is still a colleague or a bank.
+func IsUnheard(account *format.Account, get func(key string) []byte, party format.Address) bool {
+	stays := account.Index(party) >= 0 && !account.HasLeft(party) || account.IsBank(party)
+	return stays && get(UnheardKey(party)) != nil
+}
+
+func (d *Draft) isUnheard(party format.Address) bool {
+	return d.hasRebooked() && IsUnheard(d.facts.Account, d.get, party)
+}
+
+// awaitRows has a note from before the recovery wait while a party is unheard, and reports whether it does.
+func (d *Draft) awaitRows(party format.Address) bool {
+	waits := d.isUnheard(party) && MayBeLost(d.noteTime, d.reconciled().Mark)
+	if waits {
+		d.ask(Need{Question: RowsIn, Desk: party})
+	}
+	return waits
+}
+
+// mayHavePaid reports an order whose transfer an unheard party may have, so that it gets no verdict. Its first note
+// waits, since that party's rows may not name the payer. A later one is dropped, or repeats could fill the mailbox.
+func (d *Draft) mayHavePaid(o *slip.Order) bool {
+	f, party := d.facts, o.Payee
+	if !d.hasRebooked() || !MayBeLost(o.Ref.Time(), d.reconciled().Mark) {
+		return false
+	}
+	if !f.inRoster(party) && !f.Account.IsBank(party) {
+		party = f.homeOf(party)
+	}
+	return d.awaitRows(party) || d.isUnheard(party)
 }

@@ -26,8 +26,7 @@ func (d *Draft) dealt(note *Note, deal slip.Deal) Verdict {
 	if d.goneAlready(note.From, t.Ref, t.Amount) > 0 {
 		return Verdict{Outcome: Credited}
 	}
-	if MayBeLost(d.noteTime, d.reconciled().Mark) && (d.isUnheard(note.From) || d.isUnheard(t.Maker)) {
-		d.ask(Need{Question: RowsIn})
+	if d.awaitRows(note.From) || d.awaitRows(t.Maker) {
 		return Verdict{}
 	}
 	var got uint64

@@ -13,11 +13,11 @@ import { advisedEntries, describe, entryOf, isBookkeeping, type Incoming } from 
 import { flipped, type Order } from "./keyed.js";
 import { formatAddress, type Key } from "./keys.js";
 import { nextTransition, type Head, type Payout, type StateChange } from "./ledger.js";
-import { encodeMovements, entryBytes, type Entry } from "./movements.js";
+import { encodeMovements, entryBytes, type Recorded } from "./movements.js";
 import type { Network } from "./network.js";
 import type { Waiting } from "./opening.js";
 import { statePolicy, type Wishes } from "./policy.js";
-import { beginAfter } from "./reconciled.js";
+import { beginAfter, payoutWaits } from "./reconciled.js";
 import { CameBack, Edits, Policy, records, type Register } from "./register.js";
 import { Unanswered } from "./request.js";
 import type { Origin } from "./route.js";
@@ -68,11 +68,13 @@ export class Draft {
   policy: Policy | undefined;
   /** Why it has left a note for later. */
   leftFor: Unanswered | undefined;
+  /** It has left a payout that a lost transition may have sent back. */
+  holdsPayouts = false;
   readonly #edits: Edits;
   readonly #facts: Facts;
   readonly #books: Books;
   readonly #consumed: Waiting[] = [];
-  readonly #entries: Entry[] = [];
+  readonly #entries: Recorded[] = [];
   readonly #uncredited = new Map<string, NonNullable<StateChange["uncredited"]>[number]>();
   #entryBytes = 0;
   #released = 0;
@@ -145,6 +147,10 @@ export class Draft {
     const note = await new Tags(network, key, this.register, this.#edits).read(waiting, this.#books.believes(waiting));
     const verdict = await this.#unlessUnanswered(() => this.#book(note));
     if (!verdict) return { ...describe(network, note), discarded: unanswered };
+    if (verdict.outcome === "waits") {
+      this.holdsPayouts = true;
+      return { ...describe(network, note), discarded: payoutWaits.reason };
+    }
     this.#consumed.push(waiting);
     const incoming = { ...describe(network, note), ...this.#conclude(note, verdict, note.place) };
     if (this.head.keep && incoming.discarded) this.#listUncredited(incoming.discarded, incoming.returned ?? false);
@@ -152,8 +158,8 @@ export class Draft {
     const advised = advisedEntries(network, note);
     this.#creditsOld ||= advised.length === 0 && verdict.outcome === "credited" && incoming.time < (this.terms.recovered ?? 0n);
     if (advised.length > 0) advised.forEach((entry) => this.#enter(entry));
-    else if (verdict.outcome === "suspended") this.#enter({ ...entryOf(incoming), kind: "suspended" });
-    else if (incoming.amount > 0n && !incoming.treasury) this.#enter(entryOf(incoming));
+    else if (verdict.outcome === "suspended") this.#enter({ ...entryOf(incoming), ...placeOf(note), kind: "suspended" });
+    else if (incoming.amount > 0n && !incoming.treasury) this.#enter({ ...entryOf(incoming), ...placeOf(note) });
     return isBookkeeping(network, note) ? undefined : incoming;
   }
 
@@ -183,7 +189,7 @@ export class Draft {
   async #book(note: Waiting): Promise<Verdict> {
     if (note.waits) throw note.waits;
     const verdict = this.#books.book(note);
-    if (verdict.outcome !== "waits") return verdict;
+    if (verdict.outcome !== "waits" || !verdict.heirsOf) return verdict;
     if (this.leftFor) throw this.leftFor; // each question would take a whole timeout
     this.#facts.heirs.set(bytesToHex(verdict.heirsOf), await lineOf(this.terms.standing, verdict.heirsOf));
     return this.#book(note);
@@ -212,7 +218,7 @@ export class Draft {
     return { returns: payout ? bytesToHex(payout.note) : noteIDOf(bytesToHex(ref)) };
   }
 
-  #enter(entry: Entry): void {
+  #enter(entry: Recorded): void {
     this.#entries.push(entry);
     this.#entryBytes += entryBytes(entry);
   }
@@ -287,6 +293,11 @@ export class Draft {
     const made = nextTransition(network, key, this.head, change, { consumed, sources: sourcesOf(this.#consumed), outputs }, last, lowDisks);
     return { ...made, change };
   }
+}
+
+function placeOf({ stamp, slip }: Waiting): Pick<Recorded, "place"> {
+  const isMoney = slip?.type === "transfer" || slip?.type === "return";
+  return stamp && isMoney ? { place: { number: stamp.number, index: stamp.index } } : {};
 }
 
 /** Names the runs that the notes came in. The notes of one run share one position object. */

@@ -83,6 +83,9 @@ export interface Entry {
   trade?: { taker: boolean; ref: string; asset: string; amount: bigint };
 }
 
+/** An entry as a draft records it. A payment or a return that came has its stamp's place, by which its sender reconciles. */
+export type Recorded = Entry & { place?: { number: bigint; index: number } };
+
 /** A transition's entries, and when it was signed, in Unix milliseconds by its writer's clock. */
 export interface Movements {
   time: number;
@@ -93,8 +96,8 @@ export interface Movements {
 export const maxKeptMemo = 4096;
 
 /** Returns the most that an entry adds to a record, besides an id. */
-export const entryBytes = ({ ref, memo, trade }: Entry): number =>
-  122 + (ref ? 48 : 0) + (trade ? 59 : 0) + Math.min(memo?.length ?? 0, maxKeptMemo);
+export const entryBytes = ({ ref, memo, trade, place }: Recorded): number =>
+  122 + (place ? 12 : 0) + (ref ? 48 : 0) + (trade ? 59 : 0) + Math.min(memo?.length ?? 0, maxKeptMemo);
 
 /** Leaves out the fields that are empty, false or zero. */
 export const present = <T extends object>(fields: T) =>
@@ -151,6 +154,7 @@ interface Row {
   amount: bigint;
   via: number;
   payee: number;
+  place: Recorded["place"];
   id: string;
   ref: string | undefined;
   advised: Of<typeof Advised> | undefined;
@@ -164,6 +168,7 @@ const Row: Codec<Row> = {
     Start.write(out, row);
     if (row.fields & has.via) u16.write(out, row.via);
     if (row.fields & has.payee) u16.write(out, row.payee);
+    if (row.place) Place.write(out, row.place);
     if (row.fields & has.id) ID.write(out, row.id);
     if (row.fields & has.drawnID) DrawnID.write(out, row.id);
     if (row.ref) Ref.write(out, row.ref);
@@ -177,11 +182,11 @@ const Row: Codec<Row> = {
     check(start.fields < has.unknown, "malformed", "a movement has an unknown field");
     const optional = <T>(field: number, codec: Codec<T>) => (start.fields & field ? codec.read(input) : undefined);
     const [via = 0, payee = 0] = [optional(has.via, u16), optional(has.payee, u16)];
-    optional(has.place, Place); // only a desk's total needs it
+    const place = optional(has.place, Place);
     const [id = "", drawn] = [optional(has.id, ID), optional(has.drawnID, DrawnID)];
     const [ref, advised] = [optional(has.ref, Ref), optional(has.advice, Advised)];
     const [reason, memo, trade] = [optional(has.reason, u8), optional(has.memo, Memo), optional(has.trade, Trade)];
-    return { ...start, via, payee, id: drawn ?? id, ref, advised, reason, memo, trade };
+    return { ...start, via, payee, place, id: drawn ?? id, ref, advised, reason, memo, trade };
   },
 };
 
@@ -193,24 +198,25 @@ const Packed = struct({
 });
 
 /** Returns a wallet's record. */
-export function encodeMovements({ time, entries }: Movements): Uint8Array {
+export function encodeMovements({ time, entries }: { time: number; entries: Recorded[] }): Uint8Array {
   const [addresses, assets] = [new Map<string, number>(), new Map<string, number>()];
   const numberIn = (table: Map<string, number>, name: string) => table.get(name) ?? table.set(name, table.size).size - 1;
   const partyOf = (address = "") => (address ? 2 * numberIn(addresses, address) + 2 : 0);
   const rows = entries.map((entry, i): Row => {
     const { kind, party, asset, amount, id = "", direct, via, payee, treasury, reason, trade, memo: whole = new Uint8Array() } = entry;
     const parties = { party: partyOf(party), via: partyOf(via), payee: partyOf(payee) };
-    const place = { entry: entry.entry ?? 0n, time: BigInt(entry.time ?? 0) };
-    const advice = treasury ? { treasury: partyOf(formatAddress(hexToBytes(treasury))), ...place } : undefined;
+    const { place } = entry;
+    const told = { entry: entry.entry ?? 0n, time: BigInt(entry.time ?? 0) };
+    const advice = treasury ? { treasury: partyOf(formatAddress(hexToBytes(treasury))), ...told } : undefined;
     const ref = /[^0]/.test(entry.ref ?? "") ? entry.ref : undefined;
     const memo = whole.length > 0 ? whole.subarray(0, maxKeptMemo) : undefined;
     const idField = id === entries[i - 1]?.id ? "lastID" : drawnID.test(id) ? "drawnID" : "id";
     const marks = { unproved: entry.memoUnproved, cut: entry.memoCut ?? whole.length > maxKeptMemo };
     const named = Object.keys(
-      present({ direct, via, payee, [idField]: id, ref, advice, reason, memo, trade, ...marks }),
+      present({ direct, via, payee, place, [idField]: id, ref, advice, reason, memo, trade, ...marks }),
     ) as (keyof typeof has)[];
     const start = { kind: kinds.findIndex((known) => known === kind) + 1, fields: named.reduce((bits, name) => bits | has[name], 0) };
-    return { ...start, ...parties, asset: numberIn(assets, asset), amount, id, ref, advised: advice, reason, memo, trade };
+    return { ...start, ...parties, asset: numberIn(assets, asset), amount, place, id, ref, advised: advice, reason, memo, trade };
   });
   const tables = { addresses: [...addresses.keys()].map(parseAddress), assets: [...assets.keys()] };
   return encode(Packed, { time: BigInt(Math.max(time, 0)), ...tables, rows });

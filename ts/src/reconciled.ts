@@ -8,7 +8,7 @@ import type { Order } from "./keyed.js";
 import type { Head, Payout } from "./ledger.js";
 import type { Verdict } from "./outcome.js";
 import { Edits, recordName, type Register } from "./register.js";
-import { Payment } from "./slips/slip.js";
+import { Payment, Sum } from "./slips/slip.js";
 
 const Reconciled = struct({ mark: u64, from: u64, through: u64, open: bool, rebooked: bool });
 const Rebooked = struct({ payee: Address, asset: text(32), amount: u64, open: bool });
@@ -20,6 +20,17 @@ export const unreconciled: Verdict = {
     "the network was recovered from old disks, so this key pays nothing from its own balance until `noterelay reconcile` has run with it",
   obstacle: "unreconciled",
 };
+
+export const payoutWaits = {
+  outcome: "in_doubt",
+  reason: "a payout from before the network's recovery waits until `noterelay reconcile` has run with this key and its payer's rows",
+  obstacle: "unreconciled",
+} as const satisfies Verdict;
+
+/** Reports a payout that a lost transition may have sent back. Only its payer's chain would show that. */
+export function mayHaveReturned(edits: Edits, payer: Uint8Array, made: bigint, mark: bigint): boolean {
+  return made < mark && (edits.read(recordName("Rh", payer), Sum) ?? 0n) < mark;
+}
 
 /** A chain lists each asset that it has ever held, so one with no balance has never paid. */
 export function lacksRecovery({ balances }: Head, register: Register, mark: bigint): boolean {

@@ -21,7 +21,7 @@ type Survivor struct {
 	Ref    slip.Ref       `json:"ref"`
 	Asset  string         `json:"asset"`
 	Amount uint64         `json:"amount,string"`
-	Return bool           `json:"return,omitempty"`
+	Return bool           `json:"return"`
 	To     format.Address `json:"to"` // the mailbox
 	// A teller's chain keeps neither Payer nor Payee, and no chain keeps NoteID.
 	Payer  format.Address `json:"payer,omitzero"`
@@ -59,12 +59,36 @@ type Listing struct {
 	After uint64         `json:"after"` // it leaves out the transitions up to this one
 	Mark  uint64         `json:"mark"`  // of the last recovery before it was made
 	// Partial says that other money came too, by a note that an earlier release consumed.
-	Partial bool       `json:"partial,omitempty"`
+	Partial bool       `json:"partial"`
 	Rows    []Survivor `json:"rows"`
 }
 
-// Check returns an ErrInvalid unless a payer can book the listing, after the recovery with this mark.
-func (l *Listing) Check(payer format.Address, mark uint64) error {
+// CheckListings returns an ErrInvalid unless a payer can book all of these, after the recovery with this mark.
+func CheckListings(all []Listing, payer format.Address, mark uint64) error {
+	type note struct {
+		by     format.Address
+		number uint64
+		name   RowName
+	}
+	first := map[note]*Survivor{}
+	for _, l := range all {
+		if err := l.check(payer, mark); err != nil {
+			return err
+		}
+		for i := range l.Rows {
+			row := &l.Rows[i]
+			key := note{l.By, row.Number, NameOf(row)}
+			if other := first[key]; other == nil {
+				first[key] = row
+			} else if other.Asset != row.Asset || other.Amount != row.Amount {
+				return Invalid(fmt.Errorf("two rows of %v differ on the payment with the ref %v", l.By, row.Ref))
+			}
+		}
+	}
+	return nil
+}
+
+func (l *Listing) check(payer format.Address, mark uint64) error {
 	switch {
 	case l.Of != payer:
 		return Invalid(fmt.Errorf("the rows of %v are about %v, and not about this key", l.By, l.Of))
@@ -81,6 +105,8 @@ func (l *Listing) Check(payer format.Address, mark uint64) error {
 
 func (l *Listing) checkRow(row *Survivor) error {
 	switch p := row.Parcel; {
+	case row.Number <= l.After:
+		return fmt.Errorf("its number must be above %d", l.After)
 	case p != nil && (p.From != l.Of || *row != RowOf(p, l.By)):
 		return errors.New("it does not match its parcel")
 	case p != nil:

@@ -3,6 +3,7 @@ package booking
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -192,7 +193,7 @@ func (in *Intake) OfferAgain(pass context.Context, a *Arrivals, err error) {
 		return
 	}
 	in.Postponed, in.Weight = true, in.Weight-weigh(a.Opened)
-	if api.Passing(err) {
+	if api.Passing(err) || errors.Is(err, api.ErrUnreconciled) {
 		in.Unanswered = err
 	}
 	in.madeRoom()

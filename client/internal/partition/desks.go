@@ -51,9 +51,7 @@ func (w *Writer) AnswerAboutDesk(ctx context.Context, need money.Need) (answer m
 	case money.Removed:
 		answer.Yes, err = w.wasRemoved(ctx, need.Desk, need.Key)
 	case money.RowsIn:
-		if money.Unheard(w.Account(), w.ReadRecord) != nil {
-			err = remote.ErrNotYet
-		}
+		err = w.checkRowsIn(ctx, need.Desk)
 	default:
 		err = w.checkEstateIn(ctx, account, need.Desk)
 	}

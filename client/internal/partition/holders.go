@@ -20,6 +20,8 @@ type Holder struct {
 	Number uint64 `json:"number,omitempty"`
 	// Partial says that it has listed what it can, and has other money of those transitions too.
 	Partial bool `json:"partial,omitempty"`
+	// Payer says that it has made payouts to this lone key, and may have the return of one.
+	Payer bool `json:"payer,omitempty"`
 }
 
 // BeforeReplacements steps back from a chain's head over the transitions that replaced its key. No recovery stops those,
@@ -86,6 +88,19 @@ func (w *Writer) ReadPayees(ctx context.Context, joining *format.Account) (p pay
 	}
 	p.Outsiders = sortedOnce(p.Outsiders)
 	return p, nil
+}
+
+// Begun returns those of some keys whose chains have a transition. Only they can have consumed a note.
+func (w *Writer) Begun(ctx context.Context, keys []format.Address) ([]format.Address, error) {
+	begun := make([]format.Address, len(keys))
+	err := api.ForEach(ctx, keys, func(ctx context.Context, i int, key format.Address) error {
+		standing, err := w.Client.Standing(ctx, key, true)
+		if err == nil && standing.Begun {
+			begun[i] = key
+		}
+		return err
+	})
+	return slices.DeleteFunc(begun, func(key format.Address) bool { return key == format.Address{} }), err
 }
 
 func sortedOnce(all []format.Address) []format.Address {

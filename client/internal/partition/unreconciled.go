@@ -1,13 +1,16 @@
 package partition
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/booking"
 	"noterelay.example/noterelay/client/internal/folder"
+	"noterelay.example/noterelay/client/internal/remote"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/slip"
@@ -45,10 +48,7 @@ func (w *Writer) draftAnswer(d *booking.Draft) {
 	if mark == 0 || w.reconciling {
 		return
 	}
-	// A lost transition may have consumed an older note, and spent it.
-	isOld := func(n api.Incoming) bool {
-		return n.Amount > 0 && n.Advice == nil && n.Discarded == "" && slip.At(n.ID.Time()) < slip.Time(mark)
-	}
+	isOld := func(n api.Incoming) bool { return bringsOldMoney(&n, mark) }
 	firstMoney := d.Account == nil && len(tip.Balances) == 0 && len(d.Balances) > 0 && !slices.ContainsFunc(d.Event.Received, isOld)
 	if firstMoney || w.duties.answersFor == mark {
 		d.AnswerFor(slip.Time(mark))
@@ -56,7 +56,7 @@ func (w *Writer) draftAnswer(d *booking.Draft) {
 }
 
 // answerAlone lets a writer answer for a recovery by itself, if it may and nothing shows a loss. A member with no chain
-// always may, since it is most likely new. This runs outside the loop, under a claim that keeps the head still.
+// may, since it is most likely new. This runs outside the loop, under a claim that keeps the head still.
 func (w *Writer) answerAlone(c *writer.CatchUp, mark uint64) error {
 	joins := c.Head == 0 && w.options.Account != nil
 	if !joins && (!w.Client.ReconcileAlone || c.Head == 0) {
@@ -75,15 +75,38 @@ func (w *Writer) answerAlone(c *writer.CatchUp, mark uint64) error {
 	if err == nil && payees.Account != nil {
 		known, err = w.BeforeReplacements(w.Life, c.Head)
 	}
+	ahead := slices.ContainsFunc(holders, func(h Holder) bool { return h.Number > known })
+	if err == nil && joins && !ahead {
+		ahead, err = w.mayHavePaidOut(payees.Outsiders, mark)
+	}
 	switch {
 	case err != nil:
 		return err
-	case !slices.ContainsFunc(holders, func(h Holder) bool { return h.Number > known }):
+	case !ahead:
 		w.Post(func() { w.duties.answersFor = mark })
 	case joins:
 		return api.ErrUnreconciled
 	}
 	return nil
+}
+
+// mayHavePaidOut reports a member with no chain whose mailbox has money from before the mark, if an outsider may have
+// consumed a payout. A lost chain may have taken that money, and paid it out.
+func (w *Writer) mayHavePaidOut(outsiders []format.Address, mark uint64) (bool, error) {
+	if begun, err := w.Begun(w.Life, outsiders); len(begun) == 0 || err != nil {
+		return false, err
+	}
+	for note, err := range w.Client.Inbox(w.Life, w.Key) {
+		if err != nil || bringsOldMoney(&note, mark) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// bringsOldMoney reports a note that a lost transition may have consumed, and spent.
+func bringsOldMoney(n *api.Incoming, mark uint64) bool {
+	return n.Amount > 0 && n.Advice == nil && n.Discarded == "" && slip.At(n.ID.Time()) < slip.Time(mark)
 }
 
 // mustAnswer reports a member that answers for a recovery by itself, and has not recorded that yet.
@@ -110,6 +133,20 @@ func (d drafting) holdsBack(p *writer.Payment, batch []api.Outgoing) bool {
 		w.Post(func() { w.Core.Withdraw(p, result) })
 	}
 	return rebooked
+}
+
+var errPayoutsWait = fmt.Errorf("payouts from before the recovery wait for their payers' rows: %w", api.ErrUnreconciled)
+
+// checkRowsIn answers money.RowsIn. Rows come by another writer, so a lone key's only finds out whether that has.
+func (w *Writer) checkRowsIn(ctx context.Context, party format.Address) error {
+	switch account := w.Account(); {
+	case account == nil && w.Client.ReconcileAlone:
+	case account == nil:
+		return cmp.Or(w.Confirm(ctx), errPayoutsWait)
+	case money.IsUnheard(account, w.ReadRecord, party):
+		return remote.ErrNotYet
+	}
+	return nil
 }
 
 var errPartlyRebooked = errors.New("a recovery has lost some of this id's payments, and the others were rebooked: " +

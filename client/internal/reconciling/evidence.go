@@ -11,6 +11,7 @@ import (
 	"noterelay.example/noterelay/client/internal/partition"
 	"noterelay.example/noterelay/client/internal/tracing"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/money"
 )
 
@@ -20,21 +21,24 @@ type evidence struct {
 	from      uint64          // the last transition that is known to have paid what the chain says
 	opens     bool            // the chain has a recovery to answer for, and not only late rows
 	account   *format.Account // nil for a lone key
-	reach     uint64          // the last that anything is left of
+	outsiders []format.Address
+	reach     uint64 // the last that anything is left of
 	unheard   []partition.Holder
 	heard     []format.Address // colleagues that an earlier run gave up on, and whose rows have come
 	survivors []api.Survivor
+
+	returnsFrom uint64           // a lone key's returns after this transition may be lost
+	heardPayers []format.Address // whose payouts it may credit again
 }
 
-// awaited returns the unheard colleagues that may have a desk's parcel, or a leg of a teller's trade.
-func (s *evidence) awaited(self format.Address) (colleagues []format.Address) {
+// awaited returns the unheard parties that giving up records: a member's colleagues, and a teller's banks.
+func (s *evidence) awaited(self format.Address) (parties []format.Address) {
 	for _, h := range s.unheard {
-		bothTellers := s.account.IsTeller(self) && s.account.IsTeller(h.Address)
-		if s.account.Index(h.Address) >= 0 && !h.Partial && !bothTellers {
-			colleagues = append(colleagues, h.Address)
+		if !h.Partial && (s.account.Index(h.Address) >= 0 || s.account.IsTeller(self)) {
+			parties = append(parties, h.Address)
 		}
 	}
-	return colleagues
+	return parties
 }
 
 func gatherEvidence(ctx context.Context, w *partition.Writer, o *ReconcileOptions) (*evidence, error) {
@@ -49,7 +53,7 @@ func gatherEvidence(ctx context.Context, w *partition.Writer, o *ReconcileOption
 	if err != nil {
 		return nil, err
 	}
-	s := &evidence{account: payees.Account}
+	s := &evidence{account: payees.Account, outsiders: payees.Outsiders}
 	s.chainLook, err = lookAtChain(ctx, w) // second, or a running writer's notes would seem to be ahead of it
 	switch {
 	case err != nil:
@@ -70,7 +74,12 @@ func gatherEvidence(ctx context.Context, w *partition.Writer, o *ReconcileOption
 	for _, h := range holders {
 		s.reach = max(s.reach, h.Number)
 	}
-	s.opens = s.due() || len(holders) > 0
+	joins := s.head.Number == 0 && s.account != nil && s.mark > 0 // its whole chain may be lost
+	s.opens = s.due() || joins || len(holders) > 0
+	payers, err := s.findPayers(ctx, w, payees.LastPaid)
+	if err != nil {
+		return nil, err
+	}
 	listings, err := withOwnListing(ctx, w, o.Listings, holders, s)
 	if err != nil {
 		return nil, err
@@ -83,20 +92,58 @@ func gatherEvidence(ctx context.Context, w *partition.Writer, o *ReconcileOption
 		return nil, err
 	}
 	s.survivors = append(end.Survivors, s.survivors...) // which know their notes and their payees
-	// A folder with another transition of the same number proves nothing, so it must know each holder's last note.
-	isNews := func(h partition.Holder) bool {
-		return !slices.ContainsFunc(end.Survivors, func(row api.Survivor) bool { return row.To == h.Address && row.Number == h.Number })
+	if standsFor(end, holders, s) {
+		holders = nil
 	}
-	if s.opens && s.reach > s.from && (end.From > s.from || end.To < s.reach || slices.ContainsFunc(holders, isNews)) {
-		s.unheard, err = unheard(ctx, w, holders, payees.Outsiders, listings, s.from)
+	if s.opens {
+		s.unheard, err = s.whoMustList(ctx, w, holders, listings)
 	}
+	s.hearPayers(payers, listings, o.GiveUp)
 	s.reach = max(s.reach, end.To)
 	return s, err
 }
 
+// findPayers also sets returnsFrom. No recovery stops a lone key from consuming, so that may be well before its head.
+func (s *evidence) findPayers(ctx context.Context, w *partition.Writer, lastPaid uint64) ([]payer, error) {
+	s.returnsFrom = s.from
+	if s.account != nil || s.mark == 0 {
+		return nil, nil
+	}
+	payers, err := unheardPayers(ctx, w, slip.Time(s.mark), s.opens)
+	if len(payers) > 0 {
+		s.returnsFrom = min(s.from, lastPaid)
+		if first := s.firstRecovery(w); first.Mark > 0 {
+			s.returnsFrom = min(s.returnsFrom, first.From)
+		}
+	}
+	return payers, err
+}
+
+// firstRecovery returns the chain's record as its first recovery left it.
+func (s *evidence) firstRecovery(w *partition.Writer) money.Reconciled {
+	if value := w.ReadRecord(money.FirstReconciledKey); value != nil {
+		return money.ReconciledIn(value)
+	}
+	return s.Reconciled
+}
+
+// standsFor reports a folder that knows all the lost transitions of which the holders have notes. One with another
+// transition of the same number proves nothing, so it must know each holder's last note.
+func standsFor(end tracing.LostEnd, holders []partition.Holder, s *evidence) bool {
+	isNews := func(h partition.Holder) bool {
+		isLast := func(row api.Survivor) bool { return row.To == h.Address && row.Number == h.Number }
+		return !slices.ContainsFunc(end.Survivors, isLast)
+	}
+	return end.From <= s.from && end.To >= s.reach && !slices.ContainsFunc(holders, isNews)
+}
+
 // withOwnListing adds what a key has paid to itself.
-func withOwnListing(ctx context.Context, w *partition.Writer, given []api.Listing, holders []partition.Holder, s *evidence) ([]api.Listing, error) {
-	if !slices.ContainsFunc(holders, func(h partition.Holder) bool { return h.Address == w.Key.Address() }) {
+func withOwnListing(
+	ctx context.Context, w *partition.Writer, given []api.Listing, holders []partition.Holder, s *evidence,
+) ([]api.Listing, error) {
+	self := w.Key.Address()
+	holds := slices.ContainsFunc(holders, func(h partition.Holder) bool { return h.Address == self })
+	if !holds && (!s.opens || !slices.Contains(s.outsiders, self)) {
 		return given, nil
 	}
 	own, err := tracing.ListSurvivors(ctx, w.Client, w.Key, w.Key.Address(), s.from)
@@ -108,17 +155,12 @@ func withOwnListing(ctx context.Context, w *partition.Writer, given []api.Listin
 
 // takeRows adds the listed notes that the chain lacks.
 func takeRows(ctx context.Context, w *partition.Writer, s *evidence, listings []api.Listing) error {
-	first := s.Reconciled
-	if value, err := w.Book.Register.Get(money.FirstReconciledKey); err != nil {
+	first := s.firstRecovery(w)
+	if err := api.CheckListings(listings, w.Key.Address(), s.mark); err != nil {
 		return err
-	} else if value != nil {
-		first = money.ReconciledIn(value)
 	}
 	var unsure, returns []api.Survivor
 	for i := range listings {
-		if err := listings[i].Check(w.Key.Address(), s.mark); err != nil {
-			return err
-		}
 		if record, err := w.Book.Register.Get(money.UnheardKey(listings[i].By)); err != nil {
 			return err
 		} else if money.IsHeard(record, listings[i].After) {
@@ -135,7 +177,7 @@ func takeRows(ctx context.Context, w *partition.Writer, s *evidence, listings []
 			}
 		}
 	}
-	returns, err := tracing.LostReturns(ctx, w.Client, w.Key, returns, s.from)
+	returns, err := tracing.LostReturns(ctx, w.Client, w.Key, returns, s.returnsFrom)
 	if err != nil {
 		return err
 	}
@@ -156,26 +198,37 @@ func findLostEnd(ctx context.Context, w *partition.Writer, state string) (tracin
 	return end, errors.Join(err, records.Close())
 }
 
-// unheard returns who must still list what it has, once transitions are known to be lost.
-// An outsider whose chain has begun may have consumed their notes, and nothing shows that.
-func unheard(ctx context.Context, w *partition.Writer, holders []partition.Holder, outsiders []format.Address, listings []api.Listing, from uint64,
+// whoMustList returns the payees that have yet to. An outsider whose chain has begun always must: it may have
+// consumed a lost transition's note, nothing shows that, and a folder that lacks the transition looks whole.
+func (s *evidence) whoMustList(
+	ctx context.Context, w *partition.Writer, holders []partition.Holder, listings []api.Listing,
 ) ([]partition.Holder, error) {
-	for _, outsider := range outsiders {
-		standing, err := w.Client.Standing(ctx, outsider, true)
-		if err != nil {
-			return nil, err
-		}
-		if standing.Begun && !slices.ContainsFunc(holders, func(h partition.Holder) bool { return h.Address == outsider }) {
+	begun, err := w.Begun(ctx, s.outsiders)
+	if err != nil {
+		return nil, err
+	}
+	for _, outsider := range begun {
+		if !slices.ContainsFunc(holders, func(h partition.Holder) bool { return h.Address == outsider }) {
 			holders = append(holders, partition.Holder{Address: outsider})
 		}
 	}
-	listed := func(h partition.Holder, partly bool) bool {
-		return slices.ContainsFunc(listings, func(l api.Listing) bool { return l.By == h.Address && l.After <= from && l.Partial == partly })
+	var unheard []partition.Holder
+	for _, h := range holders {
+		var whole bool
+		if whole, h.Partial = hasListed(listings, h.Address, s.from); !whole {
+			unheard = append(unheard, h)
+		}
 	}
-	holders = slices.DeleteFunc(holders, func(h partition.Holder) bool { return listed(h, false) })
-	for i := range holders {
-		holders[i].Partial = listed(holders[i], true)
+	slices.SortStableFunc(unheard, func(a, b partition.Holder) int { return cmp.Compare(b.Number, a.Number) })
+	return unheard, nil
+}
+
+// hasListed reports whether a key has told all that it has of the transitions after a number, or only what it can.
+func hasListed(listings []api.Listing, key format.Address, after uint64) (whole, partial bool) {
+	for _, l := range listings {
+		if l.By == key && l.After <= after {
+			whole, partial = whole || !l.Partial, partial || l.Partial
+		}
 	}
-	slices.SortStableFunc(holders, func(a, b partition.Holder) int { return cmp.Compare(b.Number, a.Number) })
-	return holders, nil
+	return whole, partial
 }

@@ -45,7 +45,8 @@ type ReconcileOptions struct {
 	// Listings are from the payees' ListSurvivors.
 	Listings []api.Listing
 	// GiveUp goes on although some payees are unheard. Their notes stay undebited, and a repeat of those ids pays again.
-	// A desk then sweeps nothing and hands nothing over, until each unheard colleague has listed its rows or left.
+	// Until such a party has listed its rows or left, a desk sweeps nothing and hands nothing over, a teller decides no
+	// earlier order to it, and a bank credits none of its earlier payouts.
 	GiveUp bool
 	// DryRun writes nothing.
 	DryRun bool
@@ -111,8 +112,10 @@ func reconcile(ctx context.Context, w *partition.Writer, o *ReconcileOptions, do
 		return err
 	}
 	s.survivors = onceEach(s.survivors)
-	done.Needed, done.After, done.Unheard = s.opens || len(s.survivors)+len(s.heard) > 0, s.from, s.unheard
-	done.HoldsOffers = s.account.IsTeller(w.Key.Address()) && len(s.awaited(w.Key.Address())) > 0
+	done.Needed = s.opens || len(s.survivors)+len(s.heard)+len(s.heardPayers) > 0
+	done.After, done.Unheard = s.returnsFrom, s.unheard
+	done.HoldsOffers = s.account.IsTeller(w.Key.Address()) &&
+		slices.ContainsFunc(s.awaited(w.Key.Address()), func(party format.Address) bool { return s.account.Index(party) >= 0 })
 	switch {
 	case s.reach > s.head.Number+maxLostTransitions:
 		return api.Invalid(fmt.Errorf("a row names transition %d, and the chain ends at %d", s.reach, s.head.Number))
@@ -157,18 +160,46 @@ func book(ctx context.Context, w *partition.Writer, s *evidence, done *Reconcile
 	if err := w.WriteEmptyUpTo(ctx, s.reach); err != nil {
 		return err
 	}
-	if err := rebook(ctx, w, s.survivors, done); err != nil || !s.opens && len(s.heard) == 0 {
+	rest, err := rebookForPayers(ctx, w, s, done)
+	if err != nil {
+		return err
+	}
+	if err := rebook(ctx, w, rest, done); err != nil || !s.opens && len(s.heard) == 0 {
 		return err
 	}
 	return w.CommitEdit(ctx, func(d *booking.Draft) {
-		for _, colleague := range s.heard {
-			d.Set(money.UnheardKey(colleague), nil)
+		for _, party := range s.heard {
+			d.Set(money.UnheardKey(party), nil)
 		}
-		for _, colleague := range s.awaited(w.Key.Address()) {
-			d.GiveUpOn(colleague, s.from)
+		for _, party := range s.awaited(w.Key.Address()) {
+			d.GiveUpOn(party, s.from)
 		}
 		if s.opens {
 			d.EndReconciling(slip.Time(max(s.mark, uint64(s.Mark))), d.Number)
+		}
+	})
+}
+
+// rebookForPayers books a lone key's returns, lets it credit the heard payers' payouts, and returns the other survivors.
+// It comes first, since those may need that money.
+func rebookForPayers(ctx context.Context, w *partition.Writer, s *evidence, done *Reconciled) ([]api.Survivor, error) {
+	if len(s.heardPayers) == 0 {
+		return s.survivors, nil
+	}
+	var returns, rest []api.Survivor
+	for _, row := range s.survivors {
+		if row.Return && !row.Kept {
+			returns = append(returns, row)
+		} else {
+			rest = append(rest, row)
+		}
+	}
+	if err := rebook(ctx, w, returns, done); err != nil {
+		return nil, err
+	}
+	return rest, w.CommitEdit(ctx, func(d *booking.Draft) {
+		for _, payer := range s.heardPayers {
+			d.Hear(payer, slip.Time(s.mark))
 		}
 	})
 }

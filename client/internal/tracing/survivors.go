@@ -25,8 +25,10 @@ func ListSurvivors(
 	if err != nil {
 		return nil, err
 	}
-	l := &lister{Listing: api.Listing{By: key.Address(), Of: payer, After: after, Mark: mark}, has: map[api.RowName]bool{}, parcels: map[movement.Place]bool{}}
-	l.Rows, l.cameBack = []api.Survivor{}, map[slip.Ref]bool{}
+	l := &lister{
+		Listing: api.Listing{By: key.Address(), Of: payer, After: after, Mark: mark, Rows: []api.Survivor{}},
+		has:     map[listed]bool{}, parcels: map[movement.Place]bool{}, cameBack: map[slip.Ref]bool{},
+	}
 	for note, err := range c.Inbox(ctx, key) { // a note moves from the mailbox into the chain, so this looks in that order
 		if err != nil {
 			return nil, err
@@ -57,9 +59,15 @@ func ListSurvivors(
 	return &l.Listing, nil
 }
 
+// A listed tells rows apart. A payer that gave up on this key may have paid a Ref again, and needs both rows.
+type listed struct {
+	name   api.RowName
+	number uint64
+}
+
 type lister struct {
 	api.Listing
-	has     map[api.RowName]bool
+	has     map[listed]bool
 	parcels map[movement.Place]bool
 	// cameBack has the returns that the chain has taken. The record of a repeat does not say that it was a return.
 	cameBack map[slip.Ref]bool
@@ -69,7 +77,7 @@ type lister struct {
 
 func (l *lister) add(row api.Survivor) {
 	row.To = l.By
-	switch name := api.NameOf(&row); {
+	switch name := (listed{api.NameOf(&row), row.Number}); {
 	case row.Number <= l.After || l.has[name]:
 	case row.Ref == slip.Ref{} || row.Amount == 0 && row.Parcel == nil:
 		l.Partial = true

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,6 +15,7 @@ import (
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/cli/command"
 	"noterelay.example/noterelay/internal/cli/session"
+	"noterelay.example/noterelay/internal/files"
 )
 
 func ReconcileCommand() *cobra.Command {
@@ -24,16 +26,17 @@ func ReconcileCommand() *cobra.Command {
 each desk and teller waits until this has run with its key. So does a key with a balance of its own,
 such as a bank. A wallet needs it only if its commands say that its state folder has a lost transition.
 
-If nothing shows a loss, this needs no more than the key. Otherwise it looks for the notes that
---state has paid. If that folder does not know them all, it names the payees to ask, writes nothing,
-and exits with 4. Each of those runs this with --list-for, and sends back what that prints.
+It needs the word of each party that may have such a note. For a desk's colleagues, the --state that
+paid them will do. A bank must always answer, and a bank needs the answers of those that have paid it.
+If some are missing, it names them, books nothing, and exits with 4. Each of those runs this with
+--list-for, and sends back what that prints.
 
 Each payment that has survived is then debited, and its id counts as paid. No new note is made.
 If --state has lost transitions, its history is set aside. A running desk or teller goes on by itself.
 It is safe to repeat this, also with rows that come late. See "Too many old disks" in docs/runbook.md.`,
 		Example: "  noterelay reconcile --key net/desks/0.key",
 	}
-	files := cmd.Flags().StringArray("rows", nil, "a `file` that a payee has printed with --list-for; may be repeated")
+	rows := cmd.Flags().StringArray("rows", nil, "a `file` that a payee has printed with --list-for; may be repeated")
 	var options client.ReconcileOptions
 	cmd.Flags().BoolVar(&options.GiveUp, "give-up", false, "go on without the payees that have not answered; a repeat of their payments pays again")
 	cmd.Flags().BoolVar(&options.DryRun, "dry-run", false, "print what would be booked, and write nothing")
@@ -60,7 +63,7 @@ It is safe to repeat this, also with rows that come late. See "Too many old disk
 			}
 			options.Account, options.Recovery = joining.Account, joining.Recovery
 		}
-		options.Listings, err = readListings(*files)
+		options.Listings, err = readListings(*rows)
 		if err != nil {
 			return command.FlagError("rows", err)
 		}
@@ -78,7 +81,7 @@ func listSurvivors(s *session.Session, of string, after uint64) error {
 		return err
 	}
 	if listing.Partial {
-		command.Progress(s.Cmd, "Other money may have come too, which cannot be rebooked, since an earlier release or a TypeScript client consumed it.")
+		command.Progress(s.Cmd, "Other money may have come too, which cannot be rebooked, since an earlier release consumed it.")
 	}
 	return command.WriteJSON(s.Cmd.OutOrStdout(), listing)
 }
@@ -89,19 +92,30 @@ func readListings(paths []string) (all []client.Listing, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		decoder, before := json.NewDecoder(bytes.NewReader(text)), len(all)
-		decoder.DisallowUnknownFields()
-		for {
-			var listing client.Listing
-			if err := decoder.Decode(&listing); errors.Is(err, io.EOF) && len(all) > before {
-				break
-			} else if err != nil {
-				return nil, fmt.Errorf("%s is not what 'reconcile --list-for' prints: %w", path, err)
-			}
-			all = append(all, listing)
+		listings, err := parseListings(text)
+		if err != nil {
+			return nil, fmt.Errorf("%s is not what 'reconcile --list-for' prints: %w", path, err)
 		}
+		all = append(all, listings...)
 	}
 	return all, nil
+}
+
+// parseListings reads one or more. A field that is missing must not pass for a payee that has nothing.
+func parseListings(text []byte) (all []client.Listing, _ error) {
+	for values := json.NewDecoder(bytes.NewReader(text)); ; {
+		var value json.RawMessage
+		if err := values.Decode(&value); errors.Is(err, io.EOF) && len(all) > 0 {
+			return all, nil
+		} else if err != nil {
+			return nil, err
+		}
+		var listing client.Listing
+		if err := files.ParseJSON(value, &listing); err != nil {
+			return nil, err
+		}
+		all = append(all, listing)
+	}
 }
 
 func reconcile(s *session.Session, options client.ReconcileOptions) (err error) {
@@ -120,46 +134,37 @@ func reconcile(s *session.Session, options client.ReconcileOptions) (err error) 
 	case err != nil:
 		return err
 	}
-	warnABank(s)
 	return command.Emit(s.Cmd, done, describeReconciled(&done, options.DryRun))
-}
-
-// warnABank says what no reconciling shows a bank, even one that seems to have nothing to reconcile.
-// If the operators do not say whether the key is one, it warns too.
-func warnABank(s *session.Session) {
-	ctx, self := s.Cmd.Context(), s.Key.Address()
-	if last, err := s.LastRecovery(ctx, self); err == nil && last.IsZero() {
-		return
-	}
-	if bank, err := s.EverBank(ctx, self); err == nil && !bank {
-		return
-	}
-	command.Progress(s.Cmd, "A recovery can make a bank forget payouts that it had returned. "+
-		"Only its state folder and their payers know of them.\n"+
-		"If that folder is gone, take and settle no earlier payout until each desk and teller has run\n"+
-		"  noterelay reconcile --key ITS-KEY --list-for %v > rows.json\n"+
-		"and this has run with each file as --rows.", self)
 }
 
 const heldOffers = "A teller that lacks a desk's rows keeps the money of all desks' offers from before the recovery, " +
 	"and leaves that one's trades in doubt, until the rows are given or it has left."
+
+const heldBack = "Until an unheard party's rows are given or it has left, a desk sweeps no debts and hands nothing " +
+	"over, a teller leaves earlier orders to it in doubt, and a bank leaves its earlier payouts waiting."
 
 func whomToAsk(payer client.Address, done *client.Reconciled) string {
 	var text strings.Builder
 	for _, h := range done.Unheard {
 		switch {
 		case h.Partial:
-			fmt.Fprintf(&text, "\n  %v has answered, and may have more than its rows, which an earlier release or a TypeScript client consumed."+
+			fmt.Fprintf(&text, "\n  %v has answered, and may have more than its rows, which an earlier release consumed."+
 				"\n    Only --give-up goes on. This key may then send those again, so agree with that payee on what it has", h.Address)
 		case h.Number > 0:
 			fmt.Fprintf(&text, "\n  %v has a note of transition %d", h.Address, h.Number)
+		case h.Payer:
+			fmt.Fprintf(&text, "\n  %v has made payouts to this key, and may have got one back", h.Address)
 		default:
 			fmt.Fprintf(&text, "\n  %v may have consumed one", h.Address)
 		}
 	}
-	fmt.Fprintf(&text, "\nNothing was written. Give the --state that wrote those transitions, or have each of these run"+
+	fmt.Fprintf(&text, "\nNothing was booked. Have each of these run"+
 		"\n  noterelay reconcile --key ITS-KEY --list-for %v --after %d > rows.json"+
-		"\nand give each file as --rows. To go on without some of them, add --give-up", payer, done.After)
+		"\nand give each file as --rows. ", payer, done.After)
+	if slices.ContainsFunc(done.Unheard, func(h client.Holder) bool { return h.Number > 0 }) {
+		text.WriteString("For a desk's colleagues, the --state that wrote those transitions will do. ")
+	}
+	text.WriteString("To go on without some of them, add --give-up")
 	if done.HoldsOffers {
 		text.WriteString(".\n" + heldOffers)
 	}
@@ -193,20 +198,20 @@ func describeReconciled(done *client.Reconciled, dryRun bool) string {
 	}
 	if done.HoldsOffers {
 		lines = append(lines, heldOffers)
-	} else if len(done.Unheard) > 0 {
-		lines = append(lines, "A desk sweeps no debts and hands nothing over until each unheard colleague's rows are given, or it has left.")
+	}
+	if len(done.Unheard) > 0 {
+		lines = append(lines, heldBack)
 	}
 	if done.SetAside != "" {
 		lines = append(lines, fmt.Sprintf("The state folder had lost transitions. Its history is now in %s.", command.Printable(done.SetAside)))
 	}
 	switch {
-	case !done.Needed:
+	case !done.Needed && len(done.Unheard) == 0:
 		lines = append(lines, "This key has nothing to reconcile.")
-	case dryRun:
+	case dryRun || !done.Needed:
 		lines = append(lines, "Nothing was written.")
 	default:
-		lines = append(lines, "Reconciled. A note that a bank or another outsider has consumed shows nowhere: "+
-			"if this key paid one just before the loss, get its rows before you repeat that.")
+		lines = append(lines, "Reconciled.")
 	}
 	return strings.Join(lines, "\n")
 }

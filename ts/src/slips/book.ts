@@ -10,7 +10,7 @@ import type { Line } from "../heirs.js";
 import { usable, type Key } from "../keys.js";
 import { Balances, credit, maxOpenAssets } from "../ledger.js";
 import { isHome, type Network } from "../network.js";
-import { hasComeBack, noteComeBack, returnSurvived } from "../reconciled.js";
+import { hasComeBack, mayHaveReturned, noteComeBack, returnSurvived } from "../reconciled.js";
 import { recordName, type Edits, type Policy } from "../register.js";
 import { timeOf, type Content } from "../seal.js";
 import { reasons } from "./reasons.js";
@@ -50,10 +50,10 @@ export interface Arrival {
   refusal?: Why | undefined;
 }
 
-/** A note that `waits` has changed nothing, and must stay in the mailbox until `facts.heirs` has that desk. */
+/** A note that `waits` has changed nothing, and must stay in the mailbox until `facts.heirs` has that desk, or with none until its payer has listed. */
 export type Verdict =
   | { outcome: "read" | "credited" | "paid" | "refused" | "sent back" | "suspended"; reason: number }
-  | { outcome: "waits"; reason: 0; heirsOf: Uint8Array };
+  | { outcome: "waits"; reason: 0; heirsOf?: Uint8Array };
 
 export const Output = struct({ to: Address, slip: Slip });
 export type Output = Of<typeof Output>;
@@ -204,6 +204,9 @@ export class Books {
     if (payment.amount === 0n) return bySigner && toSelf ? this.#message(stamp, payment.asset, memo) : read(reasons.unreadable);
     if ((bySigner || isOfAccount(stamp)) && returnSurvived(this.edits, payment))
       return { outcome: "sent back", reason: reasons.turnedDown };
+    const isCreditedPayout = toSelf && isOfAccount(stamp) && !note.refusal && this.believes(note);
+    if (isCreditedPayout && mayHaveReturned(this.edits, note.from, BigInt(timeOf(note.id)), this.facts.recovered ?? 0n))
+      return { outcome: "waits", reason: 0 };
     let refusal: Why | undefined = why(reasons.misrouted);
     if (!bySigner && !isOfAccount(stamp)) refusal = why(reasons.untrusted);
     else if (toSelf) refusal = this.#accept(note, payment.asset, payment.amount);
