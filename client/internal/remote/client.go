@@ -55,6 +55,7 @@ type Options struct {
 	// off by default, since a payment that an outsider has consumed shows nowhere: its debit stays lost, and its repeat pays again.
 	// A teller repeats orders by itself, and to a key with no treasury all payees are outsiders. So turn it on only for desks that pay
 	// no bank and no listed sender. They then need no person after a recovery that lost nothing of theirs. See journal/reconciling.md.
+	// A bank with it credits earlier payouts without their payers' rows.
 	ReconcileAlone bool
 	// Now replaces the network's time, which dates a Writer's transitions and payments, for tests.
 	Now func() time.Time
