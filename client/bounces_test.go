@@ -241,7 +241,8 @@ func TestABankCreditsNoEarlierPayoutUntilItsPayerHasListed(t *testing.T) {
 			a.awaitWaiting(bank, 2)
 			for _, giveUp := range []bool{false, true} {
 				done, err := a.client.Reconcile(t.Context(), bank, client.ReconcileOptions{GiveUp: giveUp})
-				if errors.Is(err, client.ErrUnheard) == giveUp || len(done.Unheard) != 1 || done.Unheard[0].Address != desk.Address() {
+				named := len(done.Unheard) == 1 && done.Unheard[0].Address == desk.Address()
+				if errors.Is(err, client.ErrUnheard) == giveUp || !named {
 					t.Fatalf("with no rows it ends with %+v, %v", done, err)
 				}
 				if collects() {

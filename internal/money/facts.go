@@ -88,7 +88,8 @@ const (
 	IsTeller
 	// IsBank asks whether Desk is a bank of a treasury whose tellers are known. It holds for the payments that wait.
 	IsBank
-	// RowsIn has no content. Give it once Desk is no longer IsUnheard. A lone key's has no Desk, and its answer waives the rows.
+	// RowsIn has no content. Give it once Desk is no longer IsUnheard.
+	// A lone key's has no Desk, and its answer waives the rows.
 	RowsIn
 )
 

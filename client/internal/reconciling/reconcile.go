@@ -114,8 +114,8 @@ func reconcile(ctx context.Context, w *partition.Writer, o *ReconcileOptions, do
 	s.survivors = onceEach(s.survivors)
 	done.Needed = s.opens || len(s.survivors)+len(s.heard)+len(s.heardPayers) > 0
 	done.After, done.Unheard = s.returnsFrom, s.unheard
-	done.HoldsOffers = s.account.IsTeller(w.Key.Address()) &&
-		slices.ContainsFunc(s.awaited(w.Key.Address()), func(party format.Address) bool { return s.account.Index(party) >= 0 })
+	isMember := func(party format.Address) bool { return s.account.Index(party) >= 0 }
+	done.HoldsOffers = s.account.IsTeller(w.Key.Address()) && slices.ContainsFunc(s.awaited(w.Key.Address()), isMember)
 	switch {
 	case s.reach > s.head.Number+maxLostTransitions:
 		return api.Invalid(fmt.Errorf("a row names transition %d, and the chain ends at %d", s.reach, s.head.Number))
@@ -180,8 +180,8 @@ func book(ctx context.Context, w *partition.Writer, s *evidence, done *Reconcile
 	})
 }
 
-// rebookForPayers books a lone key's returns, lets it credit the heard payers' payouts, and returns the other survivors.
-// It comes first, since those may need that money.
+// rebookForPayers books a lone key's returns, lets it credit the heard payers' payouts, and returns the other
+// survivors. It comes first, since those may need that money.
 func rebookForPayers(ctx context.Context, w *partition.Writer, s *evidence, done *Reconciled) ([]api.Survivor, error) {
 	if len(s.heardPayers) == 0 {
 		return s.survivors, nil

@@ -81,7 +81,8 @@ func listSurvivors(s *session.Session, of string, after uint64) error {
 		return err
 	}
 	if listing.Partial {
-		command.Progress(s.Cmd, "Other money may have come too, which cannot be rebooked, since an earlier release consumed it.")
+		command.Progress(s.Cmd,
+			"Other money may have come too, which cannot be rebooked, since an earlier release consumed it.")
 	}
 	return command.WriteJSON(s.Cmd.OutOrStdout(), listing)
 }
