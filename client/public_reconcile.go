@@ -14,7 +14,7 @@ var (
 	// ErrUnreconciled stops a payer whose chain has not answered for the network's last recovery. Reconcile ends that.
 	// A member's Writer stops at its claim, and a lone key's when it is to pay from its own balance.
 	ErrUnreconciled = api.ErrUnreconciled
-	// ErrUnheard ends a Reconcile that has written nothing, since Reconciled.Unheard have not listed what they hold.
+	// ErrUnheard ends a Reconcile that has booked nothing, since Reconciled.Unheard have not listed what they hold.
 	ErrUnheard = reconciling.ErrUnheard
 )
 
@@ -33,11 +33,15 @@ type ReconcileOptions = reconciling.ReconcileOptions
 // Reconciled is what Reconcile found and did.
 type Reconciled = reconciling.Reconciled
 
+// Restated is what kept a thief out until a recovery lost it, and what Reconcile has written again.
+type Restated = reconciling.Restated
+
 // A Reconciliation is how a chain stands with the network's last recovery.
 type Reconciliation = reconciling.Reconciliation
 
 // Reconcile lets key pay again after a recovery from too many old disks. It debits the payments whose notes have outlasted
-// their transitions, records their ids, and makes no new note for them. If nothing shows a loss, it needs no options.
+// their transitions, records their ids, and makes no new note for them.
+// First it restates any replacement of key, and the controls and custodies in a teller's folder, that the chain has lost.
 // It is safe to repeat, also with listings that come late.
 func (c *Client) Reconcile(ctx context.Context, key Key, options ReconcileOptions) (Reconciled, error) {
 	return reconciling.Reconcile(ctx, c.opener(), key, options)

@@ -22,7 +22,7 @@ func TestAPayoutThatABankHasConsumedIsPaidOnce(t *testing.T) {
 		t.Run(language, func(t *testing.T) {
 			w := newHalvedWorld(t)
 			desk, bank, stale := w.keyOn(restored), w.keyOn(spared), client.WriterOptions{State: t.TempDir()}
-			tr := foundWith(w, 2, desk, w.keyOn(spared))
+			tr := foundWith(w, 2, desk, w.keyOn(spared), w.keyOn(spared))
 			tr.nameBank(bank)
 			w.receiveWith(desk, stale, 0)
 			w.losing(func() {

@@ -229,7 +229,7 @@ func TestAnIdleTellerReleasesItsOffersAfterLateRows(t *testing.T) {
 	var hosting sync.WaitGroup
 	hosting.Go(func() { _ = host.Run(running) }) // if it ends early, nothing is released
 	defer func() { stop(); hosting.Wait() }()
-	expect(t, a.payOnce(wallet, "cake", usd(absent, 1)), client.Saved) // so the host is active
+	expect(t, a.payOnce(wallet, "cake", usd(a.keyOn(spared), 1)), client.Saved) // so the host is active
 	a.eventually("an idle teller", func() bool { return !try.Value(a.client.HasReadyMail(ctx, home)) })
 
 	a.reconcile(home, absent)

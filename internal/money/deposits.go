@@ -100,8 +100,10 @@ type Allowance struct {
 	spent spending
 }
 
+const allowancePrefix = spendingKey + "b"
+
 // AllowanceKey holds a bank's Allowance.
-func AllowanceKey(bank format.Address) string { return spendingKey + "b" + string(bank[:]) }
+func AllowanceKey(bank format.Address) string { return allowancePrefix + string(bank[:]) }
 
 // Code implements codec.Value.
 func (a *Allowance) Code(c *codec.Coder) {

@@ -241,8 +241,9 @@ func (d *Draft) awaitRows(party format.Address) bool {
 	return waits
 }
 
-// mayHavePaid reports an order whose transfer an unheard party may have, so that it gets no verdict. Its first note
-// waits, since that party's rows may not name the payer. A later one is dropped, or repeats could fill the mailbox.
+// mayHavePaid reports an order whose transfer an unheard party may have, so that it gets no verdict. An Undated one
+// always may. A note from before the recovery waits, since that party's rows may not name the payer. A later one is
+// dropped, or repeats could fill the mailbox.
 func (d *Draft) mayHavePaid(o *slip.Order) bool {
 	f, party := d.facts, o.Payee
 	if !d.hasRebooked() || !MayBeLost(o.Ref.Time(), d.reconciled().Mark) {

@@ -92,6 +92,11 @@ func (h *Host) Run(ctx context.Context) error {
 		if damaged && wasDamaged {
 			break
 		}
+		if !damaged {
+			if err := h.restate(ctx); err != nil {
+				return errors.Join(cause, err)
+			}
+		}
 		aside, err := h.Client.SetStateAside(h.Key, h.Options.State)
 		if err != nil {
 			return errors.Join(cause, err)
@@ -141,7 +146,23 @@ func (h *Host) awaitReconciled(ctx context.Context, cause error) error {
 	if h.OnStandby != nil {
 		h.OnStandby(cause)
 	}
+	if err := h.restate(ctx); err != nil {
+		return err
+	}
 	return h.Client.AwaitReconciled(ctx, h.Key)
+}
+
+// restate writes again what this host's key and folder have, and a recovery has lost: a freeze, or a key's replacement.
+func (h *Host) restate(ctx context.Context) error {
+	o := &h.Options
+	options := client.ReconcileOptions{RestateOnly: true, State: o.State, Account: o.Account, Recovery: o.Recovery}
+	return pause.Until(ctx, checkEvery, func() (bool, error) {
+		_, err := h.Client.Reconcile(ctx, h.Key, options)
+		if Lasts(err) {
+			return false, err
+		}
+		return err == nil, nil
+	})
 }
 
 func (h *Host) open(ctx context.Context) (*client.Writer, error) {

@@ -15,7 +15,7 @@ A bank that received before it reconciled kept a payout that it had returned, an
 | Any payer | It asks each outsider whose chain has begun, whatever its folder has. |
 | A member with no chain | It must reconcile if older money waits for it and a bank's chain has begun. |
 | A lone key, in Go and TypeScript | It credits no treasury's payout from before the mark until that payer has listed. A bank also asks all that have paid it, and settles no payout whose return has survived. |
-| A teller that gives up | It decides no earlier order to that desk, teller or bank. It paid those again by itself, and late rows then debited the wallet twice. |
+| A teller that gives up | It decides no order to that desk, teller or bank that may be earlier, which any under a payer's own id may. It paid those again by itself, and late rows then debited the wallet twice. |
 | A listing | It has both rows of a `Ref` that was paid again after giving up. The repeat hid the lost one. TypeScript records the stamp. |
 | A file of rows | A field that is missing, null or repeated is refused, and so are two rows that differ. |
 

@@ -10,6 +10,7 @@ import (
 	"noterelay.example/noterelay/client/internal/history"
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/client/internal/remote"
+	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
@@ -54,19 +55,13 @@ func RecoveryOf(ctx context.Context, c *remote.Conn, key format.Key) (format.Add
 func Recover(ctx context.Context, c *remote.Conn, recovery format.RecoveryKey) (format.Key, error) {
 	// The highest generation may read whichever is in force.
 	_, public, err := c.LastPublic(ctx, recovery.Replacement(c.Net, format.MaxGeneration))
-	switch {
-	case err != nil:
+	if err != nil {
 		return format.Key{}, err
-	case public.Custody.Recovery != recovery.Secret.Address():
+	} else if public.Custody.Recovery != recovery.Secret.Address() {
 		return format.Key{}, api.Invalid(errors.New("the desk's chain does not name this recovery key"))
-	case public.Custody.Generation == format.MaxGeneration:
-		return format.Key{}, api.Invalid(fmt.Errorf("a desk's key can be replaced at most %d times", format.MaxGeneration))
 	}
-	key := recovery.Replacement(c.Net, public.Custody.Generation+1)
-	custody := key.Custody()
-	claim := format.Claim{Counter: custody.FirstCounter()}
-	c.Wrote.Store(true) // the claim alone shuts the earlier keys out
-	if _, _, err := link.Do[*wire.Claimed](ctx, c.Pool, link.Call{Body: &wire.Claim{Claim: claim}, Key: &key}, nil); err != nil {
+	key, claim, err := claimAsNewKey(ctx, c, recovery, public.Custody.Generation)
+	if err != nil {
 		return format.Key{}, err
 	}
 	replaced := recovery.Desk
@@ -79,15 +74,82 @@ func Recover(ctx context.Context, c *remote.Conn, recovery format.RecoveryKey) (
 	if err := (history.Shelf{Client: c, Key: key}).BorrowFrom(ctx, replaced); err != nil {
 		return format.Key{}, err
 	}
+	if err := stateCustody(ctx, c, key, claim); err != nil {
+		return format.Key{}, err
+	}
+	return key, nil
+}
+
+// lostGenerations is how many replacements of one key a recovery of the network is taken to have lost, at most.
+// Each generation has only one key, and a lost one may have been stolen too.
+const lostGenerations = 7
+
+// claimAsNewKey shuts out every generation that the chain states, that has claimed it, or that it may have lost.
+func claimAsNewKey(
+	ctx context.Context, c *remote.Conn, recovery format.RecoveryKey, last uint16,
+) (format.Key, format.Claim, error) {
+	if mark, err := c.LastRecovery(ctx, recovery.Desk.Address()); err != nil {
+		return format.Key{}, format.Claim{}, err
+	} else if mark > 0 && last+lostGenerations < format.MaxGeneration {
+		last += lostGenerations
+	}
+	for last < format.MaxGeneration {
+		key := recovery.Replacement(c.Net, last+1)
+		custody := key.Custody()
+		claim := format.Claim{Counter: custody.FirstCounter()}
+		c.Wrote.Store(true) // the claim alone shuts the earlier keys out
+		_, _, err := link.Do[*wire.Claimed](ctx, c.Pool, link.Call{Body: &wire.Claim{Claim: claim}, Key: &key}, nil)
+		rival, declined := errors.AsType[*wire.Problem](err)
+		if !declined || rival.Reason != wire.Fenced || rival.Claim.Generation() <= last || rival.Claim == format.Closing {
+			return key, claim, err
+		}
+		last = rival.Claim.Generation()
+	}
+	tooMany := fmt.Errorf("a desk's key can be replaced at most %d times", format.MaxGeneration)
+	return format.Key{}, format.Claim{}, api.Invalid(tooMany)
+}
+
+// RestateKey has a chain state a key's custody again, if a recovery of the network has lost that. It reports whether
+// it has. Like Recover, it makes the chain forget whom it credits.
+func RestateKey(ctx context.Context, c *remote.Conn, key format.Key) (restated bool, _ error) {
+	if !remote.WasRecovered(key) {
+		return false, nil
+	}
+	if lost, err := lacksCustody(ctx, c, key); !lost {
+		return false, err
+	}
+	c.Wrote.Store(true)
+	claim, err := c.Outbid(ctx, key)
+	if err != nil {
+		return false, err
+	}
+	if lost, err := lacksCustody(ctx, c, key); !lost { // another of its writers was quicker
+		return false, err
+	}
+	err = stateCustody(ctx, c, key, claim)
+	if rival, declined := errors.AsType[*wire.Problem](err); declined && rival.Reason == wire.Fenced {
+		err = writer.ErrFenced
+	}
+	return err == nil, err
+}
+
+func lacksCustody(ctx context.Context, c *remote.Conn, key format.Key) (bool, error) {
+	_, public, err := c.LastPublic(ctx, key)
+	stated, own := public.Custody, key.Custody()
+	return err == nil && stated.Recovery == own.Recovery && stated.Generation < own.Generation, err
+}
+
+// stateCustody commits the first transition of a key that has claimed its chain.
+func stateCustody(ctx context.Context, c *remote.Conn, key format.Key, claim format.Claim) error {
 	t, err := firstTransitionOf(ctx, c, key)
 	if err != nil {
-		return format.Key{}, err
+		return err
 	}
 	committed, err := c.SubmitControl(ctx, link.Call{Key: &key}, claim, t)
 	if err == nil && committed.Headers[0].Hash(c.Net) != t.Hash(c.Net) {
 		err = errors.New("another recovery of this desk was under way")
 	}
-	return key, err
+	return err
 }
 
 // firstTransitionOf returns the transition by which a new key takes a chain that it has claimed.

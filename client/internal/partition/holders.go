@@ -7,6 +7,7 @@ import (
 
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/history"
+	"noterelay.example/noterelay/client/internal/remote"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/movement"
@@ -27,18 +28,29 @@ type Holder struct {
 // BeforeReplacements steps back from a chain's head over the transitions that replaced its key. No recovery stops those,
 // since a thief must be shut out at once. So they may have taken the numbers of lost transitions.
 func (w *Writer) BeforeReplacements(ctx context.Context, number uint64) (uint64, error) {
-	for generation := w.Key.Custody().Generation; generation > 0 && number > 1; generation-- {
-		page, err := w.Client.ReadChain(ctx, w.Key, wire.ReadChain{Partition: w.Key.Address(), From: number - 1, Changes: true}, number-1)
+	if !remote.WasRecovered(w.Key) {
+		return number, nil
+	}
+	for ; number > 1; number-- {
+		after, err := w.generationAt(ctx, number)
 		if err != nil {
 			return 0, err
 		}
-		previous, _, err := format.SplitChange(page.Changes[0])
-		if err != nil || previous.Custody.Generation == generation {
+		if before, err := w.generationAt(ctx, number-1); err != nil || before == after {
 			return number, err
 		}
-		number--
 	}
 	return number, nil
+}
+
+func (w *Writer) generationAt(ctx context.Context, number uint64) (uint16, error) {
+	read := wire.ReadChain{Partition: w.Key.Address(), From: number, Changes: true}
+	page, err := w.Client.ReadChain(ctx, w.Key, read, number)
+	if err != nil {
+		return 0, err
+	}
+	public, _, err := format.SplitChange(page.Changes[0])
+	return public.Custody.Generation, err
 }
 
 // payees are the keys that a chain's notes may have gone to.

@@ -29,12 +29,20 @@ func LacksRecovery(e *api.Event, r money.Reconciled, mark uint64) bool {
 	return r.Open || mayHavePaid && r.Mark < slip.Time(mark)
 }
 
+// LacksKey reports a chain that has lost the replacement by which a key came in. Nothing that this signs would be valid.
+func LacksKey(e *api.Event, key format.Key) bool {
+	return api.ExtrasOf(e).Custody.Generation < key.Custody().Generation
+}
+
 // stopIfUnreconciled follows each claim.
 func (w *Writer) stopIfUnreconciled() {
 	r, err := w.reconciled()
 	pays := w.Tip().Account != format.Hash{} || w.anyPending(func(p *folder.Pending) bool { return len(p.Paid) > 0 })
 	r.Mark = max(r.Mark, slip.Time(w.duties.answersFor))
 	if err == nil && pays && !w.reconciling && LacksRecovery(w.Tip(), r, w.Core.Recovered()) {
+		err = api.ErrUnreconciled
+	}
+	if err == nil && LacksKey(w.Tip(), w.Key) {
 		err = api.ErrUnreconciled
 	}
 	if err != nil {

@@ -34,7 +34,7 @@ const (
 	maxLostTransitions = 1 << 25
 )
 
-// ErrUnheard ends a Reconcile that has written nothing, since Reconciled.Unheard have not listed what they hold.
+// ErrUnheard ends a Reconcile that has booked nothing, since Reconciled.Unheard have not listed what they hold.
 var ErrUnheard = errors.New("payees may have notes of transitions that the chain has lost")
 
 // ReconcileOptions give Reconcile its evidence.
@@ -50,6 +50,9 @@ type ReconcileOptions struct {
 	GiveUp bool
 	// DryRun writes nothing.
 	DryRun bool
+	// RestateOnly does no more than shut thieves out again: see Restated. It needs no listings, and leaves State as it is.
+	// A program calls it when a writer has stopped with ErrUnreconciled, and before it sets a folder aside.
+	RestateOnly bool
 	// Account and Recovery are needed only by a member whose whole chain is lost. They are as in WriterOptions.
 	Account  *format.Account
 	Recovery format.Address
@@ -62,6 +65,9 @@ type Reconciled struct {
 	Needed  bool               `json:"needed"` // otherwise there was nothing to write
 	After   uint64             `json:"after"`  // the transitions after this one may be lost
 	Unheard []partition.Holder `json:"unheard,omitempty"`
+	// Restated is written first, even if the call then ends with ErrUnheard.
+	Restated Restated `json:"restated,omitzero"`
+	Teller   bool     `json:"teller,omitempty"` // the key is one's
 	// HoldsOffers says that the key is a teller's, and some desks are unheard. Their trades may be lost, so after GiveUp
 	// it keeps the desks' earlier offers until each of those has listed its rows or left.
 	HoldsOffers bool `json:"holds_offers,omitempty"`
@@ -75,26 +81,66 @@ type Reconciled struct {
 // Reconcile lets key pay again after a recovery. It debits the payments whose notes have outlasted their transitions,
 // records their ids, and makes no new note for them. It is safe to repeat, also with listings that come late.
 func Reconcile(ctx context.Context, c partition.Opener, key format.Key, o ReconcileOptions) (done Reconciled, err error) {
-	isTeller := false
-	for range reconcileTries {
-		err = partition.WithScratchWriterOf(ctx, c, key, partition.WriterOptions{Account: o.Account, Recovery: o.Recovery}, func(w *partition.Writer) error {
-			w.OnlyReconcile()
-			err := reconcile(ctx, w, &o, &done)
-			isTeller = w.IsTeller()
-			return err
+	writesAs, err := keyInForce(ctx, c.Conn, key, &o)
+	if err == nil && !o.DryRun {
+		err = restateKey(ctx, c.Conn, key, &done.Restated)
+	}
+	if err == nil && !o.DryRun {
+		err = restateSafeguards(ctx, c, writesAs, &o, &done.Restated)
+	}
+	if err == nil && !o.RestateOnly {
+		err = withWriter(ctx, c, writesAs, &o, func(w *partition.Writer) error {
+			defer func() { done.Teller = w.IsTeller() }()
+			return reconcile(ctx, w, &o, &done)
 		})
-		if !errors.Is(err, writer.ErrFenced) {
-			break
-		}
 	}
 	if err != nil || o.DryRun {
 		return done, err
 	}
+	if writesAs.Custody() != key.Custody() {
+		err = restateKey(ctx, c.Conn, key, &done.Restated)
+	}
+	if err != nil || o.RestateOnly {
+		return done, err
+	}
 	done.SetAside, err = folder.SetAsideIfAstray(ctx, c.Conn, key, o.State)
-	if isTeller && done.Needed {
+	if done.Teller && (done.Needed || done.Restated != Restated{}) {
 		wakeHosts(ctx, c.Conn, key)
 	}
 	return done, err
+}
+
+// withWriter gives use a writer that only reconciles, and another whenever that is fenced.
+func withWriter(
+	ctx context.Context, c partition.Opener, key format.Key, o *ReconcileOptions, use func(*partition.Writer) error,
+) error {
+	options := partition.WriterOptions{Account: o.Account, Recovery: o.Recovery}
+	return whileFenced(func() error {
+		return partition.WithScratchWriterOf(ctx, c, key, options, func(w *partition.Writer) error {
+			w.OnlyReconcile()
+			return use(w)
+		})
+	})
+}
+
+func whileFenced(try func() error) (err error) {
+	for range reconcileTries {
+		if err = try(); !errors.Is(err, writer.ErrFenced) {
+			break
+		}
+	}
+	return err
+}
+
+// claimAt claims a chain that was read up to a head, and is ErrFenced if that has moved.
+func claimAt(ctx context.Context, w *partition.Writer, head *api.Event) error {
+	if err := w.Claim(ctx); err != nil {
+		return err
+	}
+	if w.State().Number != head.Number && head.Account != (format.Hash{}) {
+		return writer.ErrFenced
+	}
+	return nil
 }
 
 // wakeHosts leaves a teller an empty message, since its hosts take the chain back only when a note waits.
@@ -145,11 +191,8 @@ func onceEach(rows []api.Survivor) []api.Survivor {
 }
 
 func book(ctx context.Context, w *partition.Writer, s *evidence, done *Reconciled) error {
-	if err := w.Claim(ctx); err != nil {
+	if err := claimAt(ctx, w, s.head); err != nil {
 		return err
-	}
-	if w.State().Number != s.head.Number && s.head.Account != (format.Hash{}) { // the evidence is stale
-		return writer.ErrFenced
 	}
 	if s.opens {
 		if err := w.CommitEdit(ctx, func(d *booking.Draft) { d.BeginReconciling(s.from) }); err != nil {

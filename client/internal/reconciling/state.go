@@ -73,10 +73,12 @@ type chainLook struct {
 	money.Reconciled
 	head *api.Event
 	mark uint64
+	// lacksKey says that the chain has lost the replacement by which this key came in.
+	lacksKey bool
 }
 
 func (l *chainLook) due() bool {
-	return l.head != nil && partition.LacksRecovery(l.head, l.Reconciled, l.mark)
+	return l.lacksKey || l.head != nil && partition.LacksRecovery(l.head, l.Reconciled, l.mark)
 }
 
 func lookAtChain(ctx context.Context, w *partition.Writer) (at chainLook, err error) {
@@ -95,6 +97,7 @@ func lookAtChain(ctx context.Context, w *partition.Writer) (at chainLook, err er
 	if err != nil {
 		return at, fmt.Errorf("read the chain's balances: %w", err)
 	}
+	at.lacksKey = number > 0 && partition.LacksKey(at.head, w.Key)
 	value, err := w.Book.Register.Get(money.ReconciledKey)
 	at.Reconciled = money.ReconciledIn(value)
 	return at, err

@@ -31,12 +31,18 @@ func HeedsEarlier(key format.Key, all *IDRecord) bool {
 
 // Fence stops each writer that has claimed key's chain. It only just outranks the last, so that none which is still starting gives way.
 func (c *Conn) Fence(ctx context.Context, key format.Key) error {
+	_, err := c.Outbid(ctx, key)
+	return err
+}
+
+// Outbid is Fence, and returns the claim.
+func (c *Conn) Outbid(ctx context.Context, key format.Key) (format.Claim, error) {
 	custody := key.Custody()
 	for claim := (format.Claim{Counter: custody.FirstCounter() + 1}); ; {
 		_, _, err := link.Do[*wire.Claimed](ctx, c.Pool, link.Call{Body: &wire.Claim{Claim: claim}, Key: &key}, nil)
 		rival, declined := errors.AsType[*wire.Problem](err)
 		if !declined || rival.Reason != wire.Fenced || rival.Claim.Counter+1 <= claim.Counter {
-			return err
+			return claim, err
 		}
 		claim.Counter = rival.Claim.Counter + 1
 	}

@@ -21,6 +21,11 @@ func outwaitRecovery(s *session.Session, cfg *deskd.Config, here client.Presence
 		}
 	}
 	cfg.Log.Error("waiting until 'noterelay reconcile' has run with this desk's key", "cause", client.ErrUnreconciled)
+	if done, err := s.Reconcile(ctx, s.Key, client.ReconcileOptions{RestateOnly: true}); err != nil {
+		cfg.Log.Warn("cannot tell whether the recovery has lost this key's replacement", "error", err)
+	} else if done.Restated.Key {
+		cfg.Log.Warn("the recovery had lost this key's replacement, so the earlier keys were stopped again")
+	}
 	before, _ := s.Presence(ctx, s.Key) // if that fails, the desk yields to any that is announced
 	if err := s.AwaitReconciled(ctx, s.Key); ctx.Err() != nil {
 		return false, nil

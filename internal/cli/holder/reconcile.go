@@ -26,6 +26,9 @@ func ReconcileCommand() *cobra.Command {
 each desk and teller waits until this has run with its key. So does a key with a balance of its own,
 such as a bank. A wallet needs it only if its commands say that its state folder has a lost transition.
 
+First it shuts thieves out again. If the chain has lost the 'desk recover' or 'teller recover' that
+made this key, that is restated. So are the freezes and wallets' new keys in a teller's --state.
+
 It needs the word of each party that may have such a note. For a desk's colleagues, the --state that
 paid them will do. A bank must always answer, and a bank needs the answers of those that have paid it.
 If some are missing, it names them, books nothing, and exits with 4. Each of those runs this with
@@ -126,6 +129,9 @@ func reconcile(s *session.Session, options client.ReconcileOptions) (err error) 
 	}
 	options.BeforeFencing = s.SpareRunningDesk
 	done, err := s.Reconcile(s.Cmd.Context(), s.Key, options)
+	for _, line := range describeRestated(done.Restated) {
+		command.Progress(s.Cmd, "%s", line)
+	}
 	switch {
 	case errors.Is(err, client.ErrUnheard):
 		if command.WantsJSON(s.Cmd) {
@@ -135,14 +141,42 @@ func reconcile(s *session.Session, options client.ReconcileOptions) (err error) 
 	case err != nil:
 		return err
 	}
+	if done.Needed && !options.DryRun {
+		command.Progress(s.Cmd, "%s", whatToRepeat(done.Teller))
+	}
 	return command.Emit(s.Cmd, done, describeReconciled(&done, options.DryRun))
+}
+
+func describeRestated(r client.Restated) (lines []string) {
+	if r.Key {
+		lines = append(lines, "The recovery had lost this key's replacement. The earlier keys are stopped again, "+
+			"and what they have paid meanwhile stands. Give --credit-from at a desk's next start.")
+	}
+	if r.Controls > 0 {
+		lines = append(lines, fmt.Sprintf("Lost freezes, limits and allowances that were set again: %d.", r.Controls))
+	}
+	if r.Words > 0 {
+		lines = append(lines, fmt.Sprintf("Wallets whose lost recovery words or new keys count again: %d.", r.Words))
+	}
+	return lines
+}
+
+// whatToRepeat names what a recovery may have lost with no trace in this key or its folder.
+func whatToRepeat(isTeller bool) string {
+	if isTeller {
+		return "A lost freeze comes back only from a state folder that had it. If the last active host's is gone, " +
+			"repeat the latest 'teller control' and 'teller allow', and tell wallets to repeat 'wallet protect' " +
+			"and 'wallet recover'. A lost thaw must always be repeated."
+	}
+	return "If this key was replaced lately, run this with the new key too. Repeat any late change of its limits, " +
+		"or of whom it credits."
 }
 
 const heldOffers = "A teller that lacks a desk's rows keeps the money of all desks' offers from before the recovery, " +
 	"and leaves that one's trades in doubt, until the rows are given or it has left."
 
 const heldBack = "Until an unheard party's rows are given or it has left, a desk sweeps no debts and hands nothing " +
-	"over, a teller leaves earlier orders to it in doubt, and a bank leaves its earlier payouts waiting."
+	"over, a teller may leave orders to it in doubt, and a bank leaves its earlier payouts waiting."
 
 func whomToAsk(payer client.Address, done *client.Reconciled) string {
 	var text strings.Builder
@@ -207,6 +241,8 @@ func describeReconciled(done *client.Reconciled, dryRun bool) string {
 		lines = append(lines, fmt.Sprintf("The state folder had lost transitions. Its history is now in %s.", command.Printable(done.SetAside)))
 	}
 	switch {
+	case !done.Needed && done.Restated != client.Restated{}:
+		lines = append(lines, "Nothing else was lost.")
 	case !done.Needed && len(done.Unheard) == 0:
 		lines = append(lines, "This key has nothing to reconcile.")
 	case dryRun || !done.Needed:
