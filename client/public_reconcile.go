@@ -41,7 +41,8 @@ type Reconciliation = reconciling.Reconciliation
 
 // Reconcile lets key pay again after a recovery from too many old disks. It debits the payments whose notes have outlasted
 // their transitions, records their ids, and makes no new note for them.
-// First it restates any replacement of key, and the controls and custodies in a teller's folder, that the chain has lost.
+// First it restates what the chain has lost of key's replacement, and of the controls and custodies in a teller's
+// folder.
 // It is safe to repeat, also with listings that come late.
 func (c *Client) Reconcile(ctx context.Context, key Key, options ReconcileOptions) (Reconciled, error) {
 	return reconciling.Reconcile(ctx, c.opener(), key, options)

@@ -29,7 +29,7 @@ func LacksRecovery(e *api.Event, r money.Reconciled, mark uint64) bool {
 	return r.Open || mayHavePaid && r.Mark < slip.Time(mark)
 }
 
-// LacksKey reports a chain that has lost the replacement by which a key came in. Nothing that this signs would be valid.
+// LacksKey reports a chain that has lost the replacement by which a key came in. Nothing that it signs is valid.
 func LacksKey(e *api.Event, key format.Key) bool {
 	return api.ExtrasOf(e).Custody.Generation < key.Custody().Generation
 }
