@@ -214,8 +214,8 @@ func (s *evidence) whoMustList(
 	}
 	var unheard []partition.Holder
 	for _, h := range holders {
-		var whole bool
-		if whole, h.Partial = hasListed(listings, h.Address, s.from); !whole {
+		if whole, partial := hasListed(listings, h.Address, s.from); !whole {
+			h.Partial = partial
 			unheard = append(unheard, h)
 		}
 	}

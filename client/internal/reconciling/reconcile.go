@@ -125,7 +125,8 @@ func withWriter(
 
 func whileFenced(try func() error) (err error) {
 	for range reconcileTries {
-		if err = try(); !errors.Is(err, writer.ErrFenced) {
+		err = try()
+		if !errors.Is(err, writer.ErrFenced) {
 			break
 		}
 	}
