@@ -274,3 +274,19 @@ func TestABanksCallsAfterAHistory(t *testing.T) {
 		return client.Result{}, nil
 	})
 }
+
+func TestADepositPassesAnOldKeyThatHasJoinedAnotherTreasury(t *testing.T) {
+	tr, bank, ctx := newTreasury(newWorld(t), 2), client.GenerateKey(), t.Context()
+	tr.nameBank(bank)
+	stolen, words := tr.paidWallet(100), client.NewWords()
+	try.Value(tr.client.Protect(ctx, stolen, words))
+	try.Value(tr.client.RecoverWallet(ctx, words))
+	joining := client.WriterOptions{Account: soleDesk(stolen), Accept: client.AcceptAll}
+	try.OK(t, tr.open(tr.distrustful().client, stolen, joining).Claim(ctx))
+
+	teller := tr.banker(bank, "")
+	try.Value(teller.Deposit(ctx, "credit", usd(stolen, 5)))
+	tr.eventually("the wallet's home answers", func() bool { // which has no allowance for this bank
+		return len(try.All(tr.client.Inbox(ctx, bank))) > 0
+	})
+}

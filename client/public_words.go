@@ -61,9 +61,12 @@ func (c *Client) RecoverWallet(ctx context.Context, w Words) (*RecoveredWallet, 
 	return wallets.Recover(ctx, c.conn, w)
 }
 
+// An EarlierMovement is a Movement with the earlier key's Generation, and its Number in that key's chain.
+type EarlierMovement = history.EarlierMovement
+
 // UnderEarlierKeys returns the changes to a recovered wallet's accounts from before its key, oldest first.
 // Whoever has an earlier key can hide or falsify those, but not the balance.
-func (c *Client) UnderEarlierKeys(ctx context.Context, key Key) ([]Movement, error) {
+func (c *Client) UnderEarlierKeys(ctx context.Context, key Key) ([]EarlierMovement, error) {
 	return history.UnderEarlierKeys(ctx, c.conn, key)
 }
 

@@ -1,6 +1,7 @@
 // Tellers hand a recovered wallet's accounts to its new key. Its own balance stays in its first key's chain.
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Holdings } from "./accounts.js";
+import { check } from "./errors.js";
 import { zeroHash } from "./format.js";
 import { recordOf, termsOf } from "./keyed.js";
 import type { Balances } from "./ledger.js";
@@ -19,6 +20,13 @@ export async function paysFromOwn(pool: Pool, id: string | undefined, payment: P
   if (namesSource(id)) return claimedSource(id, [bytesToHex(zeroHash)]) !== undefined;
   const record = await recordOf(pool, id, termsOf(pool.login.network, order));
   return record ? !record.treasury : asked;
+}
+
+/** Turns a direct note down if a later key has paid under its id. In an outage, the note itself is in doubt. */
+export async function checkUnpaid(pool: Pool, id: string): Promise<void> {
+  checkID(id);
+  const record = await recordOf(pool, id).catch(() => undefined);
+  check(!record?.paid, "id_reused", "the id is that of a payment");
 }
 
 /** Returns holdings with more of the key's own. */

@@ -60,7 +60,7 @@ export interface Statement {
 
 export class History {
   readonly #reading = memoryStore(); // for its lock
-  #earlier: Entry[] | undefined;
+  #earlier: { at: string; entries: Entry[] } | undefined;
   #known = { movements: [] as Movement[], hashes: [zeroHash], balances: new Map() as Balances };
 
   constructor(
@@ -101,7 +101,7 @@ export class History {
   async #at({ head, waiting }: Look, recovered: bigint): Promise<Statement> {
     if (head.bound) return { number: head.number, entries: [] }; // a desk's own program has its statement
     const movements = await this.#reading.exclusive("", () => this.#upTo(head));
-    const earlier = await this.#reading.exclusive("", async () => (this.#earlier ??= await this.readEarlier()));
+    const earlier = await this.#reading.exclusive("", () => this.#underEarlierKeys(`${head.number} ${waiting.length}`));
     const guesses = guessEntries(movements);
     const recorded = movements.flatMap(({ number, time, entries, payments }): StatementEntry[] => {
       const paid = [...payments];
@@ -124,6 +124,12 @@ export class History {
       ...vetted(this.net, this.key.wallet, advised),
     ].filter(isNews);
     return { number: head.number, entries: entries.map((entry) => ({ ...named(entry), ...flagOf(entry.time, recovered) })) };
+  }
+
+  /** A teller advises the earlier key until it has taken the new one. So whenever that hears anything, they are read again. */
+  async #underEarlierKeys(at: string): Promise<Entry[]> {
+    if (this.#earlier?.at !== at) this.#earlier = { at, entries: await this.readEarlier() };
+    return this.#earlier.entries;
   }
 
   /** What is remembered counts only if it leads to the head. Operators that resume from old disks can give a number to another transition. */

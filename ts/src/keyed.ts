@@ -135,13 +135,14 @@ export async function recordOf(pool: Pool, id: string, terms?: Uint8Array): Prom
   // A later try with other terms must not hide that an earlier key made this payment.
   if (own && (!terms || equalBytes(own.record.terms, terms))) return own.record;
   // A thief can still write there. So only the first record counts, which stands.
-  for (const earlier of key.earlier()) {
+  for (const [generation, earlier] of key.earlier().entries()) {
     const side = recordKey(network, earlier, id);
     const chain = new Chain(pool, side);
     const [last] = await chain.read(0n);
     const [first] = last && last.header.number > 1n ? await chain.read(1n) : [last];
     const record = first && (await unlessRejected(openRecord(network, side, first)));
-    if (record && (!terms || (record.paid && equalBytes(record.terms, terms)))) return record;
+    const ofOwn = generation === 0 && !record?.treasury; // no teller could tell that it is used
+    if (record && (!terms || ofOwn || (record.paid && equalBytes(record.terms, terms)))) return record;
   }
   return own?.record;
 }

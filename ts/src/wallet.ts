@@ -9,7 +9,7 @@ import { heldReturns } from "./draft.js";
 import { underEarlierKeys } from "./earlier_keys.js";
 import { check, Rejected, unlessRejected } from "./errors.js";
 import { isTaken, partsOf, Tracer, type Fate } from "./fate.js";
-import { paysFromOwn, withOwn } from "./first_key.js";
+import { checkUnpaid, paysFromOwn, withOwn } from "./first_key.js";
 import { History, type Movement, type Statement, type StatementEntry } from "./history.js";
 import type { Fetch } from "./http.js";
 import { inboxOf } from "./inbox.js";
@@ -37,6 +37,9 @@ import { holderOf } from "./token.js";
 import { Use } from "./use.js";
 import { recoveryKeyOf } from "./words.js";
 import { Writer } from "./writer.js";
+
+/** Marks the options of the wallet of an earlier key, which opens none for those before it. */
+const isEarlier = Symbol();
 
 export interface WalletOptions {
   network: Network;
@@ -82,6 +85,8 @@ export class Wallet {
   readonly #guardian: Guardian;
   /** Direct notes and the own balance of a recovered wallet stay with its first key, since only that has its address. */
   readonly #first: Wallet | undefined;
+  /** One for each earlier key, from the first on. An advice waits for the key of its time. */
+  readonly #earlier: Wallet[];
 
   constructor(options: WalletOptions) {
     const { network, token, key, store, timeoutMs = 5000, creditFrom, keyFile = "" } = options;
@@ -115,7 +120,9 @@ export class Wallet {
     this.#outbox = new Outbox(pool, new Sender(pool, chain), payer, orders, within(own, "sent/"), withhold);
     this.#deals = new Deals(pool, payer, orders, tellers, this.#collector, this.#history, within(own, "deals/"));
     this.#guardian = new Guardian(pool, tellers);
-    this.#first = key.isRecovered ? new Wallet({ ...options, key: key.first, store: within(own, "first/") }) : undefined;
+    const earlierKeys = isEarlier in options ? [] : key.earlier();
+    this.#earlier = earlierKeys.map((key) => new Wallet({ ...options, key, store: within(own, "first/"), ...{ [isEarlier]: true } }));
+    this.#first = this.#earlier[0];
   }
 
   /** Asks the wallet's tellers whether any has recovery words for it. */
@@ -147,10 +154,10 @@ export class Wallet {
     return this.#accounts.ownAt(await this.#chain.head());
   }
 
-  /** A thief can spoil a first key's chain, which must not hide the wallet's other notes. */
-  async *#directNotes(): AsyncGenerator<Incoming> {
+  /** A thief can spoil an earlier key's chain, which must not hide the wallet's other notes. */
+  async *#waitingUnlessSpoilt(): AsyncGenerator<Incoming> {
     try {
-      for await (const note of this.#collector.preview()) if (!note.treasury) yield note;
+      yield* this.#collector.preview();
     } catch (error) {
       if (!(error instanceof Rejected)) throw error;
     }
@@ -172,7 +179,8 @@ export class Wallet {
    * With no id, the call draws one, and returns it, or a void one if the note is refused. That saves a write, and only such a call
    * is refused in an outage. An id that you give may be in use elsewhere, so it is in doubt until the operators answer.
    */
-  send(id: string | undefined, payment: Payment): Promise<Sent> {
+  async send(id: string | undefined, payment: Payment): Promise<Sent> {
+    if (this.#first && id !== undefined) await checkUnpaid(this.#pool, id);
     return this.#first?.send(id, payment) ?? this.#use.after(this.#outbox.post(id, payment, true));
   }
 
@@ -300,7 +308,7 @@ export class Wallet {
 
   /** Yields the waiting notes, oldest first, as `collect` would book them. It consumes nothing. */
   async *inbox(): AsyncGenerator<Incoming> {
-    if (this.#first) yield* this.#first.#directNotes();
+    for (const earlier of this.#earlier) yield* earlier.#waitingUnlessSpoilt();
     let shown: Promise<boolean> | undefined;
     for await (const note of this.#collector.preview()) {
       await (shown ??= this.#use.show());
@@ -320,15 +328,16 @@ export class Wallet {
 
   /** Consumes the waiting notes. It credits those that it trusts, and sends the other payments back. It also returns what `clear` has consumed, and opens the wallet's accounts. */
   async collect(): Promise<Collected> {
-    const direct = this.#first && (await unlessRejected(this.#first.collect())); // a thief can spoil that chain, which must not stop the rest
+    // A thief can spoil those chains, which must not stop the rest.
+    const before = (await Promise.all(this.#earlier.map((earlier) => unlessRejected(earlier.collect())))).flatMap((got) => got ?? []);
     let recovered = 0n;
     const { notes, ...verdict } = await this.#collector.collect(async (verdict, hasNotes) => {
       await this.#use.after(verdict);
       if (hasNotes) recovered = await (verdict.outcome === "saved" ? this.#recovery.readIfUp() : this.#recovery.lastRead());
     });
     const flagged = notes.map((note) => ({ ...note, ...(note.treasury && flagOf(note.time, recovered)) }));
-    const worse = direct && verdict.outcome === "saved" ? direct : verdict;
-    return { ...worse, notes: [...(direct?.notes ?? []), ...flagged] };
+    const worst = [verdict, ...before].find(({ outcome }) => outcome !== "saved") ?? verdict;
+    return { ...worst, notes: [...before.flatMap(({ notes }) => notes), ...flagged] };
   }
 
   /** Moves the tellers' advices into the chain, if 16 or more wait, so that the mailbox stays short. `pay` does that by itself. */
@@ -348,7 +357,8 @@ export class Wallet {
    * It asks the operators when they last recovered. In an outage, or `offline`, it goes by the last answer that the store has.
    */
   async received(offline = false): Promise<Received[]> {
-    const notes = [...(await this.#collector.received()), ...((await this.#first?.received(true)) ?? [])];
+    const before = await Promise.all(this.#earlier.map((earlier) => earlier.received(true)));
+    const notes = [...(await this.#collector.received()), ...before.flat()];
     const recovered = await (offline || notes.length === 0 ? this.#recovery.lastRead() : this.#recovery.readIfUp());
     return notes.map((note) => ({ ...note, ...flagOf(note.time, recovered) }));
   }
@@ -390,7 +400,7 @@ export class Wallet {
   }
 
   close(): void {
-    this.#first?.close();
+    for (const earlier of this.#earlier) earlier.close();
     this.#pool.close();
   }
 }

@@ -43,7 +43,7 @@ func checkDeposit(id string, p api.Payment) error {
 	return nil
 }
 
-// mailboxFor returns where a deposit goes: to its payee if that is a member, and otherwise to its home.
+// mailboxFor returns where a deposit goes: to its payee if that is in a treasury of the bank's, or else to its home.
 func mailboxFor(ctx context.Context, w *partition.Writer, p api.Payment) (format.Address, error) {
 	treasuries, err := w.BanksFor(ctx)
 	if err != nil {
@@ -56,7 +56,7 @@ func mailboxFor(ctx context.Context, w *partition.Writer, p api.Payment) (format
 		return format.Address{}, partition.ErrNotBank
 	}
 	payee, err := w.Client.Standing(ctx, p.To, true)
-	if err != nil || payee.Account != (format.Hash{}) { // a desk that does not know this bank declines it
+	if err != nil || slices.Contains(treasuries, payee.Account) { // a wallet's stolen key can join any other
 		return p.To, err
 	}
 	return w.Client.HomeOf(treasury, p.To), nil

@@ -85,7 +85,7 @@ func readAccountPast(ctx context.Context, c *remote.Conn, key format.Key) (*acco
 		return nil, err
 	}
 	for _, m := range earlier {
-		p.hear(m, math.MaxUint64) // which is no transition of this chain
+		p.hear(m.Movement, math.MaxUint64) // which is no transition of this chain
 	}
 	head, err := p.readChain(ctx, c, key, 0)
 	if err == nil {

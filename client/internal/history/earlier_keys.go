@@ -14,33 +14,47 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-// UnderEarlierKeys returns the changes to a recovered wallet's accounts of which its earlier keys were told, each once
-// and in order. A thief may have spoiled those chains, so it passes over what it cannot read.
-func UnderEarlierKeys(ctx context.Context, c *remote.Conn, key format.Key) (all []movement.Movement, _ error) {
+// An EarlierMovement is a change to a recovered wallet's account, of which an earlier key was told.
+type EarlierMovement struct {
+	movement.Movement
+	Generation int    // of that key, from 0
+	Number     uint64 // of the transition of its chain that consumed the advice, or of the next one
+}
+
+// UnderEarlierKeys returns those changes, each once and in order.
+// A thief may have spoiled the earlier keys' chains, so it passes over what it cannot read.
+func UnderEarlierKeys(ctx context.Context, c *remote.Conn, key format.Key) (all []EarlierMovement, _ error) {
 	told := map[accountEntry]bool{}
-	for _, earlier := range key.Earlier() {
+	for generation, earlier := range key.Earlier() {
 		movements, err := advisedTo(ctx, c, earlier)
 		if err != nil {
 			return nil, err
 		}
-		slices.SortStableFunc(movements, func(a, b movement.Movement) int { return cmp.Compare(a.Entry, b.Entry) })
+		slices.SortStableFunc(movements, func(a, b EarlierMovement) int { return cmp.Compare(a.Entry, b.Entry) })
 		for _, m := range movements {
-			if m.Treasury != (format.Hash{}) && !told[entryOf(&m)] {
-				m.Via = format.Address{} // which only marked it for vetting
-				all, told[entryOf(&m)] = append(all, m), true
+			if entry := entryOf(&m.Movement); m.Treasury != (format.Hash{}) && !told[entry] {
+				m.Via, m.Generation = format.Address{}, generation // Via only marked it for vetting
+				all, told[entry] = append(all, m), true
 			}
 		}
 	}
 	return all, nil
 }
 
-// advisedTo reads a key's mailbox and then its chain, since advices move that way.
-func advisedTo(ctx context.Context, c *remote.Conn, key format.Key) (all []movement.Movement, _ error) {
+// advisedTo reads a key's mailbox and then its chain, since advices move that way. It lists the chain's first.
+func advisedTo(ctx context.Context, c *remote.Conn, key format.Key) (all []EarlierMovement, _ error) {
+	var waiting []movement.Movement
 	for note, err := range c.TellersNotes(ctx, key) {
 		if err != nil {
 			return nil, err
 		} else if note.Advice != nil && api.MovesMoney(&note) {
-			all = api.AppendLegs(all, api.AdvisedMovement(&note))
+			waiting = api.AppendLegs(waiting, api.AdvisedMovement(&note))
+		}
+	}
+	var last uint64
+	add := func(movements []movement.Movement, number uint64) {
+		for _, m := range movements {
+			all = append(all, EarlierMovement{Movement: m, Number: number})
 		}
 	}
 	for page, err := range c.Walk(ctx, key, wire.ReadChain{Partition: key.Address(), From: 1, Changes: true}, 0) {
@@ -48,14 +62,16 @@ func advisedTo(ctx context.Context, c *remote.Conn, key format.Key) (all []movem
 			return nil, err
 		}
 		for i, sealed := range page.Changes {
+			last = page.Stretch.Headers[i].Number
 			change, err := ledger.OpenChange(c.Net, key, &page.Stretch.Headers[i], sealed)
 			if err != nil && !errors.Is(err, ledger.ErrUnreadable) {
 				return nil, err
 			}
 			if record, err := movement.Decode(change.Movements, nil); err == nil {
-				all = append(all, api.WithoutForged(c.Net, key.Wallet(), record.Movements)...)
+				add(api.WithoutForged(c.Net, key.Wallet(), record.Movements), last)
 			}
 		}
 	}
+	add(waiting, last+1)
 	return all, nil
 }

@@ -86,19 +86,22 @@ func (w *Writer) collect(ctx context.Context, gives bool) (wallets.Collected, er
 	}
 	state.Unclaimed = w.Wallet.ShowUse(ctx, g.Begun)
 	fresh, remembers := g.Fresh, w.options.State != ""
+	var earlier []api.Incoming
 	if !gives {
 		fresh = slices.DeleteFunc(fresh, isNews)
+	} else if earlier, err = w.Wallet.UnseenEarlier(ctx); err != nil {
+		return wallets.Collected{}, err
 	}
 	if remembers { // the next call can clear these, so none need be consumed before the application has it
 		w.clear(ctx, g.Whole)
 	}
-	if err := w.markGiven(fresh); err != nil {
+	if err := w.markGiven(fresh, earlier); err != nil {
 		return wallets.Collected{}, err
 	}
 	if !remembers {
 		w.clear(ctx, g.Whole)
 	}
-	news := slices.DeleteFunc(fresh, func(n api.Incoming) bool { return !isNews(n) })
+	news := slices.DeleteFunc(append(earlier, fresh...), func(n api.Incoming) bool { return !isNews(n) })
 	for i := range news {
 		news[i].BeforeRecovery = money.MayBeLost(slip.At(news[i].ID.Time()), g.Recovered)
 	}
@@ -108,7 +111,7 @@ func (w *Writer) collect(ctx context.Context, gives bool) (wallets.Collected, er
 func isNews(n api.Incoming) bool { return n.Advice != nil && !n.Silent() && !n.Advice.Repeat }
 
 // markGiven records that the application has some notes. Close waits for it, and it fails after Close.
-func (w *Writer) markGiven(notes []api.Incoming) error {
+func (w *Writer) markGiven(notes, earlier []api.Incoming) error {
 	marked := make(chan struct{})
 	err := w.ordering.start(0, func(context.Context) {
 		defer close(marked)
@@ -116,8 +119,11 @@ func (w *Writer) markGiven(notes []api.Incoming) error {
 			for i := range notes {
 				p.See(&notes[i])
 			}
+			for i := range earlier {
+				p.SeenEarlier[earlier[i].ID.Mark()] = true
+			}
 		})
-		if slices.ContainsFunc(notes, isNews) {
+		if slices.ContainsFunc(notes, isNews) || len(earlier) > 0 {
 			w.StorePurse()
 		}
 	})

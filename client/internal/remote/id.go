@@ -73,14 +73,15 @@ func (c *Conn) FindRecord(ctx context.Context, key format.Key, id string) (*IDRe
 }
 
 // BindingOf returns the record that binds a recovered wallet's id, or nil. A thief can still write those of earlier
-// keys. So there only the first record counts, which stands, and given terms, only if it is of a payment with those.
+// keys. So there only the first record counts, which stands, and given terms, only if it is of a payment with those,
+// or of the first key's own balance or messages.
 // That outranks a later try with other terms, which would otherwise hide that this payment was made.
 func (c *Conn) BindingOf(ctx context.Context, key format.Key, id string, terms *format.Hash) (*IDRecord, error) {
 	own, err := c.ReadRecord(ctx, keyed.RecordKey(c.Net, key, id))
 	if err != nil || own != nil && (terms == nil || own.Terms == *terms) {
 		return own, err
 	}
-	for _, earlier := range key.Earlier() {
+	for generation, earlier := range key.Earlier() {
 		side := keyed.RecordKey(c.Net, earlier, id)
 		page, err := c.ReadChain(ctx, side, wire.ReadChain{Partition: side.Address(), From: 1, Changes: true}, 0)
 		if err != nil {
@@ -90,7 +91,8 @@ func (c *Conn) BindingOf(ctx context.Context, key format.Key, id string, terms *
 		}
 		record := &IDRecord{Header: &page.Stretch.Headers[0]}
 		err = keyed.Open(c.Net, side, record.Header, page.Changes[0], &record.Binding)
-		if err == nil && (terms == nil || record.Paid && record.Terms == *terms) {
+		ofOwn := generation == 0 && record.Treasury == format.Hash{} // no teller could tell that it is used
+		if err == nil && (terms == nil || ofOwn || record.Paid && record.Terms == *terms) {
 			return record, nil
 		}
 	}

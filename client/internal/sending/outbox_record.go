@@ -78,6 +78,11 @@ func (o *Outbox) record(ctx context.Context, id string, l *folder.Letter) (*remo
 			return nil, err
 		}
 	}
+	if o.payer.IsRecoveredWallet() && !remote.IsSendID(id) { // whose later keys record their payments apart
+		if bound, err := o.Client.BindingOf(ctx, o.payer, id, nil); err != nil || bound != nil && bound.Paid {
+			return bound, err
+		}
+	}
 	if !remote.WasRecovered(o.Key) {
 		return o.Client.PutRecord(ctx, o.RecordKey(id), Record(l))
 	}

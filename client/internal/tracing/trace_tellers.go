@@ -81,7 +81,7 @@ func trailOf(ctx context.Context, c *remote.Conn, key format.Key, source keyed.S
 		return t, err
 	}
 	for _, m := range earlier {
-		heed(m)
+		heed(m.Movement)
 	}
 	for note, err := range c.Inbox(ctx, key) {
 		if err != nil {

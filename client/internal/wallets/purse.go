@@ -27,6 +27,8 @@ type Purse struct {
 	Records records // of the register, only those that a balance needs, as the advices in seen leave them
 	// seen has the waiting notes from tellers that the application has been given.
 	Seen map[format.NoteMark]api.CachedAdvice
+	// SeenEarlier is Seen for the mailboxes of a recovered wallet's earlier keys.
+	SeenEarlier map[format.NoteMark]bool
 	// heard says that Records has taken in all of those. A look that rebuilds it and stops short leaves some out.
 	heard bool
 	// carried has the messages of carry-overs that waited at the last look.
@@ -39,7 +41,11 @@ type records map[string][]byte
 // Get implements money.Register.
 func (r records) Get(key string) ([]byte, error) { return r[key], nil }
 
-func NewPurse() Purse { return Purse{Records: records{}, Seen: map[format.NoteMark]api.CachedAdvice{}} }
+func NewPurse() Purse {
+	return Purse{
+		Records: records{}, Seen: map[format.NoteMark]api.CachedAdvice{}, SeenEarlier: map[format.NoteMark]bool{},
+	}
+}
 
 func (p *Purse) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Number)
@@ -54,8 +60,14 @@ func (p *Purse) Code(c *codec.Coder) {
 		codec.Uint(c, m)
 		c.Bytes((*[]byte)(g), layout.AnyLength)
 	})
-	if c.More() || p.heard {
+	if c.More() || p.heard || len(p.SeenEarlier) > 0 {
 		c.Bool(&p.heard)
+	}
+	if c.More() || len(p.SeenEarlier) > 0 {
+		layout.CodeMap(c, p.SeenEarlier, func(m *format.NoteMark, seen *bool) {
+			codec.Uint(c, m)
+			c.Bool(seen)
+		})
 	}
 }
 

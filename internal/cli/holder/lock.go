@@ -32,7 +32,7 @@ Copies and backups from before stay readable. A forgotten passphrase loses the k
 		if err := command.Keyring.LockKey(path, passphrase); err != nil {
 			return err
 		}
-		return command.Emit(cmd, map[string]any{"address": key.Address(), "locked": true},
+		return command.Emit(cmd, map[string]any{"address": key.Wallet(), "locked": true},
 			command.Printable(path)+" is locked. Delete any copy from before.")
 	}
 	return session.Offline(cmd)
@@ -54,7 +54,7 @@ func UnlockCommand() *cobra.Command {
 		if err := command.Keyring.UnlockKey(path); err != nil {
 			return err
 		}
-		return command.Emit(cmd, map[string]any{"address": key.Address(), "locked": false},
+		return command.Emit(cmd, map[string]any{"address": key.Wallet(), "locked": false},
 			command.Printable(path)+" has no passphrase.")
 	}
 	return session.Offline(cmd)

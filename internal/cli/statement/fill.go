@@ -84,7 +84,8 @@ type advice struct {
 }
 
 func (l *ledger) writeStatement(after, upTo uint64, write func(entry) error) error {
-	st := &statement{ledger: l, out: write, after: after, covered: after, stop: func() {}, advised: map[advice]bool{}}
+	st := &statement{ledger: l, out: write, after: after, stop: func() {}, advised: map[advice]bool{}}
+	st.covered = after - min(after, l.firstNumber())
 	defer func() { st.stop() }()
 	st.head, st.unreached = l.headUnlessDown() // first, so that a running writer's events reach it
 	st.readAccounts()
@@ -364,6 +365,9 @@ func (st *statement) write(entries []entry) error {
 func (st *statement) list(e entry) error {
 	if st.purse != nil {
 		st.purse.count(&e)
+	}
+	if !e.EarlierKey {
+		e.Number += st.firstNumber()
 	}
 	if e.isBefore(st.after) {
 		return nil

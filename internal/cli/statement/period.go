@@ -170,12 +170,12 @@ type period struct {
 
 func (l *ledger) periodOf(q *query) (*period, error) {
 	head, ending, err := l.readEnding(q.to)
-	ofTeller := q.wallet != client.Address{}
+	ofTeller, last := q.wallet != client.Address{}, l.firstNumber()+head.Number
 	switch {
 	case err != nil:
 		return nil, err
-	case q.after > head.Number:
-		return nil, fmt.Errorf("%w: the chain ends at transition %d, before %d", client.ErrInvalid, head.Number, q.after)
+	case q.after > last:
+		return nil, fmt.Errorf("%w: the chain ends at transition %d, before %d", client.ErrInvalid, last, q.after)
 	case head.Account == client.Hash{} && !ofTeller:
 		return l.addUp(q, ending)
 	}

@@ -75,7 +75,7 @@ type entry struct {
 	Treasury     client.Hash `json:"treasury,omitzero"`       // that has the wallet's account in which this happened; Time is then the teller's
 	Waiting      bool        `json:"waiting,omitempty"`       // the chain does not have it yet, so Number is the chain's last
 
-	EarlierKey     bool `json:"earlier_key,omitempty"`     // from before the wallet was recovered: Number is 0
+	EarlierKey     bool `json:"earlier_key,omitempty"`     // from before the wallet was recovered
 	BeforeRecovery bool `json:"before_recovery,omitempty"` // of the operators, which may have lost it, or its other half
 	Untold         bool `json:"undated,omitempty"`         // no advice told the wallet of this money, so Time is only the latest that it can have
 
@@ -303,7 +303,8 @@ comes from the key's chain, which has each movement of money, but memos only for
 wallet's account. It consumes nothing, and fences no writer.
 
 What a wallet's chain does not have yet comes last, and is marked as waiting. Those rows
-come again under a later number, so skip them if you join parts by --after.
+come again under a later number, so skip them if you join parts by --after. Each recovery
+of a wallet adds a billion to its numbers.
 
 --from and --to take a day in UTC, a time such as 2027-01-31T17:00:00+01:00, or how
 long ago, such as 90m. They add the opening and closing balance of each asset, which

@@ -95,6 +95,14 @@ func (st *statement) waitingAdvices() (entries []entry) {
 	return entries
 }
 
+// numbersPerKey keeps a wallet's rows in one order, though each recovery gives it a chain that begins at 1 again.
+const numbersPerKey = 1_000_000_000
+
+// firstNumber is what the statement adds to the numbers of the key's own chain.
+func (l *ledger) firstNumber() uint64 {
+	return uint64(l.key.WalletCustody().Generation) * numbersPerKey
+}
+
 // writeEarlier lists what happened under a recovered wallet's earlier keys. That comes before its own chain.
 func (st *statement) writeEarlier() error {
 	if !st.key.IsRecoveredWallet() {
@@ -106,13 +114,14 @@ func (st *statement) writeEarlier() error {
 	}
 	entries := make([]entry, len(movements))
 	for i := range movements {
-		entries[i] = postedEntry(new(client.Posting), &movements[i])
-		entries[i].EarlierKey = true
+		m := &movements[i]
+		entries[i] = postedEntry(new(client.Posting), &m.Movement)
+		entries[i].EarlierKey, entries[i].Number = true, uint64(m.Generation)*numbersPerKey+m.Number
 	}
 	return st.write(entries)
 }
 
 // isBefore reports a row that a statement after some transition leaves out.
 func (e *entry) isBefore(after uint64) bool {
-	return e.Number <= after && !e.Waiting && (after > 0 || !e.EarlierKey)
+	return e.Number <= after && !e.Waiting
 }
