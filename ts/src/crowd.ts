@@ -5,6 +5,7 @@ const pauseMs = { first: 100, growth: 6, longest: 10_000 };
 
 export class Crowd {
   readonly #waiting = new Set<() => void>(); // in turn, so that a lost operator does not use up the ration
+  readonly #asked = new Set<number>(); // operators, since one last answered
   #unanswered = 0;
   #pauseMs = 0;
   #pause: ReturnType<typeof setTimeout> | undefined;
@@ -14,10 +15,18 @@ export class Crowd {
     private readonly timeoutMs: number,
   ) {}
 
-  /** Calls `ask` in its turn, which may be at once. The function that it returns calls that off. */
-  inTurn(ask: () => void): () => void {
-    this.#waiting.add(ask);
-    this.#goOn();
+  /**
+   * Calls `ask` in its turn, which may be at once. The function that it returns calls that off.
+   * An operator's first ask does not wait, since that may be the only one in reach.
+   */
+  inTurn(operator: number, ask: () => void): () => void {
+    if (this.#asked.has(operator)) {
+      this.#waiting.add(ask);
+      this.#goOn();
+    } else {
+      this.#asked.add(operator);
+      this.#send(ask);
+    }
     return () => this.#waiting.delete(ask);
   }
 
@@ -29,6 +38,7 @@ export class Crowd {
   /** Some operator has answered. */
   heard(): void {
     this.#unanswered = 0;
+    this.#asked.clear();
     this.#resume();
   }
 
@@ -47,13 +57,18 @@ export class Crowd {
     for (const ask of this.#waiting) {
       if (this.#pause) return;
       this.#waiting.delete(ask);
-      if (++this.#unanswered > this.minority) this.#rest();
-      ask();
+      this.#send(ask);
     }
+  }
+
+  #send(ask: () => void): void {
+    if (++this.#unanswered > this.minority) this.#rest();
+    ask();
   }
 
   /** A call has time for a few asks, however long the trouble has lasted. */
   #rest(): void {
+    clearTimeout(this.#pause);
     this.#pauseMs = Math.min(pauseMs.growth * Math.max(this.#pauseMs, pauseMs.first), pauseMs.longest, this.timeoutMs / 3);
     const end = () => {
       this.#pause = undefined;

@@ -79,7 +79,7 @@ export class Gate {
         if (mayHaveKept && asks <= connectionsToAHost) timer = setTimeout(send, patienceMs, asks + 1);
         else timer = setTimeout(sendInTurn, Math.max(patienceMs, askAgainMs), asks + 1);
       };
-      const sendInTurn = (asks: number) => void (callOff = crowd.inTurn(() => send(asks)));
+      const sendInTurn = (asks: number) => void (callOff = crowd.inTurn(this.operator, () => send(asks)));
       sendInTurn(1);
     }).finally(() => {
       clearTimeout(timer);

@@ -12,6 +12,8 @@ import { awaitedFlag, awaitMs, fetchWaitMs, heldMs, Problem, Reason, type Reply,
 const graceMs = 1000;
 const lostMs = 1000;
 const maxPauseMs = 1000;
+/** The wait for a card grows no further with more of them, so that a call has time to ask every operator. */
+const mostEarlierAsks = 2;
 /** These turn down a transition for what it holds. Its writer must make another. */
 const rejections: number[] = [Reason.spent, Reason.unknownNote, Reason.recipientFull];
 
@@ -198,11 +200,12 @@ class OpenRequest<T> {
       if (!attempt.stalled) link.courier.doubt(began);
       silent = attempt.stalled = true;
     }
+    // One that is on a dead connection adds to no overload.
+    const earlier = [...this.#trying].slice(0, -1).filter((other) => !(other.stalled && other.link.connected)).length;
     return whileUnanswered({
       kind,
       ageMs: quietMs - (this.request.type === "await" && !silent ? heldMs(this.request) : 0),
-      // One that is on a dead connection adds to no overload.
-      earlier: [...this.#trying].slice(0, -1).filter((other) => !(other.stalled && other.link.connected)).length,
+      earlier: sending ? earlier : Math.min(earlier, mostEarlierAsks),
       patienceMs,
       silent,
       busy: link.busy(kind),

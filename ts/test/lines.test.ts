@@ -225,6 +225,18 @@ test("a wallet that hears nothing pauses between its asks, and is back soon afte
   await read(pool);
 });
 
+for (const reached of [0, 1, 2, 3, 4]) {
+  test(`a wallet finds operator ${reached} in half of its time, if no other is in reach`, async (t) => {
+    t.mock.method(Math, "random", () => 0.999); // the longest pauses
+    const { run, wallet } = behind(t, (operators) => async (url, init) => {
+      await pause(parseInt(url) === reached ? 10 : Infinity, init);
+      return operators.fetch(url, init);
+    });
+    assert.equal((await run(wallet.send(undefined, payment))).outcome, "saved");
+    assert(performance.now() < 2600, `it took ${performance.now()} ms`);
+  });
+}
+
 test("a device whose clock is days ahead is let in", async (t) => {
   const { run, wallet, operators } = behind(t, (operators) => operators.fetch);
   const { greet } = operators;

@@ -19,7 +19,9 @@ const bulkBytes = 256 << 10
 // reachDoor opens a visit's connection. If that is over UDP, the door has shown its card.
 func (c *conn) reachDoor(ctx context.Context, v *visit, first way) (net.Conn, *door.Shown, error) {
 	p, operator := c.pool, c.state.Operator
+	var dialled time.Time
 	dialTCP := func(ctx context.Context) (net.Conn, error) {
+		dialled = time.Now()
 		return p.hooks.Dial(c.reach.begin(ctx, true), operator, v.address)
 	}
 	var plan plan
@@ -48,6 +50,7 @@ func (c *conn) reachDoor(ctx context.Context, v *visit, first way) (net.Conn, *d
 		v.datagrams = asked
 	case err == nil:
 		p.doors.withPaths(func(k *paths) { k.lostToTCP(operator, plan) })
+		p.With(func(*pool.Pool) { c.state.BeganAgain(time.Since(dialled)) })
 	}
 	return raw, shown, err
 }

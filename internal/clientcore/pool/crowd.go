@@ -16,16 +16,20 @@ const (
 	firstCrowdPause   = 100 * time.Millisecond
 	crowdPauseGrowth  = 6
 	longestCrowdPause = 10 * time.Second
+
+	// dialLasts is how long a dial is left open at the least. Its driver may turn from UDP to TCP only after a second.
+	dialLasts = 2 * time.Second
 )
 
 // A crowd is what a pool knows of its dials, since an operator last served it.
 type crowd struct {
-	dials      int
-	wereLost   int // operators, by the Diary
-	dialled    set // in this round of the operators
-	excused    set // have said why they cannot serve
-	crowdPause time.Duration
-	dialAfter  time.Time
+	dials       int
+	wereLost    int // operators, by the Diary
+	dialled     set // in this round of the operators
+	everDialled set
+	excused     set // have said why they cannot serve
+	crowdPause  time.Duration
+	dialAfter   time.Time
 }
 
 // rationsDials reports whether the client is one of the very many that dial for each call.
@@ -45,17 +49,26 @@ func (o *operator) countDial() {
 	}
 	p.dials++
 	p.dialled |= 1 << o.number
+	p.everDialled |= 1 << o.number
 	if p.unexplained() > 1 { // the system would go on repeating the first packets of the earlier dials
 		for _, other := range p.operators {
-			if c := other.dialing; c != nil && c.roundTrip == 0 && c.hangs() {
+			if c := other.dialing; c != nil && c.roundTrip == 0 && c.hangs() && p.since(c.began) >= dialLasts {
 				c.Closed(errSilent)
 			}
 		}
 	}
 	if p.unexplained() > 0 {
 		p.crowdPause = max(p.crowdPause, firstCrowdPause)
-		p.pauseDials()
+		p.pauseDials(p.longestSilentPause())
 	}
+}
+
+// longestSilentPause lets a call try every operator in about half of its time, since just one may be in reach.
+func (p *Pool) longestSilentPause() time.Duration {
+	if bits.OnesCount32(uint32(p.everDialled)) == len(p.operators) {
+		return longestCrowdPause
+	}
+	return p.Timeout / time.Duration(4*max(p.Network.Majority()-1, 1))
 }
 
 // recallSilence has a visit go on with the pauses of the last, if that met more silence than lost operators explain.
@@ -67,8 +80,8 @@ func (p *Pool) recallSilence() {
 }
 
 // pauseDials leaves a call time for a few dials, however long the trouble has lasted.
-func (p *Pool) pauseDials() {
-	p.crowdPause = max(min(crowdPauseGrowth*p.crowdPause, longestCrowdPause, p.Timeout/3), firstCrowdPause)
+func (p *Pool) pauseDials(longest time.Duration) {
+	p.crowdPause = max(min(crowdPauseGrowth*p.crowdPause, longest, longestCrowdPause, p.Timeout/3), firstCrowdPause)
 	p.dialAfter = p.Now.Add(p.jitter(p.crowdPause))
 }
 
@@ -84,7 +97,7 @@ func (o *operator) hadItsTurn() bool {
 // setBack starts the next pause. Setbacks that come together count once.
 func (p *Pool) setBack() {
 	if !p.Now.Before(p.dialAfter) {
-		p.pauseDials()
+		p.pauseDials(longestCrowdPause)
 	}
 }
 

@@ -31,6 +31,7 @@ type rig struct {
 	sockets   map[*Conn]*keepingSocket
 	handshake time.Duration
 	slower    map[int]time.Duration // added to an operator's handshake, once its machine is reached
+	reaching  time.Duration         // before a dial's first step can succeed, as while only UDP is tried and is dropped
 	declining time.Duration         // that a Problem takes
 	pastProxy time.Duration         // that each reply takes, on a line whose first hop accepts connections at once
 	frozen    set
@@ -81,10 +82,13 @@ func (r *rig) run(d time.Duration) {
 }
 
 func (r *rig) serve(c *Conn) {
-	if r.off.has(c.Operator) {
+	if r.off.has(c.Operator) || c.roundTrip == 0 && r.since(c.began) < r.reaching {
 		return
 	}
 	if c.owner.dialing == c && (r.since(c.began) >= r.handshake/4 || r.pastProxy > 0) {
+		if r.reaching > 0 {
+			c.BeganAgain(0)
+		}
 		c.Reached()
 	}
 	if r.frozen.has(c.Operator) {

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -150,5 +151,41 @@ func TestANewOrderIsTriedThoughAnEarlierOneWasCrowdedOut(t *testing.T) {
 	r.frozen = 0
 	if v, took := r.order(0, false); v.Err != nil || took > 100*time.Millisecond {
 		t.Errorf("the second ended with %v after %v", v.Err, took)
+	}
+}
+
+func TestAWalletFindsTheOneOperatorInReachThoughItsDatagramsAreDropped(t *testing.T) {
+	for operator := range 5 {
+		for seed := range uint64(50) {
+			r, _ := newWalletRig(t, 5*time.Second)
+			r.random = rand.New(rand.NewPCG(seed, 1))
+			r.off, r.reaching = 0b11111&^(1<<operator), 1100*time.Millisecond
+			began := r.Now
+			if v := r.send(); v.Err != nil || r.since(began) > 3600*time.Millisecond || len(r.sockets) > 5 {
+				t.Fatalf("at operator %d: %v after %v and %d dials", operator, v.Err, r.since(began), len(r.sockets))
+			}
+		}
+	}
+}
+
+func TestAWalletThatRemembersAllAsLostFindsTheOneInReach(t *testing.T) {
+	for operator := range 5 {
+		r, _ := newWalletRig(t, 5*time.Second)
+		r.off, r.reaching = 0b11111&^(1<<operator), 400*time.Millisecond
+		for lost := range 5 {
+			r.WasLost(lost, r.Now)
+		}
+		if v := r.send(); v.Err != nil {
+			t.Errorf("at operator %d: %v", operator, v.Err)
+		}
+	}
+}
+
+func TestAWalletWhoseDatagramsAreDroppedWaitsForThemOncePastFrozenOperators(t *testing.T) {
+	r, diary := newWalletRig(t, 5*time.Second)
+	r.frozen, r.reaching = 0b11, time.Second
+	began := r.Now
+	if v := r.send(); v.Err != nil || r.since(began) > r.reaching+3*newcomerGrace || diary.took > newcomerGrace {
+		t.Errorf("%v after %v, and it takes %v for usual", v.Err, r.since(began), diary.took)
 	}
 }

@@ -17,8 +17,9 @@ var errEvicted = errors.New("it did not answer, and its socket was needed for an
 // mostSockets bounds the connections and dials. Among a minority and one more operators,
 // some one is up. A process with many clients may allow each fewer.
 func (p *Pool) mostSockets() int {
-	enough := max(p.minority()+1, 2)        // even one operator's connection may need a replacement
-	if p.manyHandshakesLast(replaceAfter) { // all may be at frozen proxies, so the rest are tried beside them
+	enough := max(p.minority()+1, 2) // even one operator's connection may need a replacement
+	// All may be at frozen proxies, or be about to turn from UDP to TCP, so the rest are tried beside them.
+	if p.manyHandshakesLast(replaceAfter) || p.unexplained() > 0 {
 		enough = max(enough, len(p.operators))
 	}
 	return min(enough, cmp.Or(p.Sockets, enough))
