@@ -40,6 +40,7 @@ The rest are for looking up, by subject.
 - [slow-machines](slow-machines.md): Faults that showed only on a slow machine
 - [reconciling](reconciling.md): A recovery stops each payer once
 - [misleading-answers](misleading-answers.md): Seven answers put right, and two that resist
+- [guards-read-packs](guards-read-packs.md): How much of an archive a guard reads
 - [recovery-mark](recovery-mark.md): The mark of a recovery
 - [marks-by-three](marks-by-three.md): Why a mark takes three operators
 - [given-up-copies](given-up-copies.md): How a replica finds that a recovery gave its copy up

@@ -102,6 +102,32 @@ func TestAServiceThatTakesNoConditionAndNeedsAChecksumStoresEachFileOnce(t *test
 	}
 }
 
+func TestARangeIsReadRightlyOrNotAtAllWhateverTheBucketMakesOfIt(t *testing.T) {
+	setTestKeys(t)
+	const file = "0123456789"
+	for _, answer := range []struct{ contentRange, body, want string }{
+		{"bytes 4-6/10", file[4:7], "456"}, {"", file, "456"}, {"bytes 2-9/10", file[2:], "456"}, {"", "01", ""},
+		{"bytes 5-7/10", file[5:8], "an error"}, {"nonsense", file, "an error"},
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+			if answer.contentRange != "" {
+				w.Header().Set("Content-Range", answer.contentRange)
+				w.WriteHeader(http.StatusPartialContent)
+			}
+			_, _ = w.Write([]byte(answer.body))
+		}))
+		got, err := try.Value(Open(server.URL+"/bucket")).Read("file", 4, 3)
+		if err != nil {
+			got = []byte("an error")
+		}
+		if string(got) != answer.want {
+			t.Errorf("%+v gives %q: %v", answer, got, err)
+		}
+		server.Close()
+	}
+}
+
 func TestOnlyTheBucketItselfSaysThatAFileIsMissing(t *testing.T) {
 	setTestKeys(t)
 	for body, missing := range map[string]bool{

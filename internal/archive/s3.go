@@ -88,15 +88,30 @@ func (s *s3) Read(name string, offset, size uint64) ([]byte, error) {
 	if err := options.SetRange(int64(offset), int64(offset+size-1)); err != nil {
 		return nil, err
 	}
-	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.key(name), options)
+	body, _, header, err := s.client.GetObject(ctx, s.bucket, s.key(name), options)
 	if minio.ToErrorResponse(err).Code == minio.InvalidRange { // the file is short
 		return nil, nil
 	} else if err != nil {
 		return nil, inOurTerms(err)
 	}
+	if err := skipTo(offset, body, header.Get("Content-Range")); err != nil {
+		return nil, errors.Join(err, body.Close())
+	}
 	data := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
 	_, err = data.ReadFrom(io.LimitReader(body, int64(size)))
 	return data.Bytes(), errors.Join(err, body.Close())
+}
+
+// skipTo passes over what an answer has before an offset. A server may ignore a range, and then names none.
+func skipTo(offset uint64, body io.Reader, contentRange string) error {
+	var start uint64
+	if _, err := fmt.Sscanf(contentRange, "bytes %d-", &start); contentRange != "" && err != nil || start > offset {
+		return fmt.Errorf("asked for a file from byte %d, the bucket gave %q", offset, contentRange)
+	}
+	if _, err := io.CopyN(io.Discard, body, int64(offset-start)); !errors.Is(err, io.EOF) { // the file may be short
+		return err
+	}
+	return nil
 }
 
 func (s *s3) List(folder string) (map[string]uint64, error) {

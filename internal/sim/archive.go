@@ -71,6 +71,8 @@ type Archive struct {
 	Rotten  map[string]bool // the files of which every read fails
 	Cramped bool            // its volume is the store's, and has little more than the reserve left
 	Delay   time.Duration   // of an errand, at most, besides the usual
+
+	IgnoresRanges bool // every read begins at the start of its file
 }
 
 var errArchiveDown = errors.New("the archive is down")
@@ -97,8 +99,11 @@ func (b bucket) Read(name string, offset, size uint64) ([]byte, error) {
 	if b.Archive.Down || b.Archive.Rotten[name] {
 		return nil, errArchiveDown
 	}
-	if offset > 0 {
+	if offset > 0 && offset+size < uint64(len(b.Archive.Files[name])) { // a check reads a pack's start, and its end
 		b.w.Counts["archive read"]++
+	}
+	if b.Archive.IgnoresRanges {
+		offset = 0
 	}
 	return b.Archive.Files.Read(name, offset, size)
 }

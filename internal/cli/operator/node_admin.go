@@ -93,7 +93,12 @@ comparison that is getting on.`,
 			}
 			why = cmp.Or(why, err, lack(holding))
 			if why == nil {
-				return command.Emit(cmd, map[string]bool{"ready": true}, "The node is ready.")
+				answer := map[string]any{"ready": true}
+				if holding.UnreadBytes > 0 {
+					answer["archive_unread_bytes"] = holding.UnreadBytes
+				}
+				return command.Emit(cmd, answer, "The node is ready."+
+					describeUnread("this operator", holding.ArchiveBytes, holding.UnreadBytes))
 			} else if !pause.For(patience, adminPoll) {
 				if !errors.Is(why, admin.ErrUnreachable) {
 					why = fmt.Errorf("%w\n'noterelay node status --config %s' shows what it waits for", why, *path)
@@ -105,6 +110,15 @@ comparison that is getting on.`,
 			}
 		}
 	})
+}
+
+// describeUnread says how much of an archive a check has read, if that was not all.
+func describeUnread(whose string, archived, unread uint64) string {
+	if unread == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" The check read %d of the %d MiB in the archive of %s, and only listed the rest.",
+		(archived-min(unread, archived))>>20, archived>>20, whose)
 }
 
 // lack says why the operator's copy is not whole, or is nil.

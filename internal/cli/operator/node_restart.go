@@ -54,6 +54,11 @@ func describeOthers(view web.View, except int) string {
 	list("Catching up or stopping", operatorsThat(view, except, func(o web.Operator) bool { return o.Voting && o.Unsteady }))
 	list("Without a whole, checked copy of the history", lacking(view, except))
 	list("Disk full", operatorsThat(view, except, func(o web.Operator) bool { return o.DiskFull }))
+	for i, o := range view.Operators {
+		if o.Copy == outlook.Whole && i != except {
+			text += describeUnread(fmt.Sprint("operator ", i), o.ArchiveBytes, o.UnreadBytes)
+		}
+	}
 	return text
 }
 

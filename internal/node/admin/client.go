@@ -30,6 +30,9 @@ type Holding struct {
 
 	Copy      outlook.Copy `json:"copy"`                // of all the operator's nodes; the fields above are about this one
 	Advancing bool         `json:"advancing,omitempty"` // that copy lacks only a comparison, which is getting on
+
+	ArchiveBytes uint64 `json:"archive_bytes,omitempty"`        // of that copy
+	UnreadBytes  uint64 `json:"archive_unread_bytes,omitempty"` // which its check only listed
 }
 
 // A Wait says why a node cannot vote yet.

@@ -127,7 +127,7 @@ var errNotRunning = errors.New("the node is opening its disk, or waiting for roo
 
 func (n *Node) serveHolding(r *http.Request) (any, error) {
 	asked := firstAsked(r)
-	judged, advancing := n.judgeCopy(r.Context(), asked)
+	judged, advancing, held := n.judgeCopy(r.Context(), asked)
 	shards, safe := n.Cluster.Holding()
 	ctx, cancel := context.WithTimeout(r.Context(), majorityPatience) // a loop may be stuck
 	defer cancel()
@@ -135,7 +135,8 @@ func (n *Node) serveHolding(r *http.Request) (any, error) {
 	unlisted, _ := loop.GetAll(ctx, n.Loops, func(core *protocol.Core) bool { unlisted, _ := core.Unlisted(age); return unlisted })
 	archive.Unchecked = archive.Unchecked || judged == outlook.Ailing && slices.Contains(unlisted, true)
 	return admin.Holding{Operator: int(n.Self.Operator), Shards: shards, SafeToStop: safe, Owes: archive.Owed+archive.Gone > 0, Unchecked: archive.Unchecked,
-		Gateways: n.Server.GatewayLinks() > 0, Copy: judged, Advancing: advancing}, nil
+		Gateways: n.Server.GatewayLinks() > 0, Copy: judged, Advancing: advancing,
+		ArchiveBytes: held.archived, UnreadBytes: held.unread}, nil
 }
 
 func (n *Node) serveRetire(r *http.Request) (any, error) {

@@ -12,7 +12,7 @@ import (
 )
 
 // A node can miss a write or lose a pack, and not notice. So its copy is called whole only to a guard,
-// once it has compared its replicas with a majority and listed its archive, both after the guard asked.
+// once it has compared its replicas with a majority, and listed and read its archive, all after the guard asked.
 
 // check has that done in one loop, and adds to its report what is left of it.
 // The question's age is taken before the wait for the loop, whose clock may lag.
@@ -45,8 +45,8 @@ func (n *Node) judge(h *wire.Health, shards int) outlook.Copy {
 }
 
 // judgeCopy gives the operator's nodes a moment for their checks.
-// It also reports whether the copy lacks only a check that is getting on.
-func (n *Node) judgeCopy(ctx context.Context, asked time.Time) (judged outlook.Copy, advancing bool) {
+// It also reports whether the copy lacks only a check that is getting on, and what the nodes hold.
+func (n *Node) judgeCopy(ctx context.Context, asked time.Time) (judged outlook.Copy, advancing bool, held storage) {
 	ctx, cancel := context.WithTimeout(ctx, majorityPatience)
 	defer cancel()
 	judged = outlook.Unknown
@@ -55,10 +55,11 @@ func (n *Node) judgeCopy(ctx context.Context, asked time.Time) (judged outlook.C
 		r := n.operatorReport(n.life, wish{guards: true, asked: asked})
 		byItsWord := n.judge(&r.Health, n.Network.Shards)
 		judged, advancing = n.judge(r.guarded(), n.Network.Shards).Checked(), r.advancing && byItsWord == outlook.Unchecked
+		held = r.storage
 		looking := judged == outlook.Ailing && r.storage.owed == 0 && !r.storage.failing
 		if comparing := byItsWord == outlook.Unchecked && r.checking(); !looking && !comparing {
 			break
 		}
 	}
-	return judged, advancing
+	return judged, advancing, held
 }

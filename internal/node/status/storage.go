@@ -28,6 +28,7 @@ const (
 // storage is what a node, or an operator, has on its disks and in its archive.
 type storage struct {
 	hot, archived uint64 // bytes
+	unread        uint64 // of those archived, by the last check for a guard
 	owed          uint64 // chains, and packs whose chains are not counted yet
 	failing       bool
 	spare         uint64 // bytes, until the fullest disk declines notes; noEnd before the first weighing
@@ -38,6 +39,7 @@ type storage struct {
 func (s *storage) Code(c *codec.Coder) {
 	codec.Uint(c, &s.hot)
 	codec.Uint(c, &s.archived)
+	codec.Uint(c, &s.unread)
 	codec.Uint(c, &s.owed)
 	c.Bool(&s.failing)
 	codec.Uint(c, &s.spare)
@@ -46,13 +48,14 @@ func (s *storage) Code(c *codec.Coder) {
 }
 
 func (s *storage) add(more *storage) {
-	s.tooEarly = s.tooEarly || more.tooEarly
+	s.tooEarly, s.unread = s.tooEarly || more.tooEarly, s.unread+more.unread
 	s.hot, s.archived, s.owed = s.hot+more.hot, s.archived+more.archived, s.owed+more.owed
 	s.failing, s.spare, s.hoursLeft = s.failing || more.failing, min(s.spare, more.spare), min(s.hoursLeft, more.hoursLeft)
 }
 
 func (s *storage) forView() web.Storage {
 	view := web.Storage{HotBytes: s.hot, ArchiveBytes: s.archived, Owed: s.owed, ArchiveFailing: s.failing, TooEarly: s.tooEarly}
+	view.UnreadBytes = s.unread
 	if s.spare != noEnd {
 		view.SpareBytes = &s.spare
 	}
@@ -70,7 +73,10 @@ func (n *Node) weighed() storage {
 // archived is what one loop has in the archive.
 func archived(core *protocol.Core) storage {
 	f := core.Archive()
-	return storage{archived: f.Bytes, owed: uint64(f.Owed + f.Gone), failing: f.Trouble != nil, spare: noEnd, hoursLeft: noEnd}
+	return storage{
+		archived: f.Bytes, unread: f.Unread, owed: uint64(f.Owed + f.Gone), failing: f.Trouble != nil,
+		spare: noEnd, hoursLeft: noEnd,
+	}
 }
 
 // archive adds up the loops' figures. It is unchecked unless all of them answer.

@@ -97,6 +97,8 @@ type Storage struct {
 	SpareBytes     *uint64 `json:"disk_spare_bytes"`       // until the fullest disk declines notes; null if unknown
 	DaysLeft       *uint64 `json:"disk_days_left"`         // of the disk that fills first; null if none is known to fill
 	TooEarly       bool    `json:"disk_too_early_to_tell"` // a node started too lately to know whether its disk fills
+
+	UnreadBytes uint64 `json:"archive_unread_bytes,omitempty"` // which its last check for a guard only listed
 }
 
 // A Mailbox is one in which notes wait.

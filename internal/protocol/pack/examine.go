@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -27,13 +28,27 @@ func (a *Archive) read(id ID, offset, size uint64) ([]byte, error) {
 	return data, nil
 }
 
-// whole reads a pack, and compares its hash.
+// errRange is of an archive that gives whole files rightly, and so would pass any hash, but no history.
+var errRange = errors.New("the archive gives wrong bytes for a range of a file")
+
+// whole reads a pack, and compares its hash. It then reads the end alone, as a reader of history would.
 func (a *Archive) whole(p Pack) ([]byte, error) {
 	data, err := a.read(p.ID, 0, p.Size)
-	if err == nil && idOf(data) != p.ID {
+	if err != nil {
+		return nil, err
+	}
+	if idOf(data) != p.ID {
 		return nil, &Fault{p.ID}
 	}
-	return data, err
+	from := p.Size - uint64(len(magic))
+	end, err := a.read(p.ID, from, p.Size-from)
+	if err == nil && !bytes.Equal(end, data[from:]) {
+		err = &Unread{p.ID, errRange}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return data, nil
 }
 
 // Examine reads a whole pack. A flaw is the pack's own failure: it came both before and after the archive worked.

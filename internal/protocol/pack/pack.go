@@ -70,8 +70,9 @@ var ErrSkipped = errors.New("that history has not been fetched yet")
 var ErrForeign = errors.New("the archive belongs to another operator or network, so give this node one of its own")
 
 const (
-	ownerFile   = "OWNER"
-	cachedNodes = 64
+	ownerFile       = "OWNER"
+	condemnedSuffix = ".damaged"
+	cachedNodes     = 64
 )
 
 // An Archive is one seat's packs in a bucket. Any goroutine may use it.
@@ -122,18 +123,28 @@ func (a *Archive) create(name string, data []byte) error {
 	return nil
 }
 
-// Missing returns those of the packs that are gone or have another size. Their ids must all begin with the same byte.
+// Missing returns those of the packs that are gone, have another size, or were condemned and still fail.
+// Their ids must all begin with the same byte.
 func (a *Archive) Missing(packs []Pack) (missing []ID, err error) {
 	sizes, err := a.bucket.List(a.folder(packs[0].ID[0]))
 	if err != nil {
 		return nil, err
 	}
 	for _, p := range packs {
-		if sizes[a.Name(p.ID)] != p.Size {
+		_, condemned := sizes[a.Name(p.ID)+condemnedSuffix]
+		if sizes[a.Name(p.ID)] != p.Size || condemned && a.Verify(p) != nil {
 			missing = append(missing, p.ID)
 		}
 	}
 	return missing, nil
+}
+
+// Condemn makes sure that Missing finds a damaged pack, whoever asks.
+func (a *Archive) Condemn(p Pack) error {
+	if missing, err := a.Missing([]Pack{p}); err != nil || len(missing) > 0 {
+		return err
+	}
+	return a.create(a.Name(p.ID)+condemnedSuffix, []byte("noterelay found this pack damaged\n"))
 }
 
 // Verify reads a whole pack, and compares its hash.

@@ -54,9 +54,9 @@ func (k *Keeper) check(verified int, then func()) {
 	})
 }
 
-func sorted[T any](packs map[pack.ID]T) []pack.ID {
-	return slices.SortedFunc(maps.Keys(packs), func(a, b pack.ID) int { return bytes.Compare(a[:], b[:]) })
-}
+func byID(a, b pack.ID) int { return bytes.Compare(a[:], b[:]) }
+
+func sorted[T any](packs map[pack.ID]T) []pack.ID { return slices.SortedFunc(maps.Keys(packs), byID) }
 
 // A suspect is a listed pack of which a read has failed. Each check reads it, until it is cleared or gone.
 type suspect struct {
@@ -81,7 +81,11 @@ func (k *Keeper) examine(packs []pack.Pack, then func()) {
 			k.fail(err)
 			return
 		}
+		known := k.gone[packs[0].ID]
 		k.judge(packs[0].ID, flaw)
+		if !known && k.gone[packs[0].ID] {
+			k.condemn(packs[0])
+		}
 		k.examine(packs[1:], then)
 	})
 }
@@ -95,6 +99,7 @@ func (k *Keeper) judge(id pack.ID, flaw error) {
 	case fault || was.flaw != nil && k.h.Now-was.since >= 2*k.pause():
 		delete(k.suspects, id)
 		k.gone[id] = true
+		k.proofs.void()
 	case was.flaw == nil:
 		k.suspects[id] = suspect{flaw, k.h.Now}
 	}

@@ -25,8 +25,8 @@ type inventory struct {
 	open   int
 }
 
-// Unlisted reports whether an archive that seems whole has yet to be listed for a question, which was asked so long ago,
-// and whether that is getting on. It has the archive listed.
+// Unlisted reports whether an archive that seems whole has yet to be listed or read for a question, which was
+// asked so long ago, and whether that is getting on. It has both done.
 func (k *Keeper) Unlisted(ago time.Duration) (unlisted, advancing bool) {
 	if !k.Figures().Whole() {
 		return false, false
@@ -34,8 +34,12 @@ func (k *Keeper) Unlisted(ago time.Duration) (unlisted, advancing bool) {
 	v, asked := &k.inventory, max(k.h.Now-ago, 1)
 	v.wanted = max(v.wanted, asked)
 	k.goOnListing()
-	unlisted = slices.Min(v.listed[:]) < asked
-	return unlisted, unlisted && v.ended >= asked && k.h.Now-v.ended < leastPatience
+	k.goOnProving()
+	if slices.Min(v.listed[:]) < asked {
+		return true, v.ended >= asked && k.h.Now-v.ended < leastPatience
+	}
+	unread := k.proofs.passed < asked
+	return unread, unread && k.h.Now-k.proofs.reading < k.patience()
 }
 
 func (k *Keeper) goOnListing() {

@@ -86,6 +86,7 @@ func (d *debt) settle(f pack.Forest, packs []pack.Pack) {
 		if !d.lists(p.ID) {
 			d.h.Disk.Save(reusedKey(p.ID), new(host.Count))
 			d.list(p)
+			d.proofs.void()
 		}
 	}
 	d.setForest(d.shard, d.name, f)

@@ -9,6 +9,8 @@
 //	check.go     finding packs that are gone, and the history that is owed for them
 //	glance.go    noticing between checks that all of it is gone
 //	inventory.go looking for every pack, when a guard asks
+//	proof.go     reading them then, as far as a limit
+//	condemn.go   telling all who share the archive of a damaged one
 //	mend.go      getting that history back
 //	holes.go     stepping over what nobody gives
 //	share.go     finding it in the archive that a sibling shares
@@ -64,9 +66,14 @@ type Keeper struct {
 
 	glance     glance
 	inventory  inventory
+	proofs     proofs
 	verifyFrom host.Key
 	suspects   map[pack.ID]suspect
 	examineAt  time.Duration // them again
+
+	condemned  []pack.Pack // damaged packs, of which the archive has no note yet
+	condemning bool
+	condemnAt  time.Duration // again, after a failure
 
 	owed     map[format.Shard]int         // chains
 	lenders  map[format.Shard]wire.NodeID // the sibling that a shard is moving from
@@ -122,7 +129,9 @@ func New(h *host.Host, chains *chain.Chains, lanes *lane.Lanes) *Keeper {
 		strays: map[format.Shard]*strays{}, skimmed: map[format.Address]uint64{}, resumeAt: map[format.Address]uint64{},
 		refills: refills{listed: map[format.Address]bool{}}, queue: h.Background,
 	}
+	k.proofs.from = k.verifyFrom
 	h.Disk.Load(recordKey(), &k.record)
+	k.loadCondemned()
 	var owed []format.Address
 	for s := range h.Shards {
 		h.Disk.ScanAll(host.TableOwed.Key(s.ID), func(key, _ []byte) { owed = append(owed, host.FirstName(key)) })
@@ -151,6 +160,8 @@ func (k *Keeper) patience() time.Duration { return max(2*k.pause(), leastPatienc
 
 func (k *Keeper) tick() (again bool) {
 	k.glanceAfter(k.pause())
+	k.goOnCondemning()
+	k.goOnProving()
 	if k.busy || k.h.Stopping || k.h.Now < k.retryAt {
 		return true
 	}
@@ -342,11 +353,12 @@ func (b *batch) add(part int, block *pack.Block) {
 // Figures is how a node's archive stands.
 type Figures struct {
 	Packs, Bytes uint64
-	Gone         int   // packs that are missing or damaged, and not yet counted in Owed
-	Owed         int   // chains, of which some history is owed
-	NoRoom       bool  // that waits, since the disk could not hold it
-	Trouble      error // why the last check or write failed, or nil
-	Unchecked    bool  // the archive fails or awaits a check, so Gone may not count them all
+	Unread       uint64 // of those bytes, by the last check for a guard
+	Gone         int    // packs that are missing or damaged, and not yet counted in Owed
+	Owed         int    // chains, of which some history is owed
+	NoRoom       bool   // that waits, since the disk could not hold it
+	Trouble      error  // why the last check or write failed, or nil
+	Unchecked    bool   // the archive fails or awaits a check, so Gone may not count them all
 }
 
 // Whole reports whether the archive is known to hold all that has left the store.
@@ -363,12 +375,14 @@ func (k *Keeper) failure() error {
 }
 
 func (k *Keeper) unchecked() bool {
-	return k.h.Tiers.Window > 0 && !k.checked || len(k.suspects) > 0 || k.glance.alarms || k.failure() != nil
+	return k.h.Tiers.Window > 0 && !k.checked || len(k.suspects)+len(k.condemned) > 0 ||
+		k.glance.alarms || k.failure() != nil
 }
 
 // Figures returns them.
 func (k *Keeper) Figures() Figures {
 	f := Figures{Packs: k.record.Packs, Bytes: k.record.Bytes, Gone: len(k.gone), Trouble: k.failure(), Unchecked: k.unchecked(), NoRoom: k.noRoom && len(k.owed) > 0}
+	f.Unread = k.proofs.unread
 	for _, chains := range k.owed {
 		f.Owed += chains
 	}
