@@ -6,11 +6,15 @@ import (
 	"testing"
 )
 
-// markRecovery has operators 0, 1 and 2 mark a recovery.
 func (n *network) markRecovery() {
 	n.Helper()
+	n.markRecoveryBy(0, 1, 2)
+}
+
+func (n *network) markRecoveryBy(operators ...int) {
+	n.Helper()
 	var agreeing []*process
-	for operator := range 3 {
+	for _, operator := range operators {
 		agreeing = append(agreeing, n.start("node", "mark-recovery", "--config", n.nodeConfig(operator, 0)))
 	}
 	for _, p := range agreeing {

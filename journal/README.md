@@ -43,6 +43,7 @@ The rest are for looking up, by subject.
 - [guards-read-packs](guards-read-packs.md): How much of an archive a guard reads
 - [recovery-mark](recovery-mark.md): The mark of a recovery
 - [marks-by-three](marks-by-three.md): Why a mark takes three operators
+- [left-out-copies](left-out-copies.md): How it finds that when no other disk has voted for its operator
 - [given-up-copies](given-up-copies.md): How a replica finds that a recovery gave its copy up
 
 ## Money, desks and wallets

@@ -71,6 +71,8 @@ It was ready after 0.6 to 1.5 s, against 0.8 to 1.1 s.
 
 ## What is left
 
+[A later rule](left-out-copies.md) closes most of this.
+
 A given-up disk passes if no peer recalls that its operator has voted under the mark on another disk. There are three ways in. For two, some history looks the same to every node as one in which the disk must be kept.
 That rules out a rule that is always right. It does not say that no single history could be told.
 

@@ -5,3 +5,7 @@
 | `TestAnAdministratorMarksARecoveryOnlyWithAMajority`, in which one operator marked | `TestTwoOperatorsMarkNoRecovery` and `TestThreeOperatorsMarkARecoveryWhileTheOthersAreDown`. With no majority there are no three to agree. |
 
 Every test that raised a mark through one node now does so through three, and expects the same afterwards.
+
+The break "a guard lists no packs" was caught by `TestGuardsCountNoArchiveThatLacksAnyOnePack`. A guard's reading now finds a missing pack too, so that test stays, and the break names `TestGuardsCountNoArchiveWithAPackOfAnotherSize`.
+
+Four breaks of the rule for given-up copies now also take out the rule for left-out ones, which finds the same disks. Their scenarios are unchanged.

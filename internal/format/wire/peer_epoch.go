@@ -31,7 +31,8 @@ type Record struct {
 	SpentByRival bool // another machine has begun to spend the asker's mark here
 	Counted      bool // the sender is unproven, but its durable counter matched
 
-	AskerVoted uint64 // the latest mark of a recovery that the asker's operator has voted under, on any disk
+	AskerVoted uint64  // the latest mark of a recovery that the asker's operator has voted under, on any disk
+	Lineage    Lineage // the sender's
 }
 
 // A MarkState is how far a replica is with the mark of its clean stop. It is zero if there is no mark.
@@ -48,6 +49,7 @@ func (m *Record) Code(c *codec.Coder) {
 	c.Bool(&m.SpentByRival)
 	c.Bool(&m.Counted)
 	codec.Uint(c, &m.AskerVoted)
+	m.Lineage.Code(c)
 }
 
 // An OperatorSet has a bit for each operator.

@@ -146,10 +146,14 @@ func (u *CatchUp) caughtUp(r *shard) {
 		v, _ := r.vouched.Get(r.Replica, operator)
 		return v
 	}
-	if by := u.coverOf(r, vouched); u.restsOnCounter(r) {
+	var agreed wire.OperatorSet
+	switch by := u.coverOf(r, vouched); {
+	case u.restsOnCounter(r):
 		u.takeCountersWord(r)
-	} else if by == byAll || by == byConsent {
-		var unproven, agreed wire.OperatorSet
+	case by == byTrust:
+		u.dateResumption(r)
+	case by == byAll || by == byConsent:
+		var unproven wire.OperatorSet
 		for operator := range u.h.Operators() {
 			agrees := u.agreesToMerge()
 			if u.h.Others(operator) {
@@ -163,13 +167,13 @@ func (u *CatchUp) caughtUp(r *shard) {
 			}
 		}
 		u.doubt(r, unproven)
-		// Unproven disks may have only lost power, so a loss is declared only by a majority of the administrators.
-		// It is in the round that lets the replica vote, so every majority of the shard has a voter with the mark.
-		if agreed.Len() >= u.h.Net.Majority() {
-			u.h.MarkRecovery(0)
-		}
 	}
 	u.vote(r)
+	// Unproven disks may have only lost power, so a loss is declared only by a majority of the administrators.
+	// It is in the round that lets the replica vote, so every majority of the shard has a voter with the mark.
+	if agreed.Len() >= u.h.Net.Majority() {
+		u.h.MarkRecovery(r.Lineage().Resumed.Last)
+	}
 }
 
 // vote makes a replica current.

@@ -171,7 +171,6 @@ func (u *CatchUp) gossip(s *host.Replica, home wire.NodeID) {
 	u.followMark(u.of(s))
 	u.AwaitsVerdict(s, home)
 	u.tellOwnNodes(home)
-	u.tellDoubts(u.of(s))                                                          // of a mark that it has spent
 	if r := u.of(s); r.peers[home.Operator].skimmed != nil && !u.lanes.Frugal(s) { // the peer takes it all for read
 		u.ask(r, home)
 	}

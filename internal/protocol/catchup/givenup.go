@@ -47,12 +47,12 @@ func (u *CatchUp) votedBy(r *shard, operator uint8) uint64 {
 	return uint64(**voted)
 }
 
-// AwaitsVerdict reports whether a voter must hear a peer's Record before it deals with that peer, and asks for it.
+// AwaitsVerdict reports whether a replica must hear a peer's Record before it deals with that peer, and asks for it.
 // Each peer counts by itself, so a replica that was merely down loses a round trip, and needs no peer that it did not need anyway.
 func (u *CatchUp) AwaitsVerdict(s *host.Replica, peer wire.NodeID) bool {
 	awaits := u.h.Unjudged(s, peer)
 	if awaits && u.h.Reach(peer) {
-		u.h.SendShard(s, peer, &wire.AskRecord{})
+		u.h.SendShard(s, peer, &wire.AskRecord{Spends: s.Spends()})
 	}
 	return awaits
 }
@@ -61,10 +61,11 @@ func (u *CatchUp) AwaitsVerdict(s *host.Replica, peer wire.NodeID) bool {
 func (u *CatchUp) hearLineage(r *shard, from wire.NodeID, m *wire.Record) {
 	u.h.NoteJudged(r.Replica, from)
 	r.ourVoted = max(r.ourVoted, m.AskerVoted)
-	if r.Before(m.AskerVoted) && r.Mine() != 0 && !r.Suspect() {
+	if r.Before(m.AskerVoted) && r.Mine() != 0 && (!r.Suspect() || r.Kind() != wire.Bad) {
 		r.Disown()
 		u.Wake()
 	}
+	u.hearResumed(r, from, m.Lineage.Resumed)
 }
 
 // judge settles a suspect copy, once enough peers have answered. It waits if only the administrator's consent would do.
@@ -76,8 +77,10 @@ func (u *CatchUp) judge(r *shard) {
 	switch {
 	case by == uncovered, by == byConsent && r.Before(mark) && !u.agreesToMerge():
 		u.askAround(r, &r.recorded, u.askToRecord)
-	case r.Before(mark):
+	case r.Before(mark) && r.Kind() == wire.Bad, r.Lineage().LeftOut && u.threeFollow(r):
 		u.giveUp(r)
+	case r.Lineage().LeftOut && (by == byVoters || u.canDoWithout(r)):
+		u.askAround(r, new(host.Tally[*peerState]), u.askToRecord) // the voters too, which may have compared by now
 	default:
 		r.Admit(u.h.Mark().Last)
 	}
@@ -97,6 +100,10 @@ func (u *CatchUp) GivenUp() wire.ShardSet { return wire.ShardSet(nil).Union(u.gi
 func (u *CatchUp) takesFromPeer(r *shard, from host.Source, page wire.Lineage) bool {
 	known := u.votedBy(r, from.Operator)
 	if page.Admitted < known {
+		return false
+	}
+	u.hearResumed(r, from.NodeID, page.Resumed)
+	if r.Suspect() {
 		return false
 	}
 	if page.Voted > known {

@@ -44,7 +44,7 @@ func (u *CatchUp) OnAskRecord(from host.Source, m *wire.AskRecord) {
 	}
 	u.h.SendShard(r.Replica, from.NodeID, &wire.Record{
 		Kind: r.Kind(), Mark: r.markState(), SpentByRival: u.spentByRival(r, from, m), Counted: r.Counted(),
-		AskerVoted: u.votedBy(r, from.Operator),
+		AskerVoted: u.votedBy(r, from.Operator), Lineage: r.Lineage(),
 	})
 }
 
@@ -57,7 +57,10 @@ func (u *CatchUp) OnRecord(from host.Source, m *wire.Record) {
 		if !r.Current() { // the last peer may answer after it has begun to vote
 			r.company = sortedSet(r.company, u.listedBy(from.NodeID))
 		}
-		r.recorded.Add(from, &peerState{node: from.NodeID, kind: m.Kind, epochs: from.Epochs, mark: m.Mark, rival: m.SpentByRival, counted: m.Counted})
+		r.recorded.Add(from, &peerState{
+			node: from.NodeID, kind: m.Kind, epochs: from.Epochs, mark: m.Mark, rival: m.SpentByRival,
+			counted: m.Counted, lineage: m.Lineage,
+		})
 		if r.Marked() && !r.Proven() {
 			u.doubt(r, r.recorders(func(v *peerState) bool { return v.mark.Referees != 0 }))
 		}

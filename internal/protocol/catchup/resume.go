@@ -22,6 +22,7 @@ func (u *CatchUp) resume(r *shard) {
 		r.trusted = r.trusted && !r.Current() // the statement is about this return alone
 		r.forgetNamed()
 		if r.Current() {
+			u.tellDoubts(r)
 			u.compareAgain(r)
 		}
 		return

@@ -38,6 +38,7 @@ func (u *CatchUp) tellDoubts(r *shard) {
 	if r.doubted == 0 {
 		return
 	}
+	u.dateResumption(r)
 	news := &wire.Unvouched{Shard: r.ID, Operators: r.doubted}
 	r.doubted = 0
 	u.onUnvouched(news)

@@ -51,15 +51,18 @@ type meeting struct {
 	judged wire.ShardSet // where it has since told what mark this operator has voted under
 }
 
-// Unjudged reports whether a voting replica is from before a mark that a peer had when they met, and lacks that peer's verdict.
+// Unjudged reports whether a replica is from before a mark that a peer had when they met, and lacks its verdict.
 // It was away for that recovery, and may be a disk that it gave up, with an epoch that nothing outranks.
 func (h *Host) Unjudged(s *Replica, by wire.NodeID) bool {
 	return h.Others(by.Operator) && h.peer(by).meeting.leavesUnjudged(s)
 }
 
 func (m *meeting) leavesUnjudged(s *Replica) bool {
-	return s.Current() && s.Before(m.mark) && !m.judged.Has(s.ID)
+	return s.Mine() != 0 && s.Before(m.mark) && !m.judged.Has(s.ID)
 }
+
+// MissedMark reports whether a replica is from before such a mark, whatever the verdict.
+func (h *Host) MissedMark(s *Replica, of wire.NodeID) bool { return s.Before(h.peer(of).meeting.mark) }
 
 // NoteJudged follows that verdict.
 func (h *Host) NoteJudged(s *Replica, by wire.NodeID) { h.peer(by).meeting.judged.Add(s.ID) }

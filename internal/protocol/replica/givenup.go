@@ -34,11 +34,12 @@ func (r *Replica) Before(mark uint64) bool { return r.lineage.Admitted < mark }
 func (r *Replica) Blank() bool { return r.lineage.Admitted == blank }
 
 // Suspect reports whether the copy may be one that a recovery gave up. Other operators may read nothing of it.
-func (r *Replica) Suspect() bool { return r.lineage.suspect }
+func (r *Replica) Suspect() bool { return r.lineage.suspect || r.lineage.LeftOut }
 
 // Admit ends the suspicion. The mark is the latest that the node knows.
 func (r *Replica) Admit(mark uint64) {
-	r.lineage.suspect, r.lineage.Admitted = false, max(r.lineage.Admitted, mark)
+	r.lineage.suspect, r.lineage.LeftOut = false, false
+	r.lineage.Admitted = max(r.lineage.Admitted, mark)
 	r.save()
 }
 
@@ -70,4 +71,19 @@ func (r *Replica) VotesUnder(mark uint64) {
 func (r *Replica) Disown() {
 	r.lineage.suspect = true
 	r.Distrust(wire.Bad)
+}
+
+// HearResumed records that the shard has gone on from disks that may be old. The mark is the latest that is known.
+func (r *Replica) HearResumed(told wire.Resumptions, mark uint64) {
+	if joined := r.lineage.Resumed.Join(told, mark); joined != r.lineage.Resumed {
+		r.lineage.Resumed = joined
+		r.save()
+	}
+}
+
+// LeaveOut acts on a peer's word that the shard has resumed without this copy, and that a mark has followed.
+// The disk has forgotten nothing, so it is only unproven.
+func (r *Replica) LeaveOut() {
+	r.lineage.LeftOut = true
+	r.Distrust(wire.Unproven)
 }

@@ -40,7 +40,7 @@
 // These always hold, and are checked at each step:
 //
 //	Mine is 0, or it is both Last and the operator's entry in Epochs.
-//	A replica with no epoch is bad, and so is a suspect one.
+//	A replica with no epoch is bad, and so is a suspect one, unless it was only left out. That one is not current.
 //	A replica that has a mark, or is counted, is unproven.
 //	A replica that is frozen for an heir has no epoch, and no ticket of its own.
 //	A ticket's mark goes with the ticket.
@@ -201,7 +201,8 @@ func (r *Replica) Erase() {
 func (r *Replica) save() {
 	r.assert(r.mine == 0 || r.mine == r.last && r.mine == r.epochs[r.node.Operator], "its epoch is its operator's newest")
 	r.assert(r.mine != 0 || r.kind == wire.Bad, "with no epoch it is bad")
-	r.assert(!r.Suspect() || r.kind == wire.Bad, "a suspect one is bad")
+	r.assert(!r.lineage.suspect || r.kind == wire.Bad, "a suspect one is bad")
+	r.assert(!r.lineage.LeftOut || !r.Current(), "one that was left out does not vote")
 	r.assert(r.heir == 0 || r.mine == 0 && r.ticket == 0, "once frozen it has no epoch and no ticket")
 	r.assert(!r.TicketMarked() || r.ticket != 0, "a ticket's mark goes with the ticket")
 	r.assert(!r.Returning() || r.kind == wire.Unproven, "marked or counted, it is unproven")

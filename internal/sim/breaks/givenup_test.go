@@ -1,14 +1,17 @@
 package breaks
 
-const givenUp = "protocol/catchup/givenup.go"
+const givenUp, leftOut = "protocol/catchup/givenup.go", "protocol/catchup/leftout.go"
+
+// noneLeftOut takes out the second rule that finds most given-up copies.
+var noneLeftOut = edit{leftOut, "case missed && ", "case false && "}
 
 var givenUpCopies = []breakage{
 	broken("no copy is suspect", "TestADiskThatARecoveryGaveUpBringsNothingBack", "violation: fork",
 		edit{"protocol/replica/epochs.go", "(r.lineage.suspect || r.mine == 0)", "false"},
 		edit{givenUp, "r.Before(m.AskerVoted) &&", "false &&"},
-		edit{givenUp, "if page.Admitted < known {", "if false {"}),
+		edit{givenUp, "if page.Admitted < known {", "if false {"}, noneLeftOut),
 	broken("a restart hides a given-up copy", "TestAGivenUpCopyIsKeptAndUnreadUntilThreeOthersVote", "stays suspect",
-		edit{"protocol/replica/givenup.go", "c.Bool(&l.suspect)", "c.Bool(new(false))"},
+		edit{"protocol/replica/givenup.go", "c.Bool(&l.suspect)", "c.Bool(new(false))"}, noneLeftOut,
 		edit{givenUp, "r.Before(m.AskerVoted) &&", "false &&"}),
 	broken("a copy is erased on one peer's word", "TestAGivenUpCopyIsKeptAndUnreadUntilThreeOthersVote", "nothing is erased",
 		edit{givenUp, "case by == uncovered, ", "case by == uncovered && !r.Before(mark), "}),
@@ -17,9 +20,9 @@ var givenUpCopies = []breakage{
 	broken("peers read a suspect copy", "TestAPeerThatMissedTheMarkReadsNoSuspectCopy", "violation: fork",
 		edit{"protocol/peers.go", "from.Shard.Suspect() &&", "false &&"}),
 	broken("a high epoch hides a given-up disk", "TestAGivenUpDiskIsFoundThoughItsEpochIsTheHighest", "violation: fork",
-		edit{givenUp, "r.Before(m.AskerVoted) &&", "false &&"}),
+		edit{givenUp, "r.Before(m.AskerVoted) &&", "false &&"}, noneLeftOut),
 	broken("a voter deals with peers that have not judged it", "TestAGivenUpDiskWithTheHighestEpochAndItsCounterIsFound", "violation: fork",
-		edit{givenUp, "return awaits", "return false"}),
+		edit{givenUp, "return awaits", "return false"}, noneLeftOut),
 	broken("a voter delivers outputs before it is judged", "TestAGivenUpDiskWithTheHighestEpochDeliversNoOutput", "given-up note is back",
 		edit{"protocol/host/majority.go", "h.alive(p) && !p.meeting.leavesUnjudged(s)", "h.alive(p)"}),
 	broken("a voter admits writes before it is judged", "TestAGivenUpDiskWithTheHighestEpochDeliversNoOutput", "given-up note is back",
@@ -35,6 +38,22 @@ var givenUpCopies = []breakage{
 	broken("a replica that was down is suspect", "TestAMarkCostsNoHealthyReplicaItsDataOrItsVote", "not true",
 		edit{givenUp, "r.Before(m.AskerVoted) &&", "r.Before(u.h.Mark().Last) &&"},
 		edit{givenUp, "max(r.ourVoted, m.AskerVoted)", "u.h.Mark().Last"}),
+	broken("no resumption is dated", "TestADiskIsLeftOutThoughItsSuccessorOnlyClaimed", "violation: fork",
+		edit{"protocol/catchup/unvouched.go", "u.dateResumption(r)", ""}),
+	broken("a resumption by stop marks is not dated", "TestADiskIsLeftOutThoughItHadNoSuccessor", "violation: fork",
+		edit{"protocol/catchup/resume.go", "u.tellDoubts(r)", "r.doubted = 0"}),
+	broken("a later resumption hides a marked one", "TestALaterRebootHidesNoResumptionThatWasMarked", "violation: fork",
+		edit{"format/wire/recovery.go", "return r.Marked", "return 0"}),
+	broken("a resumption after a mark leaves a disk out", "TestADiskKeepsItsDataUnlessItMissedAResumptionAndItsMark",
+		"no copy is erased", edit{leftOut, "told.By(mark) >", "told.Last >"}),
+	broken("a power cut merges a left-out disk", "TestALeftOutDiskGivesNothingAfterAPowerCut", "violation: fork",
+		edit{givenUp, " || u.canDoWithout(r)", ""}),
+	broken("a left-out disk holds up a resumption", "TestALeftOutDiskGivesNothingAfterAPowerCut", "never happened",
+		edit{leftOut, "r.Lineage().LeftOut && r.Mine() != 0", "false && r.Mine() != 0"}),
+	broken("a left-out disk is never merged", "TestALeftOutDiskIsMergedIfTwoOthersAreLost", "never happened",
+		edit{givenUp, "u.canDoWithout(r)", "true"}),
+	broken("a left-out disk goes before others have compared", "TestALeftOutDiskIsKeptUntilThreeOthersHaveCompared",
+		"nothing is erased", edit{leftOut, " && v.lineage.Voted >= u.h.Mark().Last", ""}),
 	broken("no voter follows the mark", "TestABackupFromAfterTheLastRecoveryIsUsed", "no copy is erased",
 		edit{"protocol/catchup/follow.go", "u.followMark(u.of(s))", ""}),
 }

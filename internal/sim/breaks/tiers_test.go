@@ -65,7 +65,7 @@ var tiers = []breakage{
 		edit{"protocol/pack/examine.go", "err == nil && !bytes.Equal", "false && !bytes.Equal"}),
 	broken("damage is kept from siblings", "TestADamagedPackIsCondemnedForAllWhoShareItsArchive", "listing finds it",
 		edit{"protocol/tier/check.go", "k.condemn(packs[0])", ""}),
-	broken("a guard lists no packs", "TestGuardsCountNoArchiveThatLacksAnyOnePack", "lacks a pack does not count",
+	broken("a guard lists no packs", "TestGuardsCountNoArchiveWithAPackOfAnotherSize", "another size does not pass",
 		edit{"protocol/tier/inventory.go", "len(packs) == 0 && folder > 0", "folder > 0"}),
 	broken("a durable counter needs no running peer's notes", "TestAMachineRestoredWithItsCounterMergesAllThatRunningPeersHold", "without",
 		edit{"protocol/catchup/counter.go", "!u.hasAllInReach(r) || ", ""}),

@@ -21,5 +21,8 @@ func (o *Oracle) ForgetLives() {
 	for operator := range o.replicas {
 		clear(o.voted[operator])
 		clear(o.lost[operator])
+		for _, r := range o.replicas[operator] {
+			r.stops = nil
+		}
 	}
 }

@@ -43,10 +43,7 @@ func (s stage) cleansed(n *sim.Node, h hoard) {
 }
 
 func TestADiskThatARecoveryGaveUpBringsNothingBack(t *testing.T) {
-	for name, comeBack := range map[string]func(*sim.Node, sim.Machine){
-		"with its write counter": (*sim.Node).Plug,
-		"after a reboot":         func(n *sim.Node, m sim.Machine) { n.Plug(m); n.PowerCut(); n.Start() },
-	} {
+	for name, comeBack := range comeBacks {
 		t.Run(name, func(t *testing.T) {
 			s, n := five(t)
 			h, old := s.afterALoss(n...)

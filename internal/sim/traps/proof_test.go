@@ -33,6 +33,18 @@ func TestGuardsCountNoArchiveWithAnyOneDamagedPack(t *testing.T) {
 	p.want(n[0].Durable.Owes() == nil, "it has all its history")
 }
 
+// Only a listing shows this. It is all that a guard has of the packs that it has no time to read.
+func TestGuardsCountNoArchiveWithAPackOfAnotherSize(t *testing.T) {
+	p, n := withPast(t, sim.Config{})
+	files := n[0].Archive.Files
+	for _, name := range files.Packs() {
+		files[name] = append(slices.Clone(files[name]), 0)
+		p.want(!p.passesGuard(n[0]), "a pack of another size does not pass")
+		p.Until("it is mended", func() bool { return whole(n[0]) })
+		p.Run(ages)
+	}
+}
+
 func TestGuardsCountNoArchiveThatIgnoresRanges(t *testing.T) {
 	p, n := withPast(t, sim.Config{})
 	n[0].Archive.IgnoresRanges = true
