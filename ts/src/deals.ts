@@ -29,7 +29,6 @@ import type { Payer } from "./payer.js";
 import type { Pool } from "./pool.js";
 import type { Flagged } from "./recovery.js";
 import type { Guard } from "./slips/fields.js";
-import { reasons, reasonText } from "./slips/reasons.js";
 import { answers, Slip, type SlipOf } from "./slips/slip.js";
 import { claimedSource, idOf, namesSource, newRef, noteIDOf, orderRef, otherTreasury, sourceOf, type Source } from "./slips/source.js";
 import { tradeID, type Deal as Terms } from "./slips/trades.js";
@@ -37,7 +36,7 @@ import { checkID, flawOf } from "./spelling.js";
 import type { Store } from "./store.js";
 import type { Tellers } from "./teller.js";
 import { checkListed, treasuriesOf } from "./unlisted.js";
-import { decisionOn, type Decision } from "./verdicts.js";
+import { cancelAfter, decisionOn, madeNone } from "./verdicts.js";
 
 interface Made extends Verdict, Flagged {
   /** The idempotency key. One that the call drew is void if nothing could be sent. */
@@ -75,24 +74,11 @@ interface Letter {
 }
 
 const placeOf = (deal: Deal) => (deal.kind === "cancel" ? `cancel/${deal.offer}` : `id/${deal.id}`);
-const noOffer = (why: string): Verdict => ({
-  outcome: "refused",
-  reason: `${reasonText(reasons.noSuchOffer)}: ${why}`,
-  obstacle: "no_offer",
-});
-
-const madeNone = noOffer("this key has made none under that id");
 
 /** Where an offer would lie. With `unused`, only a cancel has bound its id. */
 type Ordered = Source & { unused?: boolean };
 
 const sourceIn = ({ treasury = zeroHash, note }: IDRecord): Source => ({ treasury, ref: note.slice(0, 16) });
-
-/** Returns what a cancel by id comes to, once the teller has found no open offer, and has closed the ref if it had no verdict. */
-export function cancelAfter(decision: Pick<Decision, "kind" | "outcome"> | undefined, unused = false): Verdict {
-  if (decision?.outcome !== "saved") return unused ? madeNone : saved;
-  return decision.kind === "offer" ? saved : noOffer("the id is that of a take or a payment, which stands");
-}
 
 export class Deals {
   constructor(

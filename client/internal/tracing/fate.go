@@ -106,7 +106,7 @@ func FindAfter(ctx context.Context, c *remote.Conn, key format.Key, id string, a
 		}
 		movements, err := paidUnder(ctx, c, key, id, header.Number)
 		if len(movements) > 0 {
-			sent.Kind = dealIn(&movements[0])
+			sent.Kind, _ = decisionIn(&movements[0])
 		}
 		if len(movements) == 1 {
 			m := movements[0]

@@ -41,17 +41,6 @@ func isBanks(kind movement.Kind) bool {
 
 func isDeal(kind movement.Kind) bool { return kind == movement.Offered || kind == movement.Gave }
 
-// dealIn returns KindOffer or KindTake for a movement that makes or refuses one, and otherwise KindPlain.
-func dealIn(m *movement.Movement) api.Kind {
-	switch refused := m.Kind == movement.Refused && m.Trade != nil; {
-	case m.Kind == movement.Gave, refused && m.Trade.Taker:
-		return api.KindTake
-	case m.Kind == movement.Offered, refused:
-		return api.KindOffer
-	}
-	return api.KindPlain
-}
-
 // trailOf reads the mailbox and then the chain, since advices move that way.
 func trailOf(ctx context.Context, c *remote.Conn, key format.Key, source keyed.Source) (t trail, _ error) {
 	recovered, err := c.LastRecovery(ctx, key.Address())
@@ -62,7 +51,7 @@ func trailOf(ctx context.Context, c *remote.Conn, key format.Key, source keyed.S
 		mayBeLost := money.MayBeLost(slip.At(m.Time), recovered)
 		switch {
 		case m.Treasury != source.Treasury, m.Ref != source.Ref:
-		case m.Kind == movement.Paid, m.Kind == movement.Refused, isDeal(m.Kind):
+		case isVerdict(&m):
 			// The first word of a verdict dates it. A teller gives another only if a recovery has lost the earlier.
 			if t.verdict == nil || (m.Kind == t.verdict.Kind) == m.Time.Before(t.verdict.Time) {
 				t.verdict, t.beforeRecovery = &m, mayBeLost
@@ -111,7 +100,7 @@ func FindOrder(
 	sent.Result = api.DoubtError(format.NoteID{}, errors.New("no verdict on it has reached the wallet"))
 	if t.verdict != nil {
 		sent.To, sent.Result = t.verdict.Party, VerdictOf(source.Ref, t.verdict.Reason)
-		sent.Kind = dealIn(t.verdict)
+		sent.Kind, _ = decisionIn(t.verdict)
 	}
 	if t.beforeRecovery {
 		sent.Result = api.DoubtError(sent.NoteID, errBeforeRecovery)

@@ -30,8 +30,6 @@ func noOffer(why string) Cancelled {
 	return Cancelled{Result: api.RefusalError(format.NoteID{}, fmt.Errorf("%w: %s", ErrNoOffer, why))}
 }
 
-const madeNone = "this key has made none under that id"
-
 // cancelAsWallet returns what this call has released. After a repeat that is nothing.
 func cancelAsWallet(ctx context.Context, w *partition.Writer, t *trader, id string, link *offerlink.Link) Cancelled {
 	at, found, err := findOrdered(ctx, w, id, link)
@@ -41,31 +39,20 @@ func cancelAsWallet(ctx context.Context, w *partition.Writer, t *trader, id stri
 	if err != nil {
 		return Cancelled{Result: notBegun(err)}
 	} else if at.Treasury == (format.Hash{}) {
-		return noOffer(madeNone)
+		return noOffer(tracing.MadeNone)
 	}
 	done := cancelAtHome(ctx, w, at.Source)
 	if done.Outcome != api.Saved || done.Released > 0 || link != nil {
 		return done
 	}
 	sent, err := tracing.FindOrder(ctx, w.Client, w.Key, api.Sent{}, at.Source)
+	made := sent.NoteID != format.NoteID{} // also if that was before a recovery
 	if err != nil {
 		done.Result = api.DoubtError(format.NoteID{}, err)
-	} else if why := whyNoOffer(sent, at.unused); why != "" {
+	} else if why := tracing.WhyNoOffer(sent.Kind, made, at.unused); why != "" {
 		return noOffer(why)
 	}
 	return done
-}
-
-// whyNoOffer returns why a cancel by id is refused, or "". The teller has found no open offer, and has closed the Ref
-// if that had no verdict.
-func whyNoOffer(order api.Sent, unused bool) string {
-	switch made := order.NoteID != (format.NoteID{}); { // which a verdict from before a recovery has too
-	case !made && unused:
-		return madeNone
-	case made && order.Kind != api.KindOffer:
-		return "the id is that of a take or a payment, which stands"
-	}
-	return ""
 }
 
 // cancelAtHome has a teller end the offer under a Ref, or refuse that for good if it has no verdict.
@@ -145,7 +132,7 @@ func cancelAsMember(ctx context.Context, w *partition.Writer, id string, link *o
 		case api.InDoubt:
 			return Cancelled{Result: closed}
 		case api.Refused:
-			return noOffer(madeNone)
+			return noOffer(tracing.MadeNone)
 		}
 	}
 	done := cancelAsDesk(ctx, w, ref)

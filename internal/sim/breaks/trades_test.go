@@ -5,7 +5,7 @@ func inTrades(name, symptom, file, old, replacement string) breakage {
 	return broken(name, "economy.TestTradesBreakNoRule", symptom, edit{"money/" + file, old, replacement})
 }
 
-const mustRefuse = "dealt what it must refuse"
+const mustRefuse, afterClosing = "dealt what it must refuse", "made after it was closed"
 
 var tradeRules = []breakage{
 	// Price
@@ -32,6 +32,22 @@ var tradeRules = []breakage{
 	inTrades("a repeated take is judged anew", "lasting record rewritten", "takes.go", "if repeated {", "if repeated && (v.got == 0 || v.order != fingerprint(digest[:])) {"),
 	inTrades("a deal's terms are not compared", "false", "takes.go", "v.isClosed() ||", "true ||"),
 	inTrades("a cancel leaves no verdict", "not told", "offers.go", "d.closeRef(a, from, c.Offer)", "_ = a"),
+
+	// Nothing after a refusal or a saved cancel
+	inTrades("a cancel's refusal is told and not recorded", afterClosing, "offers.go",
+		"d.put(verdictKey(a.wallet, ref), &pastVerdict{reason: slip.Cancelled,",
+		"_ = (&pastVerdict{reason: slip.Cancelled,"),
+	inTrades("a deal's refusal is told and not recorded", afterClosing, "takes.go",
+		"d.put(verdictKey(a.wallet, o.Ref), &v)", "if v.reason == slip.None {\nd.put(verdictKey(a.wallet, o.Ref), &v)\n}"),
+	inTrades("a desk's cancel is saved at the first teller's release", afterClosing, "dealing.go",
+		"o.Released += gone", "o.Released, gone = o.Released+gone, o.Amount"),
+	broken("a step is refused from the draft", inClient+"TestACutOffDeskRefusesNoChangeFromItsOwnBooks",
+		"the repricing ends with refused", edit{"../client/internal/partition/errands.go", "if e.verdict.Done() {",
+			"e.done = e.verdict.Outcome == money.Refused\nif e.verdict.Done() {"}),
+	broken("a desk's cancel closes no id", inClient+"TestADesksCancelClosesAnUnknownIDInEveryFolder", "got saved",
+		edit{"../client/internal/trading/cancel.go", "if link == nil && at.Treasury ==", "if false && at.Treasury =="}),
+	broken("a wallet's cancel binds no id", inClient+"TestAWalletsCancelClosesAnIDThatHasNoRecord", "got saved",
+		edit{"../client/internal/trading/cancel.go", "if err == nil && !found {\n\t\tat, err", "if false && !found {\n\t\tat, err"}),
 
 	// Ending
 	inTrades("an old list undoes a newer one", "dealt what it must refuse", "offers.go", "last.index)) < 0", "last.index)) < -1"),

@@ -53,6 +53,7 @@ type flow struct {
 // The oracle keeps books of its own, from what was consumed and the verdicts on it. The chains must agree with those.
 type oracle struct {
 	tradeBooks
+	closed            map[closedRef]string // with what closed it
 	e                 *economy
 	deposits, payouts map[pot]int64
 	out               map[flow]int64
@@ -68,6 +69,7 @@ type oracle struct {
 
 func newOracle(e *economy) *oracle {
 	return &oracle{
+		closed:     map[closedRef]string{},
 		tradeBooks: tradeBooks{listed: map[[2]*party][]*letter{}, meant: map[slip.Ref]deal{}},
 		e:          e, deposits: map[pot]int64{}, payouts: map[pot]int64{}, out: map[flow]int64{},
 		own: map[*party]sums{}, accounts: map[accountName]*account{}, settlements: map[slip.Ref]*party{},
@@ -91,6 +93,7 @@ func (o *oracle) paidOut(by *party, payer, payee format.Address, asset string, a
 func (o *oracle) committed(p *party, t *transition) {
 	for _, s := range t.steps {
 		j := judge{o, p, t.facts, s}
+		j.checkClosed()
 		for _, l := range s.outputs {
 			j.sent(l)
 		}
@@ -107,6 +110,7 @@ func (o *oracle) committed(p *party, t *transition) {
 		}
 		j.checkLegs()
 	}
+	o.heedEndings(p, t)
 	if p.isTeller() {
 		o.checkAccounts(p)
 	} else if got := sumsOf(p.balances); !maps.Equal(got, o.balanceOf(p)) {

@@ -1,0 +1,48 @@
+package tracing
+
+import (
+	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/internal/format/movement"
+)
+
+// These decisions are TypeScript's too. testdata/vectors/outcomes.json holds both clients to them.
+
+// decisionIn returns what a movement says of the order, the offer or the take that made it. A payment has KindPlain.
+// The outcome is InDoubt if the movement is no verdict.
+func decisionIn(m *movement.Movement) (api.Kind, api.Outcome) {
+	switch {
+	case m.Kind == movement.Paid:
+		return api.KindPlain, api.Saved
+	case m.Kind == movement.Offered:
+		return api.KindOffer, api.Saved
+	case m.Kind == movement.Gave:
+		return api.KindTake, api.Saved
+	case m.Kind != movement.Refused:
+		return api.KindPlain, api.InDoubt
+	case m.Trade == nil:
+		return api.KindPlain, api.Refused
+	case m.Trade.Taker:
+		return api.KindTake, api.Refused
+	}
+	return api.KindOffer, api.Refused
+}
+
+func isVerdict(m *movement.Movement) bool {
+	_, outcome := decisionIn(m)
+	return outcome != api.InDoubt
+}
+
+// MadeNone is why the cancel of an id that was never an offer's is refused.
+const MadeNone = "this key has made none under that id"
+
+// WhyNoOffer returns why a wallet's cancel by id is refused, or "". Its teller has found no open offer, and has closed
+// the Ref if that had no verdict. With unused, only a cancel has bound the id.
+func WhyNoOffer(kind api.Kind, made, unused bool) string {
+	switch {
+	case !made && unused:
+		return MadeNone
+	case made && kind != api.KindOffer:
+		return "the id is that of a take or a payment, which stands"
+	}
+	return ""
+}
