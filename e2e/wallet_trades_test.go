@@ -115,7 +115,7 @@ func TestTheWalletPageOpensAnOffersLink(t *testing.T) {
 	b.reads("#deal-gets-sum", "19.80 EUR")
 	try.Value(desk.Cancel(t.Context(), "q1"))
 	b.click("#deal-confirm")
-	b.shows("#buying .notice", "Nothing was traded. The offer has ended.")
+	b.shows("#buying .notice", "Nothing was traded. The offer has ended, or is sold out at your teller.")
 	b.shows("#prices-state", "This offer has ended")
 	n.holds(n.wallet, 10_000)
 }

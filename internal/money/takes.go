@@ -168,6 +168,8 @@ func (d *Draft) makeDeal(a *account, from format.Address, deal slip.Deal) (got u
 		return got, reason
 	case o.Payee != format.Address{} && (!d.facts.inRoster(o.Payee) || d.facts.Account.IsTeller(o.Payee)):
 		return 0, slip.OtherTaker
+	case d.facts.Now > d.noteTime+slip.DealLife:
+		return 0, slip.Expired
 	}
 	return 0, d.open(&Standing{Offer: *deal.(*slip.Offer), Maker: from}, slip.MaxWalletOffers)
 }

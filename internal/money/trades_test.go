@@ -3,6 +3,7 @@ package money
 import (
 	"math"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -119,4 +120,20 @@ func TestANewKeysListsWaitForRoomAndSpareItsOwnOffers(t *testing.T) {
 		t.Errorf("the list is %+v", list)
 	}
 	maker.do(t, Read, disown)
+}
+
+func TestAWalletsOfferThatHasWaitedOverAMinuteIsRefused(t *testing.T) {
+	home := newChain(teller)
+	home.book(t, Credited, wages(alice, "EUR", 100))
+	home.Now = 10 * slip.DealLife
+	sentAt := func(at slip.Time) *Note {
+		offer := eurosAt(0, 10)
+		offer.Ref, offer.Until = refAt(int(at)), home.Now+slip.DealLife
+		return &Note{ID: format.NewNote(teller, time.UnixMilli(int64(at)), nil).ID, From: alice, Slip: offer}
+	}
+	home.book(t, Paid, sentAt(home.Now-slip.DealLife))
+	late := sentAt(home.Now - slip.DealLife - 1)
+	if told := only[*slip.Advice](t, home.book(t, Refused, late)); told.Reason != slip.Expired {
+		t.Errorf("the wallet is told %+v", told)
+	}
 }

@@ -2,6 +2,7 @@
 import { buys, formatAddress, isOffer, parseAddress, parseOffer, type OfferLink, type Take } from "../src/index.js";
 import { reviewAndMake } from "./dealing.js";
 import { field, find, make, onSubmit, say, tell } from "./dom.js";
+import { dropOffer, holdOffer, linkedOffer } from "./links.js";
 import { decimal, formatMoney, formatPrice, parseAmount, unitOf } from "./money.js";
 import { nameOf } from "./names.js";
 import type { Session } from "./session.js";
@@ -76,7 +77,9 @@ export function wireBuying(session: Session): () => void {
 
   const showPrices = (found: OfferLink[], state: string, choice?: string) => {
     offers = found;
-    find("#prices").replaceChildren(...found.map((offer) => choiceOf(offer, offer.ref === choice || found.length === 1)));
+    const isChosen = ({ ref }: OfferLink) => (choice ? ref === choice : found.length === 1);
+    if (choice && !found.some(isChosen)) field("spend").value = ""; // it was meant for the one that has ended
+    find("#prices").replaceChildren(...found.map((offer) => choiceOf(offer, isChosen(offer))));
     say("#prices-state", state);
     find("#prices-state").classList.remove("refused");
     showPurchase();
@@ -92,7 +95,7 @@ export function wireBuying(session: Session): () => void {
       showPrices([], "Asking for prices…");
       const found = (await session.wallet.offers(maker, treasury)).filter((offer) => !ref || offer.ref === ref);
       const none = ref
-        ? "This offer has ended, or is not for you. A wallet can buy only from a desk."
+        ? "This offer has ended, is sold out at your teller, or is not for you. A wallet can buy only from a desk."
         : `${nameOf(maker)} has no offers for you now.`;
       const asOf = `Prices of ${nameOf(maker)}, as of ${new Date(session.wallet.now()).toLocaleTimeString(undefined, { timeStyle: "short" })}`;
       if (look === looks) showPrices(found, found.length > 0 ? asOf : none, choice);
@@ -123,6 +126,7 @@ export function wireBuying(session: Session): () => void {
     const traded = await reviewAndMake(session, "#buying", proposal, (seen) => session.wallet.take(undefined, take, seen));
     if (!traded) return;
     const { outcome, obstacle } = traded;
+    dropOffer();
     if (outcome !== "refused") field("spend").value = "";
     showPurchase();
     if (outcome !== "in_doubt" && obstacle !== "no_answer" && obstacle !== "busy") await askPrices();
@@ -131,11 +135,14 @@ export function wireBuying(session: Session): () => void {
   let pause: ReturnType<typeof setTimeout> | undefined;
   field("offer-link").oninput = () => {
     looks++;
+    dropOffer();
+    if (field("offer-link").value.trim()) field("dealer").value = "";
     showPrices([], "");
     clearTimeout(pause);
     pause = setTimeout(askAnew, 400);
   };
   field("dealer").onchange = () => {
+    dropOffer();
     field("offer-link").value = "";
     askAnew();
   };
@@ -144,11 +151,12 @@ export function wireBuying(session: Session): () => void {
   card.ontoggle = () => card.open && askAnew();
 
   return () => {
-    if (!isOffer(location.hash)) return;
+    const link = linkedOffer();
+    if (!link) return;
     find<HTMLDialogElement>("#deal").close(); // as "Go back" does
-    field("offer-link").value = location.hash.slice(1);
+    field("offer-link").value = link;
     field("dealer").value = "";
-    history.replaceState(history.state, "", location.pathname + location.search);
+    holdOffer(link);
     if (card.open) askAnew();
     card.open = true;
     card.scrollIntoView();

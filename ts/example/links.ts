@@ -1,5 +1,5 @@
-// The shop's request that the page was opened with.
-import { isRequest } from "../src/index.js";
+// The shop's request, or the offer, that the page was opened with.
+import { isOffer, isRequest } from "../src/index.js";
 
 /** Returns the link that has yet to be answered, if any. */
 export const linkedRequest = (): string | undefined =>
@@ -12,3 +12,14 @@ export const holdLink = (link: string): void => history.replaceState(link, "", l
 export function dropLink(): void {
   history.replaceState(null, "");
 }
+
+/** Returns the link of an offer that the user has yet to take or to leave, if any. */
+export const linkedOffer = (): string | null => (isOffer(location.hash) ? location.hash.slice(1) : sessionStorage.getItem("offer"));
+
+/** Is `holdLink` for an offer. The history's state is the request's, so the tab's storage keeps it. */
+export function holdOffer(link: string): void {
+  sessionStorage.setItem("offer", link);
+  history.replaceState(history.state, "", location.pathname + location.search);
+}
+
+export const dropOffer = (): void => sessionStorage.removeItem("offer");

@@ -1,6 +1,6 @@
 // The wallet page: an example of the client.
 import { encodeQR } from "qr";
-import { browserStore, Key, messageOf, Wallet, type Directory } from "../src/index.js";
+import { browserStore, isOffer, Key, messageOf, Wallet, type Directory } from "../src/index.js";
 import { needsCollecting } from "./activity.js";
 import { wireBackup } from "./backup.js";
 import { wireBuying } from "./buying.js";
@@ -81,7 +81,7 @@ async function main(): Promise<void> {
   find("#wallet").hidden = false;
   scrollTo(0, 0);
   addEventListener("hashchange", openLinkedRequest);
-  addEventListener("hashchange", openLinkedOffer);
+  addEventListener("hashchange", () => isOffer(location.hash) && openLinkedOffer());
   openLinkedRequest();
   openLinkedOffer();
 }

@@ -1,13 +1,14 @@
 // The form that makes an offer, and the list of those that are open.
 import type { OfferLink } from "../src/index.js";
 import { makeDeal, reviewAndMake } from "./dealing.js";
-import { copyOnClick, field, find, make, onSubmit, say, show } from "./dom.js";
+import { copyOnClick, field, find, make, onSubmit, say, show, tell } from "./dom.js";
 import { formatMoney, formatPrice, parseAmount } from "./money.js";
 import { readAsset } from "./payment.js";
 import type { Session } from "./session.js";
 import { chosenTreasury } from "./source.js";
 import { when, whyFailed } from "./words.js";
 
+const notice = "#selling .notice";
 const hourMs = 3600_000;
 
 function itemOf(offer: OfferLink): HTMLElement {
@@ -50,12 +51,15 @@ export function wireSelling(session: Session): void {
   let [offers, looks, known] = [[] as OfferLink[], 0, ""];
   const askOffers = async () => {
     const [look, { wallet }] = [++looks, session];
+    const told = find(notice).matches(".saved") && session.deals.findLast((deal) => deal.kind === "offer");
     say("#offers-state", "Looking for your open offers…");
     try {
       const { accounts } = session.balances.value ?? (await wallet.balance());
       const found = await Promise.all(accounts.map(({ treasury }) => wallet.offers(wallet.address, treasury)));
       if (look !== looks) return;
       offers = found.flat();
+      const hasEnded = told && !offers.some(({ ref }) => ref === told.ref);
+      if (hasEnded && find(notice).matches(".saved")) tell(notice, ""); // it says that the offer is open
       show("#offers", offers.map(itemOf));
       say("#offers-state", offers.length > 0 ? "" : "You have no open offers.");
     } catch (error) {
@@ -74,7 +78,7 @@ export function wireSelling(session: Session): void {
   onSubmit("#open-offers", async (button) => {
     const offer = offers.find(({ ref }) => button === `cancel-${ref}`);
     if (!offer) return;
-    say("#selling .notice", "");
+    say(notice, "");
     const { outcome } = await makeDeal(session, "#open-offers", () => session.wallet.cancel(offer.link));
     if (outcome === "saved") show("#offers", (offers = offers.filter(({ ref }) => ref !== offer.ref)).map(itemOf));
   });

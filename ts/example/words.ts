@@ -1,5 +1,5 @@
 // What the page says, where the client's own words are for programmers.
-import { messageOf, obstacleOf, Rejected, Unanswered, type Obstacle, type Sent, type Verdict } from "../src/index.js";
+import { messageOf, obstacleOf, Rejected, requestOf, Unanswered, type Obstacle, type Sent, type Verdict } from "../src/index.js";
 import { networkNow } from "./clock.js";
 import { sentence } from "./dom.js";
 import { formatMoney } from "./money.js";
@@ -29,7 +29,7 @@ export const obstacles: Partial<Record<Obstacle, string>> = {
   unlisted_treasury:
     "This page's network file does not list the tellers that keep your money, so it cannot show or spend it. Tell its operator, or use another's page.",
   overdraft: "The balance is too low. Collect any notes that wait, or pay less.",
-  no_offer: "The offer has ended.",
+  no_offer: "The offer has ended, or is sold out at your teller.",
   cancelled: "The offer was cancelled.",
   offer_over: "The offer had expired.",
   below_least: "The price had changed, so you would have got less than you agreed to.",
@@ -92,11 +92,13 @@ const passing: (Obstacle | undefined)[] = ["busy", "no_answer", "recipient_full"
 export function outcomeOf(sent: Sent): string {
   const money = formatMoney(sent.amount, sent.asset);
   const unpaid = sent.obstacle === "paid_since" ? "This try was not paid." : "Nothing was paid.";
+  const { expires = Infinity } = requestOf(sent) ?? {};
+  const advice = networkNow() > expires ? ` ${requestExpired(expires)}` : " You can safely try again.";
   return {
     saved: sent.direct
       ? "Saved as a direct note. Your balance is unchanged, and the recipient decides whether to credit it."
       : `Saved: ${money} has left your balance. Its row under Activity says when it arrives.`,
-    refused: `${unpaid} ${whyUnpaid(sent)}${passing.includes(sent.obstacle) ? " You can safely try again." : ""}`,
+    refused: `${unpaid} ${whyUnpaid(sent)}${passing.includes(sent.obstacle) ? advice : ""}`,
     in_doubt: `Your ${money} is not confirmed yet. ${outlookOf(sent)} Do not pay it again: this page keeps checking, and never pays twice.`,
   }[sent.outcome];
 }

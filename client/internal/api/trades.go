@@ -18,8 +18,8 @@ import (
 const (
 	// MaxOfferLife is how long an offer, or a new price, can last.
 	MaxOfferLife = time.Duration(slip.MaxOfferLife) * time.Millisecond
-	// TakeLife is how long after a try a teller still fills a take.
-	TakeLife = time.Minute
+	// TakeLife is how long after a try a teller still fills a take, or makes a wallet's offer.
+	TakeLife = time.Duration(slip.DealLife) * time.Millisecond
 )
 
 // An Offer gives an Amount of one Asset for Want of the asset For, or any part of that at the same price.

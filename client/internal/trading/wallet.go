@@ -74,6 +74,11 @@ func orderDeal(ctx context.Context, w *partition.Writer, id string, treasury for
 	case source.Treasury != treasury: // the key's own balance has used it
 		return api.KeyReused(id)
 	}
+	if _, isOffer := terms.(*slip.Offer); isOffer { // whose teller goes by the date of its note
+		if err := c.AwaitTime(ctx); err != nil {
+			return partition.NotOrdered(id, err)
+		}
+	}
 	stack.Reserve()
 	try := func() slip.Slip { return api.DealAt(terms, source.Ref, slip.At(c.Now())) }
 	deal := api.DealAt(terms, source.Ref, 0)

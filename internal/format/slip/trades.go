@@ -13,6 +13,8 @@ const (
 	MaxWalletOffers      = 8
 	MaxDeskOffers        = 64
 	MaxOfferLife    Time = 7 * 24 * 3600 * 1000
+	// DealLife is how long after a try a teller still fills a take, or makes a wallet's offer. Prices grow old.
+	DealLife Time = 60 * 1000
 )
 
 // A Deal is an Offer or a Take. A wallet orders one by a direct note. A desk's is an output, and carries the money.

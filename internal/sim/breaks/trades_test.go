@@ -7,6 +7,18 @@ func inTrades(name, symptom, file, old, replacement string) breakage {
 
 const mustRefuse, afterClosing = "dealt what it must refuse", "made after it was closed"
 
+// madeAnew has a teller make a deal whose verdict meets a condition, if nothing else bars that.
+func madeAnew(condition string) string {
+	return "if b := d.account(a.wallet); repeated && " + condition + ` {
+		if d.try(func() (r slip.Reason) { _, r = d.makeDeal(b, from, deal); return r }) == slip.None {
+			v = pastVerdict{entry: b.Number + 1}
+			d.conclude(b, from, &v, v.advice(deal, digest))
+			return Verdict{Outcome: Paid}
+		}
+	}
+	if repeated {`
+}
+
 var tradeRules = []breakage{
 	// Price
 	inTrades("a take is rounded up", "false", "takes.go", "got, fits := o.Buys(t.Amount)", "got, fits := o.Buys(t.Amount)\nif got*o.Want < t.Amount*o.Give && got >= t.Least && got < o.Amount && !o.Whole && !isDesk {\ngot++\n}"),
@@ -34,11 +46,9 @@ var tradeRules = []breakage{
 	inTrades("a cancel leaves no verdict", "not told", "offers.go", "d.closeRef(a, from, c.Offer)", "_ = a"),
 
 	// Nothing after a refusal or a saved cancel
-	inTrades("a cancel's refusal is told and not recorded", afterClosing, "offers.go",
-		"d.put(verdictKey(a.wallet, ref), &pastVerdict{reason: slip.Cancelled,",
-		"_ = (&pastVerdict{reason: slip.Cancelled,"),
-	inTrades("a deal's refusal is told and not recorded", afterClosing, "takes.go",
-		"d.put(verdictKey(a.wallet, o.Ref), &v)", "if v.reason == slip.None {\nd.put(verdictKey(a.wallet, o.Ref), &v)\n}"),
+	inTrades("an offer is made after its cancel", afterClosing, "takes.go", "if repeated {", madeAnew("v.isClosed()")),
+	inTrades("a refused deal is made at its repeat", afterClosing, "takes.go", "if repeated {",
+		madeAnew("v.reason != slip.None && !v.isClosed()")),
 	inTrades("a desk's cancel is saved at the first teller's release", afterClosing, "dealing.go",
 		"o.Released += gone", "o.Released, gone = o.Released+gone, o.Amount"),
 	broken("a step is refused from the draft", inClient+"TestACutOffDeskRefusesNoChangeFromItsOwnBooks",

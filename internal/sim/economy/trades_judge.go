@@ -258,6 +258,8 @@ func (j judge) newDeal(a *account, d slip.Deal, made bool) verdict {
 		v.got, bar = j.match(a.holder, t)
 	case j.facts.Now > o.Deadline, len(j.sharesOf(a.holder)) >= slip.MaxWalletOffers, o.Payee != format.Address{} && roster.Index(o.Payee) < 0:
 		bar = "its terms"
+	case j.facts.Now > slip.At(j.arrival.note.ID.Time())+slip.DealLife:
+		bar = "its age"
 	}
 	j.checkAllowed(made, bar)
 	j.checkControls(a, &o, made)
