@@ -57,7 +57,8 @@ var tradeRules = []breakage{
 	broken("a desk's cancel closes no id", inClient+"TestADesksCancelClosesAnUnknownIDInEveryFolder", "got saved",
 		edit{"../client/internal/trading/cancel.go", "if link == nil && at.Treasury ==", "if false && at.Treasury =="}),
 	broken("a wallet's cancel binds no id", inClient+"TestAWalletsCancelClosesAnIDThatHasNoRecord", "got saved",
-		edit{"../client/internal/trading/cancel.go", "if err == nil && !found {\n\t\tat, err", "if false && !found {\n\t\tat, err"}),
+		edit{"../client/internal/trading/cancel.go", "if err == nil && !found {\n\t\tat, err",
+			"if false && !found {\n\t\tat, err"}),
 
 	// Ending
 	inTrades("an old list undoes a newer one", "dealt what it must refuse", "offers.go", "last.index)) < 0", "last.index)) < -1"),
