@@ -2,13 +2,17 @@ package node
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"fmt"
 	"math"
 	"runtime/debug"
 	"syscall"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+	"golang.org/x/time/rate"
 
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/node/admin"
 	"noterelay.example/noterelay/internal/store"
 	"noterelay.example/noterelay/internal/transport"
@@ -19,8 +23,11 @@ const (
 	leastFiles  = 256
 
 	mostPeerSockets = 4096     // that peers have dialled
+	strangersShare  = 4        // at most one in so many of those is for a key that holds no seat
 	connectionBytes = 24 << 10 // of memory, for one that is idle
 )
+
+const raiseFiles = "raise ulimit -n, or LimitNOFILE"
 
 // Limits are what the machine lets a node use. 0 means no limit.
 type Limits struct {
@@ -45,7 +52,7 @@ func ProcessLimits() (Limits, error) {
 	case l.Memory < leastMemory:
 		return l, fmt.Errorf("a node needs %d MiB of memory, and GOMEMLIMIT or its container allows %d MiB", leastMemory>>20, l.Memory>>20)
 	case l.Files < leastFiles:
-		return l, fmt.Errorf("a node needs %d open files, and may have %d: raise ulimit -n, or LimitNOFILE", leastFiles, l.Files)
+		return l, fmt.Errorf("a node needs %d open files, and may have %d: %s", leastFiles, l.Files, raiseFiles)
 	}
 	return l, nil
 }
@@ -62,6 +69,35 @@ func (cfg Config) room() transport.Room {
 	sockets := files - store.OpenFiles(files) - otherFiles(files)
 	peers := min(sockets/6, mostPeerSockets)
 	return portRoom(sockets-2*peers, cfg.Web != "", cfg.MaxConnections, peers, cmp.Or(cfg.Memory, math.MaxInt64)/6)
+}
+
+// CheckLimits fails if the node's loops or its network do not fit the process's limits.
+func (cfg Config) CheckLimits() error { return cmp.Or(cfg.checkLoops(), cfg.checkPeerRoom()) }
+
+// checkPeerRoom fails unless a node of every other operator can connect, whatever strangers do.
+func (cfg Config) checkPeerRoom() error {
+	others, enough := len(cfg.Network.Operators)-1, cfg
+	for peers := cfg.room().Peers; peers-peers/strangersShare < others; peers = enough.room().Peers {
+		enough.Files += leastFiles
+	}
+	if enough.Files > cfg.Files {
+		return fmt.Errorf("a node with %d other operators needs %d open files, and may have %d: %s",
+			others, enough.Files, cfg.Files, raiseFiles)
+	}
+	return nil
+}
+
+// warnOfShutOutPeers returns what names the limit that turns nodes away. No start knows how many nodes will dial.
+func (cfg Config) warnOfShutOutPeers() func(ed25519.PublicKey) {
+	seldom := &rate.Sometimes{Interval: time.Minute}
+	return func(key ed25519.PublicKey) {
+		if cfg.Network.InOffice(format.Address(key)) {
+			seldom.Do(func() {
+				cfg.Log.Warn("too few open files for the nodes and gateways that dial this one; "+raiseFiles,
+					"places", cfg.room().Peers, "open_files_limit", cfg.Files)
+			})
+		}
+	}
 }
 
 // portRoom returns each port's part of the sockets and the memory that clients may have.

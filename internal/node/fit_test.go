@@ -1,8 +1,11 @@
 package node
 
 import (
+	"cmp"
+	"strings"
 	"testing"
 
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/store"
 )
 
@@ -15,6 +18,19 @@ func TestSocketsAlwaysLeaveTheStoreItsFiles(t *testing.T) {
 				t.Errorf("with %d files and %d ports, the room is %+v, which takes %d", files, ports, room, used)
 			}
 		}
+	}
+}
+
+func TestAStartNeedsFilesForEveryOperatorsLink(t *testing.T) {
+	fit := func(operators, files int) error {
+		network := &format.Network{Operators: make([]format.Operator, operators)}
+		return Config{Network: network, Limits: Limits{Files: files}}.CheckLimits()
+	}
+	if err := cmp.Or(fit(5, leastFiles), fit(format.MaxOperators, 512), fit(format.MaxOperators, 0)); err != nil {
+		t.Error(err)
+	}
+	if err := fit(format.MaxOperators, leastFiles); err == nil || !strings.Contains(err.Error(), "needs 512 open files") {
+		t.Errorf("a node that must shut out operators got %v", err)
 	}
 }
 

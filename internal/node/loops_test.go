@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -281,4 +282,59 @@ func TestAnAddedLoopRaisesNoAlarmAboutTheDataFolder(t *testing.T) {
 	if !m.logged("this loop had no folder") || m.logged("the data folder is empty") {
 		t.Errorf("it logs:\n%s", m.Logged())
 	}
+}
+
+// The peers have written to loops that never return. Those must not count as the slowest of their operator.
+func TestLostLoopsHoldUpNoOtherOperator(t *testing.T) {
+	r := newRig(t, oneEach, alone, loopsBy(1, 1, 1, 1, 4))
+	m, lost := r.first(4), r.keyOnLoop(3, 4)
+	via := r.connect(client.Options{Timeout: rigPatience, Via: []int{0}})
+	send := func(size int) {
+		t.Helper()
+		if result := via.SendNotes(t.Context(), r.note(lost, size))[0]; result.Outcome != client.Saved {
+			t.Fatalf("a note ended %v: %v", result.Outcome, result.Err)
+		}
+	}
+	send(8)
+	m.Stop()
+	r.ok(os.RemoveAll(m.Data))
+	send(200 << 10) // more than the lost loop's credit
+	m.Loops = 1
+	m.Start()
+	r.await("the node is ready", func() bool {
+		send(8)
+		return m.admin().Ready(r.Context()) == nil
+	})
+	r.Stop(2, 3)
+	left := 100 // a jammed operator still lets a write through now and then
+	r.await("writes flow", func() bool {
+		send(8)
+		left--
+		return left == 0
+	})
+}
+
+func TestANodeWithFewFilesHasRoomForPeersWithManyLoops(t *testing.T) {
+	r := newRig(t, oneEach, alone, loopsBy(1, 8, 8, 8, 8), func(c *node.Config) {
+		if c.Loops == 1 {
+			c.Files = 256
+		}
+	})
+	p, m := r.newPost(), r.first(0)
+	r.Stop(1, 2)
+	p.send()
+	p.expectAll(0)
+
+	const warning = "too few open files"
+	if m.logged(warning) {
+		t.Fatal("it shut a peer out")
+	}
+	more := uint32(0)
+	r.await("the node names the limit that turns further nodes away", func() bool {
+		more++
+		if l, err := m.dial(tlsKey(r.Keys[1])); err == nil {
+			l.write(new(r.hello(nil, &wire.Peer{NodeID: wire.NodeID{Operator: 1, Index: more}})))
+		}
+		return m.logged(warning)
+	})
 }

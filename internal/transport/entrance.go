@@ -4,6 +4,7 @@ package transport
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"net"
 	"runtime"
@@ -23,6 +24,9 @@ const (
 
 // An Entrance admits the new connections of all a process's ports, by what they cost.
 type Entrance struct {
+	// PeersFull, if set, is told the key of each dialer that finds all of Room.Peers taken. It must not block.
+	PeersFull func(ed25519.PublicKey)
+
 	computing turns
 	budget    *budget
 	ushers    []usher // one for each worker, if it takes sealed visits

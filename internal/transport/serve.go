@@ -47,10 +47,11 @@ type server struct {
 	config, direct *tls.Config
 	anonymous      *hall
 	keyed          *semaphore.Weighted
+	peersFull      func(ed25519.PublicKey)
 }
 
 func (e *Entrance) serveFrames(ctx context.Context, l net.Listener, config *tls.Config, room Room, handle func(*Conn)) error {
-	s := &server{config, config.Clone(), newHall(room), semaphore.NewWeighted(int64(room.Peers))}
+	s := &server{config, config.Clone(), newHall(room), semaphore.NewWeighted(int64(room.Peers)), e.PeersFull}
 	s.direct.NextProtos = []string{directProtocol}
 	config.ClientAuth = tls.RequestClientCert
 	for _, u := range e.ushersTo(s.anonymous) {
@@ -103,6 +104,9 @@ func (s *server) upgrade(sock *socket, stream *tls.Conn) (*Conn, error) {
 		if peer != nil && s.keyed.TryAcquire(1) {
 			c.leave = func() { s.keyed.Release(1) }
 		} else if peer != nil || s.anonymous.full() {
+			if peer != nil && s.peersFull != nil {
+				s.peersFull(peer)
+			}
 			return nil, rejectFull
 		}
 		return ws.HandshakeHeaderString(""), nil

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -102,7 +103,7 @@ func RunNode(cmd *cobra.Command, path string, adjust func(*node.Config)) error {
 		config.Log.Warn("other users may be able to read the operator's key; run chmod 600 on it", "file", file.Resolve(file.Key))
 	}
 	config.Limits, err = node.ProcessLimits()
-	if err != nil {
+	if err := cmp.Or(err, config.CheckLimits()); err != nil {
 		return command.BadInput(err)
 	}
 	go config.TakeMemory(cmd.Context())

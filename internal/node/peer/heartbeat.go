@@ -13,6 +13,9 @@ import (
 // A busy peer's envelopes come late, and it must not be taken for dead. So a node that reads a link answers
 // with heartbeats over the same connection. That direction carries nothing else, and neither end's loop is
 // involved, so no backlog delays them. They are sent only while frames come often: an idle link costs nothing.
+//
+// A heartbeat is one byte: how many loops the node runs. It speaks for those alone. Mail for a loop that the node
+// has lost is answered by another, under that one's number, so the lost one must be seen to be silent.
 const (
 	heartbeatEvery = 150 * time.Millisecond
 	inUseWithin    = 600 * time.Millisecond
@@ -38,17 +41,22 @@ func (h *hearing) beat(conn *transport.Conn, loops loop.House) {
 	inUse := last != nil && now.Sub(*last) < inUseWithin
 	if inUse && now.Sub(h.lastBeat) >= heartbeatEvery && loops.Stalled() < downAfter {
 		h.lastBeat = now
-		_ = conn.Write(nil) // the next read fails too
+		_ = conn.Write([]byte{byte(len(loops))}) // the next read fails too
 	}
 }
 
 // Take implements transport.Handler. Anything but a heartbeat is the peer's reason for ending the connection.
 func (w *writer) Take(frame []byte) {
-	if len(frame) > 0 {
+	if len(frame) != 1 {
 		w.dismissed(frame)
 		_ = w.conn.Close()
 	} else if w.peers.hears(w.to) { // a peer whose own link is cut is of no use
-		w.tellSenders((*protocol.Core).Alive)
+		loops := int(frame[0])
+		w.tellSenders(func(core *protocol.Core, to wire.NodeID) {
+			if wire.LoopOf(to.Index) < loops {
+				core.Alive(to)
+			}
+		})
 	}
 }
 
