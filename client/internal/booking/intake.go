@@ -61,6 +61,10 @@ type Arrivals struct {
 	Opened []api.Incoming
 	Last   bool // no backlog was behind them
 	Whole  bool // no old note is still to come
+
+	// For an Usher.
+	From    wire.Cursor // that fetched them
+	Partial bool        // their pass goes on
 }
 
 // A place is where a page showed a note. Pages show different parts of a run, so only one page's indexes compare.

@@ -23,6 +23,8 @@ type Reader struct {
 	key      format.Key
 	Operator int
 	cursor   wire.Cursor
+	From     wire.Cursor // that fetched the last page
+	reread   reread
 	front    wire.Cursor // after the first page of a backlog
 	size     retry.PageSize
 	Behind   bool       // the last page was cut short for its size, and not for notes still on their way
@@ -70,7 +72,7 @@ func (r *Reader) fetch(ctx context.Context, wait bool, floor uint64) (*wire.Page
 		return nil, r.whyStuck()
 	}
 	r.Whole = !page.More || page.Cursor.Session == r.cursor.Session
-	r.Operator, r.cursor = operator, page.Cursor
+	r.Operator, r.From, r.cursor = operator, r.cursor, page.Cursor
 	size := SizeOf(page)
 	r.Behind = page.More && (size == 0 || size >= r.size.Bytes()/4)
 	r.size.Observe(size, time.Since(began))
@@ -79,6 +81,21 @@ func (r *Reader) fetch(ctx context.Context, wait bool, floor uint64) (*wire.Page
 	}
 	return page, nil
 }
+
+// reread is a pass that is being read a second time.
+type reread struct {
+	operator int
+	end      uint64
+}
+
+// Reread goes back to an earlier From of the pass that has just ended. The pass keeps its end.
+func (r *Reader) Reread(from wire.Cursor) {
+	from.End = r.cursor.End
+	r.cursor, r.reread = from, reread{r.Operator, from.End}
+}
+
+// Rereads reports whether the last page was of that pass. Another operator would begin a new one.
+func (r *Reader) Rereads() bool { return r.reread == reread{r.Operator, r.cursor.End} }
 
 // Gather returns how long the operator of the last page would have work gather.
 func (r *Reader) Gather() (asked time.Duration) {

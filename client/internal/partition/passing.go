@@ -22,7 +22,7 @@ import (
 //   - Behind a backlog, a second reader watches the far end, and takes only purchases.
 //     The first reader still comes to every note, and the intake lets each through once.
 //
-// Nothing passes at a teller. Any waiting note may freeze a wallet, cancel an order or fund it.
+// No order passes at a teller. Any waiting note may freeze a wallet, cancel an order or fund it.
 
 // gatherBytes is how much may gather behind the notes that are being judged, before the fetch waits.
 const gatherBytes = 1 << 20

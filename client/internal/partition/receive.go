@@ -150,11 +150,15 @@ func (w *Writer) receivePass(ctx context.Context, follow bool, some selection) (
 	defer context.AfterFunc(pass, cancel)()
 
 	sealed, pages := make(chan *booking.Arrivals), make(chan *booking.Arrivals)
+	order := w.keepOrder()
 	go func() {
 		defer close(sealed)
-		err = w.fetch(ctx, pass, box, follow, sealed)
+		err = w.fetch(ctx, pass, box, follow, order, sealed)
 	}()
 	go w.unsealEach(sealed, pages)
+	if order != nil {
+		pages = order.usher(pass, &w.intake, pages)
+	}
 	judges := &judges{w: w, pass: pass, stop: cancel}
 	if follow && w.isShop() {
 		pages = judges.admitPurchases(ctx, pages)
@@ -195,7 +199,9 @@ func receives(p *folder.Pending) bool {
 }
 
 // fetch keeps one page ahead of the one being opened.
-func (w *Writer) fetch(ctx, pass context.Context, box *mailbox.Reader, follow bool, pages chan<- *booking.Arrivals) error {
+func (w *Writer) fetch(
+	ctx, pass context.Context, box *mailbox.Reader, follow bool, order *tellersOrder, pages chan<- *booking.Arrivals,
+) error {
 	var lane passingLane
 	defer lane.close()
 	for {
@@ -221,9 +227,13 @@ func (w *Writer) fetch(ctx, pass context.Context, box *mailbox.Reader, follow bo
 			box.Found()
 		}
 		a.Last, a.Whole = !box.Behind, box.Whole
-		pages <- a
 		if w.options.Draining != nil {
 			w.options.Draining(box.Progress(page))
+		}
+		if order == nil {
+			pages <- a
+		} else if order.send(a, box, pages) {
+			continue
 		}
 		if !page.More && !follow {
 			return nil
@@ -298,7 +308,7 @@ func (w *Writer) unseal(a *booking.Arrivals, opener *api.NoteOpener) {
 		for i, note := range a.Sealed {
 			a.Opened[i] = api.Incoming{ID: note.ID, Stamp: note.Stamp, Memo: note.Sealed}
 		}
-	case a.Last, w.IsTeller(): // nothing passes a teller's backlog, so new orders wait for that too
+	case a.Last, w.IsTeller(): // new orders wait for a teller's backlog
 		a.Opened = api.OpenAwaited(opener, a.Sealed)
 	default:
 		a.Opened = api.OpenAll(opener, a.Sealed)

@@ -35,6 +35,7 @@ const (
 type tellerDuties struct {
 	strangers *rate.Limiter
 	holding   time.Time // since when it has had notes that are in no transition; or zero
+	firstRead time.Time // when it first read its mailbox. It belongs to whoever has the mailbox's turn.
 	flushDue  atomic.Bool
 	expiring  expiring
 	vacating  vacating

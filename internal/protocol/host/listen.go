@@ -43,6 +43,16 @@ func (h *Host) IsTold(s *Replica) bool {
 	return h.Listening() && h.makeMajority(s, func(p *peer) bool { return h.alive(p) && !p.lagging && !p.full })
 }
 
+// InTouchSince returns when the last of a replica's peers came back from a silence, in which batches may have passed this node by.
+func (h *Host) InTouchSince(s *Replica) (since time.Duration) {
+	for operator := range h.Operators() {
+		if h.Others(operator) {
+			since = max(since, h.peer(h.Home(operator, s.ID)).backAt)
+		}
+	}
+	return since
+}
+
 // Forsakes returns why no note will reach a reader that waits at a replica, or nil. It keeps that answer fresh by probing quiet peers.
 func (h *Host) Forsakes(s *Replica) *wire.Problem {
 	if !s.Current() || h.Lagging() {

@@ -31,6 +31,7 @@ type pace struct {
 	answered time.Duration // when it last echoed something recent
 
 	lastSign  time.Duration // when it last showed that it hears this node, however late
+	backAt    time.Duration // when it did so after a silence
 	connected bool          // it has done so since its connection last ended
 	lost      bool          // its connection has ended, and it has not done so since
 
@@ -48,6 +49,9 @@ func (p *pace) lateness(now time.Duration) time.Duration {
 }
 
 func (p *pace) showLife(now time.Duration) {
+	if !p.connected || now-p.lastSign >= aliveFor {
+		p.backAt = now
+	}
 	p.lastSign, p.connected, p.lost = max(now, 1), true, false
 }
 

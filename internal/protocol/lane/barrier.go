@@ -66,7 +66,7 @@ func (l *Lanes) survey(sl *shardLanes, first func(operator uint8) bool, wrap fun
 			}
 		}
 	}
-	sl.nonces = append(sl.nonces, l.surveys.Start(l.h, sl.Replica, first, ask, done))
+	sl.nonces = append(sl.nonces, l.surveys.Start(l.h, sl.Replica, first, ask, l.recordSurvey(sl, done)))
 	if l.h.Net.Majority() == 1 {
 		l.checkBarriers(sl)
 	}

@@ -73,6 +73,7 @@ func (l *Lanes) storeEarly(ln *lane, most int) (bytes int) {
 			r := new(format.Run)
 			host.MustDecode(kept.encoded, r)
 			l.add(ln, r)
+			l.mix(ln.shard)
 			l.repaired, bytes = true, bytes+len(kept.encoded)
 		}
 	}

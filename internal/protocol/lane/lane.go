@@ -63,6 +63,7 @@ type shardLanes struct {
 	readUntil time.Duration // a reader may be waiting for entries until then
 	deadLanes
 	barriers
+	order
 }
 
 type lane struct {
@@ -113,6 +114,7 @@ func (l *Lanes) of(s *host.Replica) *shardLanes {
 	sl := &shardLanes{Replica: s, disk: l.h.Disk}
 	if !s.Erased() {
 		l.restore(sl)
+		l.mix(sl)
 		l.shards[s.ID] = sl
 	}
 	return sl

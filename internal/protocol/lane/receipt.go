@@ -104,7 +104,7 @@ func (l *Lanes) OnAppend(from wire.NodeID, m *wire.Append) {
 		return
 	}
 	l.salts[from] = m.Salt
-	c := &l.confirming
+	c, lagging := &l.confirming, l.h.Lagging()
 	*c = confirmation{from: from, id: m.ID, root: m.Root, shards: c.shards[:0], ends: c.ends[:0]}
 	for i := range m.Runs {
 		r := &m.Runs[i]
@@ -122,6 +122,9 @@ func (l *Lanes) OnAppend(from wire.NodeID, m *wire.Append) {
 			l.LeaveOut(s)
 		case r.Seq == ln.length+1:
 			l.addNew(ln, r)
+			if lagging { // so one peer's mail may be far ahead of another's
+				l.mix(ln.shard)
+			}
 			l.addEarly(ln)
 			l.checkBarriers(ln.shard)
 		default:

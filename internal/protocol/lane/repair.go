@@ -206,6 +206,7 @@ func (l *Lanes) OnRuns(from host.Source, m *wire.Runs) {
 		}
 		l.h.Missed(from.Shard, m.Through-ln.length)
 		ln.shard.repairs++
+		l.mix(ln.shard)
 		l.grow(ln, m.Through)
 		l.addEarly(ln)
 		l.checkBarriers(ln.shard)
