@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -66,7 +67,10 @@ func TestADeskIsRecoveredOnLowDisksAndConsumes(t *testing.T) {
 			tr.pay(tr.desks[1], usd(desk, 5))
 			tr.inbox(desk, 1)
 			fill()
-			key := try.Value(tr.client.Recover(t.Context(), recoveryOf(desk)))
+			key, err := tr.connect(client.Options{Timeout: 5 * time.Second}).Recover(t.Context(), recoveryOf(desk))
+			if !errors.Is(err, client.ErrOffersMayStand) {
+				t.Fatalf("no teller can be told, and the recovery ends with %v", err)
+			}
 			tr.receiveWith(key, client.WriterOptions{Credit: &client.Policy{}}, 1)
 			tr.expectBalance(key, deposit+5)
 		})

@@ -1,9 +1,7 @@
 package money
 
 import (
-	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
@@ -117,9 +115,9 @@ type Requote struct {
 }
 
 // Requote sends a list to each teller that has one of these offers. It passes over those that have ended, and is Refused if that is all.
-// Its Reason is PayeeFull if a teller had no room for its list. The next list makes up for that.
+// Its Reason is PayeeFull if a teller had no room for its list. That stays owed.
 func (d *Draft) Requote(changes ...Requote) Verdict {
-	return d.sendLists(func() (concerned []slip.Offer, all bool) {
+	return d.sendLists(func() (concerned tellerSet, _ slip.Reason) {
 		open := d.listedOffers()
 		for _, c := range changes {
 			i := slices.IndexFunc(open, func(o slip.Offer) bool { return o.Ref == c.Offer })
@@ -132,74 +130,14 @@ func (d *Draft) Requote(changes ...Requote) Verdict {
 			case !found || !c.Cancel: // a cancel is sent again for as long as any money is out
 				continue
 			}
-			concerned = append(concerned, o.Offer)
+			concerned |= d.tellersOf(&o.Offer)
+		}
+		if concerned == 0 {
+			return 0, slip.NoSuchOffer
 		}
 		d.keepList(open)
-		return concerned, false
+		return concerned, slip.None
 	})
-}
-
-// Withdraw has a desk that leaves send every teller an empty list, and forget its offers.
-func (d *Draft) Withdraw() Verdict {
-	return d.sendLists(func() (_ []slip.Offer, all bool) {
-		d.forgetOffers()
-		return nil, true
-	})
-}
-
-// disownedKey holds a tag of the last key that has forgotten the earlier keys' offers, and then 1 if every teller has had its list.
-const disownedKey = ListTable
-
-// Disown has a recovered desk forget its earlier keys' offers, before it makes any. With send it also ends them, and is Paid if it has sent the lists.
-// Lists that have no room wait for a later call, and hold up nothing.
-func (d *Draft) Disown(send bool) Verdict {
-	f, tag := d.facts, sha256.Sum256(d.facts.SignerKey[:])
-	record := d.get(disownedKey)
-	if !f.hasTellers() || f.isTeller() || bytes.Equal(record, append(tag[:8:8], 1)) {
-		return Verdict{}
-	}
-	if !bytes.HasPrefix(record, tag[:8]) {
-		d.forgetOffers()
-		d.set(disownedKey, tag[:8])
-	}
-	if !send || f.LowDisks || slices.ContainsFunc(f.Account.Tellers.Addresses, f.Full) {
-		return Verdict{}
-	}
-	return d.sendLists(func() (_ []slip.Offer, all bool) {
-		d.set(disownedKey, append(tag[:8:8], 1))
-		return nil, true
-	})
-}
-
-// sendLists takes a step that changes a desk's open offers, and says which tellers that concerns.
-func (d *Draft) sendLists(change func() (concerned []slip.Offer, all bool)) Verdict {
-	if slices.ContainsFunc(d.Outputs, func(out Output) bool { _, is := out.Slip.(*slip.Offer); return is }) {
-		return Verdict{Outcome: NoRoom} // a list binds only the offers of earlier transitions
-	}
-	var skipped slip.Reason
-	verdict := d.whole(func() slip.Reason {
-		if !d.facts.hasTellers() || d.facts.isTeller() {
-			return slip.NoTellers
-		}
-		concerned, all := change()
-		if len(concerned) == 0 && !all {
-			return slip.NoSuchOffer
-		}
-		open := d.listedOffers()
-		for _, teller := range d.facts.Account.Tellers.Addresses {
-			elsewhere := func(o slip.Offer) bool { return o.Taker != format.Address{} && d.facts.homeOf(o.Taker) != teller }
-			switch {
-			case !all && len(slices.DeleteFunc(slices.Clone(concerned), elsewhere)) == 0:
-			case d.facts.Full(teller): // a list that was held would later pass for a newer one
-				skipped = slip.PayeeFull
-			default:
-				d.send(teller, new(listOfOffers(slices.DeleteFunc(slices.Clone(open), elsewhere))))
-			}
-		}
-		return slip.None
-	})
-	verdict.Reason = cmp.Or(verdict.Reason, skipped)
-	return verdict
 }
 
 // An Ending is what became of a desk's deal, once all its money is accounted for.

@@ -109,7 +109,7 @@ func BenchmarkTakes(b *testing.B) {
 }
 
 func TestANewKeysListsWaitForRoomAndSpareItsOwnOffers(t *testing.T) {
-	maker, own, disown := newChain(desk), eurosAt(2, 5), func(d *Draft) Verdict { return d.Disown(true) }
+	maker, own, disown := newChain(desk), eurosAt(2, 5), func(d *Draft) Verdict { d.Disown(); return d.SendOwedLists() }
 	maker.book(t, Credited, from(shop, &slip.Transfer{Payment: slip.Payment{Payer: shop, Payee: desk, Asset: "EUR", Amount: 1000}}))
 	maker.do(t, Paid, func(d *Draft) Verdict { return d.Deal(eurosAt(1, 5)) })
 	maker.SignerKey[0], maker.LowDisks = 1, true

@@ -25,7 +25,7 @@ func ConsumeEvery(core *writer.Machine) time.Duration {
 func (w host) Due() time.Duration {
 	now := w.Core.Now
 	wait := min(w.untilRelease(now), w.untilBookmark(now), w.Migrations.UntilStep(now), w.Migrations.UntilMove(now),
-		w.untilVacating(now), w.untilErrand(now), w.untilBeat(now), w.untilExpiry(now))
+		w.untilVacating(now), w.untilErrand(now), w.untilBeat(now), w.untilExpiry(now), w.untilLists(now))
 	switch waiting, urgent := w.intake.Waiting(w.maxConsumed()); {
 	case w.mustWrite(now), waiting && w.roomForNotes() && (urgent || w.IsTeller()):
 		return 0

@@ -50,6 +50,7 @@ type duties struct {
 	forgotten []format.Address // the senders that a recovered desk listed before
 
 	teller     tellerDuties
+	lists      owedLists
 	errands    []*errand
 	answersFor uint64 // the mark of a recovery in which the writer has found nothing lost
 	skipTo     uint64 // the number that empty transitions must reach
@@ -60,6 +61,7 @@ type duties struct {
 	roomChecks    *rate.Limiter // of those
 	fullHomes     map[format.Address]time.Time
 	lowDisksUntil time.Time
+	statesAfter   time.Time // likewise, if they have refused even a transition that had no duty's notes
 }
 
 // Recorded reads the register as the pipeline leaves it.
@@ -85,7 +87,9 @@ func (w *Writer) reviewDuties() {
 	recorded, policyErr := w.readPolicy(w.Recorded)
 	held, heldErr := w.nextHeld(money.HeldTable)
 	w.duties.teller.vacating = vacating{}
-	if err := cmp.Or(policyErr, heldErr, w.reviewLimits(), w.reviewLeaving(), w.Migrations.Review(), w.reviewOwnAccount()); err != nil {
+	err := cmp.Or(policyErr, heldErr, w.reviewLimits(), w.reviewLeaving(), w.Migrations.Review(), w.reviewOwnAccount(),
+		w.reviewLists())
+	if err != nil {
 		w.Core.Stop(err)
 		return
 	}
@@ -122,7 +126,7 @@ func (w *Writer) mustWrite(now time.Time) bool {
 		return true
 	}
 	mustState := (w.duties.policyDue || w.duties.keepDue || w.duties.limitsDue) && w.duties.policyUrgent || w.mustResume()
-	return w.mustBind() || w.mustAnswer() || w.mustNameRecovery() || w.Leaving.due() || mustState && w.Tip().Number > 0 && now.After(w.duties.lowDisksUntil)
+	return w.mustBind() || w.mustAnswer() || w.mustNameRecovery() || w.Leaving.due() || mustState && w.Tip().Number > 0 && now.After(w.duties.statesAfter)
 }
 
 // IsTeller reports whether the roster names this writer's key as a teller. It is known once the chain is claimed.
@@ -163,6 +167,7 @@ func (w *Writer) beginDraft(now time.Time, tip *api.Event) *booking.Draft {
 	w.Migrations.DraftShares(d)
 	w.draftDisowning(d)
 	w.draftErrands(now, d)
+	w.draftLists(d)
 	if !w.reconciling { // a lost transition may have sent them
 		w.beginReturns(now, d)
 	}
@@ -218,6 +223,9 @@ func (w *Writer) avoid(now time.Time, p *folder.Pending, rejected *wire.Problem)
 	}
 	if lowDisks {
 		w.duties.lowDisksUntil = now.Add(lowDisksFor)
+		if p.LowDisks || len(p.Relayed) == 0 {
+			w.duties.statesAfter = w.duties.lowDisksUntil
+		}
 	}
 	for _, paid := range p.Paid {
 		if lowDisks || full(paid.NoteID) {
@@ -243,20 +251,12 @@ func (w *Writer) recoverEdits(p *folder.Pending) error {
 	return err
 }
 
-// draftDisowning begins each draft, and ends it. Only one that consumes notes gets the lists, since low disks refuse any other with outputs.
-func (w *Writer) draftDisowning(d *booking.Draft) {
-	if d.Facts.Recovered && !d.Opaque && !w.reconciling && !w.Leaving.final {
-		d.Disown(len(d.Event.Received) > 0)
-	}
-}
-
 // draftLast comes after a draft's notes and payments, since those may make debts, end offers, or move money in suspense.
 func (w *Writer) draftLast(d *booking.Draft) {
 	if d.PaidAsWallet {
 		w.ownAccount.paidAsWallet.Store(true)
 	}
 	w.Migrations.DraftMoves(d)
-	w.draftDisowning(d)
 	w.draftExpiries(d)
 	w.draftVacating(d)
 	if d.Account != nil && !d.Opaque {

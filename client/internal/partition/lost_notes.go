@@ -34,6 +34,12 @@ func (w *Writer) tellUnlessLost(batch []api.Outgoing, saved api.Result, tell fun
 	}()
 }
 
+// NotesOf returns the notes of a batch that is saved.
+func (w *Writer) NotesOf(ctx context.Context, id string, saved api.Result) ([]format.NoteID, error) {
+	s := w.withForgottenNotes(ctx, id, w.withNotes(id, saved))
+	return s.NoteIDs, s.Err
+}
+
 // settleUnlessLost is unlessLost for what the writer knows of an id. The batch is nil unless the caller has named the payees again.
 func (w *Writer) settleUnlessLost(id string, s Settlement, batch []api.Outgoing) Settlement {
 	ctx := w.Client.Pool.Life() // a writer that has stopped answers repeats too

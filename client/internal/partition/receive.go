@@ -189,7 +189,8 @@ func (w *Writer) drained() bool {
 	waiting, _ := w.intake.Unbooked()
 	now := w.Core.Now
 	w.urgePolicy()
-	due := waiting || w.mustWrite(now) || w.untilRelease(now) <= 0 || w.duties.returns.makesUp(now) || w.Migrations.MovesOn(now)
+	due := waiting || w.mustWrite(now) || min(w.untilRelease(now), w.untilLists(now)) <= 0 ||
+		w.duties.returns.makesUp(now) || w.Migrations.MovesOn(now)
 	return !due && !w.anyPending(receives) && w.confirmed()
 }
 

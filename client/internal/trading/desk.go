@@ -17,14 +17,10 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/keyed"
-	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/offerlink"
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/money"
-	"noterelay.example/noterelay/internal/pause"
 )
-
-var errListUnsent = fmt.Errorf("%w: a teller's mailbox is full, so it has yet to get the new list", link.ErrBusy)
 
 // dealAsDesk pays a deal as a batch, with one payment to each teller. Each has the terms as its memo, so the id's digest covers them.
 func dealAsDesk(ctx context.Context, w *partition.Writer, id string, t *trader, terms slip.Deal) api.Result {
@@ -54,6 +50,9 @@ func dealAsDesk(ctx context.Context, w *partition.Writer, id string, t *trader, 
 	w.Submit(batch, func(r api.Result) { results <- r })
 	select {
 	case result := <-results:
+		if kind == api.KindOffer {
+			return awaitShares(ctx, w, id, result)
+		}
 		return result
 	case <-ctx.Done():
 		return api.DoubtError(format.NoteID{}, context.Cause(ctx))
@@ -62,7 +61,7 @@ func dealAsDesk(ctx context.Context, w *partition.Writer, id string, t *trader, 
 
 // awaitTake completes the result of a take that has committed.
 func awaitTake(ctx context.Context, w *partition.Writer, t *Traded) {
-	ending, err := awaitEnding(ctx, w, t.Ref, func(context.Context) error { return nil })
+	ending, err := awaitEnding(ctx, w, t.Ref)
 	switch {
 	case err != nil:
 		t.Outcome, t.Err = api.InDoubt, fmt.Errorf("%w: the take is sent, and its answer has yet to come: %w", api.ErrInDoubt, err)
@@ -74,7 +73,7 @@ func awaitTake(ctx context.Context, w *partition.Writer, t *Traded) {
 }
 
 // awaitEnding waits until the tellers have accounted for all of a deal's money. Unless the desk follows its mailbox, it receives.
-func awaitEnding(ctx context.Context, w *partition.Writer, ref slip.Ref, meanwhile func(context.Context) error) (ending money.Ending, _ error) {
+func awaitEnding(ctx context.Context, w *partition.Writer, ref slip.Ref) (ending money.Ending, _ error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, w.Client.Pool.Timeout, fmt.Errorf("%w: %w", link.ErrTimeout, api.ErrTellerSilent))
 	defer cancel()
 	key := money.EndingKey(ref)
@@ -94,9 +93,6 @@ func awaitEnding(ctx context.Context, w *partition.Writer, ref slip.Ref, meanwhi
 		case <-time.After(partition.ErrandEvery):
 		}
 		err = cmp.Or(context.Cause(ctx), err, w.Err())
-		if err == nil {
-			err = meanwhile(ctx)
-		}
 	}
 	return ending, err
 }
@@ -123,21 +119,6 @@ func ownOffers(ctx context.Context, w *partition.Writer) ([]slip.Offer, error) {
 	return books.OpenOffers(), books.Err()
 }
 
-// commitLists commits a step that sends lists. The error is ErrRefused or ErrInDoubt.
-func commitLists(ctx context.Context, w *partition.Writer, rule func(*booking.Draft) money.Verdict) error {
-	switch verdict, err := w.CommitStep(ctx, rule); {
-	case errors.Is(err, api.ErrInDoubt):
-		return err
-	case err != nil:
-		return fmt.Errorf("%w: %w", api.ErrRefused, err)
-	case verdict.Outcome == money.Refused:
-		return fmt.Errorf("%w: %w", api.ErrRefused, verdict.Reason)
-	case verdict.Reason != slip.None:
-		return fmt.Errorf("%w: %w", api.ErrInDoubt, errListUnsent)
-	}
-	return nil
-}
-
 // Reprice changes some of a desk's offers in one transition, and returns those of them that have ended.
 func Reprice(ctx context.Context, w *partition.Writer, quotes ...api.Quote) (ended []string, _ error) {
 	changes, err := requotes(ctx, w, quotes)
@@ -145,7 +126,7 @@ func Reprice(ctx context.Context, w *partition.Writer, quotes ...api.Quote) (end
 		return nil, notBegun(err).Err
 	}
 	var open []slip.Offer
-	err = commitLists(ctx, w, func(d *booking.Draft) money.Verdict {
+	err = saveLists(ctx, w, func(d *booking.Draft) money.Verdict {
 		for i, q := range quotes {
 			if q.Life > 0 {
 				changes[i].Until = d.Facts.Now + slip.Time(q.Life.Milliseconds())
@@ -185,21 +166,15 @@ func requotes(ctx context.Context, w *partition.Writer, quotes []api.Quote) (cha
 
 // cancelAsDesk returns all that has come back of an offer, so a repeat has the same answer.
 func cancelAsDesk(ctx context.Context, w *partition.Writer, ref slip.Ref) (done Cancelled) {
-	cancel := func(ctx context.Context) error {
-		return commitLists(ctx, w, func(d *booking.Draft) money.Verdict { return d.Requote(money.Requote{Offer: ref, Cancel: true}) })
-	}
-	err := cancel(ctx)
+	_, err := commitLists(ctx, w, func(d *booking.Draft) money.Verdict {
+		return d.Requote(money.Requote{Offer: ref, Cancel: true})
+	})
 	if errors.Is(err, ErrNoOffer) {
 		err = unlessEnded(ctx, w, ref, err)
 	}
 	var ending money.Ending
-	if unsent := errors.Is(err, errListUnsent); err == nil || unsent {
-		ending, err = awaitEnding(ctx, w, ref, func(ctx context.Context) error {
-			if unsent && pause.For(ctx, time.Second) {
-				unsent = errors.Is(cancel(ctx), api.ErrInDoubt)
-			}
-			return nil
-		})
+	if err == nil {
+		ending, err = awaitEnding(ctx, w, ref)
 		if err != nil {
 			err = fmt.Errorf("%w: the cancel is sent, and some tellers have yet to answer: %w", api.ErrInDoubt, err)
 		}
@@ -236,32 +211,4 @@ func unlessEnded(ctx context.Context, w *partition.Writer, ref slip.Ref, refusal
 func HasOffers(w *partition.Writer) (bool, error) {
 	record, err := w.Book.Register.Get(money.MakerKey(slip.WalletOf(w.Key.Address())))
 	return record != nil, err
-}
-
-// WithdrawOffers ends all of a desk's offers, and does not wait for their money.
-func WithdrawOffers(ctx context.Context, w *partition.Writer) error {
-	if some, err := HasOffers(w); err != nil || !some {
-		return err
-	}
-	return commitLists(ctx, w, func(d *booking.Draft) money.Verdict { return d.Withdraw() })
-}
-
-// DisownOffers has a desk's new key commit a transition, which ends the earlier keys' offers. If the operators have no room for
-// its lists, a later writer sends them. If the desk must be reconciled first, the offers have ended already.
-func DisownOffers(ctx context.Context, c partition.Opener, key format.Key) error {
-	account, err := c.AccountIfAny(ctx, key)
-	if err != nil || account == nil || len(account.Tellers.Addresses) == 0 || account.IsTeller(key.Address()) || account.HasLeft(key.Address()) {
-		return err
-	}
-	paysNobody := partition.WriterOptions{ChoosePolicy: func(*ledger.Policy) *ledger.Policy { return nil }} // so it need not record whom the desk listed
-	err = partition.WithScratchWriterOf(ctx, c, key, paysNobody, func(w *partition.Writer) error {
-		if err := w.Claim(ctx); err != nil || w.IsFinal() {
-			return err
-		}
-		return w.CommitEdit(ctx, func(d *booking.Draft) { d.Disown(true) })
-	})
-	if errors.Is(err, api.ErrUnreconciled) {
-		return nil
-	}
-	return err
 }

@@ -120,7 +120,9 @@ What the earlier keys have paid stands. The chain forgets whom it credits, since
 thief may have changed that, so give --credit-from at the desk's next start.
 If the desk has signed the treasury's directory, sign that again with the new key.
 
-If the command fails, repeat it.`,
+It exits with 0 once no later take can get an earlier key's offer. If it writes the
+key and exits with 4, run the desk, which ends those offers as soon as there is room.
+If it fails in any other way, repeat it.`,
 		Example: "  noterelay desk recover --recovery fx.recovery --out fx-2.key",
 	}, "Give --credit-from at the desk's next start. If it has signed the directory, sign that again.")
 }
@@ -140,11 +142,15 @@ func asRecovery(cmd *cobra.Command, next string) *cobra.Command {
 		}
 		s.WritesFor = recovery.Desk.Address()
 		key, err := s.Recover(cmd.Context(), recovery)
-		if err != nil {
+		if err != nil && !errors.Is(err, client.ErrOffersMayStand) {
 			return err
 		}
 		if err := client.SaveKey(out, key); err != nil {
 			return fmt.Errorf("%w\nThe old key is stopped. Repeat this command with another --out", err)
+		}
+		if err != nil {
+			return fmt.Errorf("%w\nThe new key is in %s. Run the desk with it, which ends those offers as soon as it can.\n%s",
+				err, command.Printable(out), next)
 		}
 		return command.Emit(cmd, map[string]any{"address": key.Address(), "generation": key.Custody().Generation},
 			fmt.Sprintf("Earlier keys of %v are stopped. Its key is now in %s.\n%s", key.Address(), command.Printable(out), next))

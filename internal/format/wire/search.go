@@ -13,6 +13,9 @@ type Search struct {
 	Number  uint64 // if not 0, the search is among the outputs that this transition has yet to deliver
 }
 
+// AnyOutput is the Note of a Search that asks whether a transition has any output left to deliver.
+var AnyOutput format.NoteID
+
 // Code implements codec.Value.
 func (m *Search) Code(c *codec.Coder) {
 	m.Address.Code(c)

@@ -40,7 +40,7 @@ func (rs *Reads) SearchOutputs(s *host.Replica, caller host.Caller, token format
 			outputs = undelivered(m.Address, m.Number)
 		}
 		rs.chains.Copied(format.SizeOf(outputs))
-		rs.h.Reply(caller, &wire.Found{Held: includes(outputs, m.Note)})
+		rs.h.Reply(caller, &wire.Found{Held: includes(outputs, m.Note) || m.Note == wire.AnyOutput && len(outputs) > 0})
 	})))
 }
 
