@@ -13,7 +13,7 @@ import (
 
 func isGossip(p sim.Packet) bool {
 	survey, is := p.Body.(*wire.Survey)
-	return is && survey.Nonce == 0
+	return is && survey.Nonce == 0 || sim.Is[*wire.AskFeed](p)
 }
 
 // cutOffFollower returns the cursor of a follower whose operator has just been cut off.
@@ -29,7 +29,8 @@ func (s stage) cutOffFollower(n *sim.Node, w *sim.Writer) wire.Cursor {
 func (s stage) wantsInOrder(n *sim.Node, w *sim.Writer, cursor wire.Cursor, price, order format.Note, afterPage func()) {
 	s.t.Helper()
 	var got []format.NoteID
-	for !slices.Contains(got, order.ID) || cursor.Next < cursor.End {
+	for began := s.Now; !slices.Contains(got, order.ID) || cursor.Next < cursor.End; {
+		s.want(s.Now-began < 10*time.Second, "the follower gets the order")
 		if page, served := s.Await(w.Call(n, &wire.Fetch{Cursor: cursor, Wait: true})).(*wire.Page); served {
 			got, cursor = append(got, ids(notesOf(page.Runs))...), page.Cursor
 			afterPage()
@@ -44,11 +45,13 @@ func TestAFollowersPassHasWhatItsOperatorMissedBeforeAnOrder(t *testing.T) {
 		w := s.Writer()
 		cursor := s.cutOffFollower(n[4], w)
 		s.Hold(isGossip)
+		lost := s.Hold(sim.To(n[4])) // with the connections
 		price := s.Save(n[3], w.Address)
 		if withGap {
 			s.Save(n[0], w.Address)
 		}
 		s.Run(2 * time.Second)
+		lost.Stop()
 		s.Heal()
 		s.Run(3 * time.Second)
 		s.wantsInOrder(n[4], w, cursor, price, s.Save(n[0], w.Address), func() {})

@@ -1,0 +1,184 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/client/internal/booking"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node"
+	"noterelay.example/noterelay/internal/testnet/try"
+)
+
+// impatient is for a call that must end in doubt.
+var impatient = client.Options{Timeout: 3 * time.Second}
+
+// awaitMail waits until so many notes wait for a key.
+func (w *world) awaitMail(key client.Key, count int) {
+	w.t.Helper()
+	w.eventually("the notes", func() bool { return len(try.All(w.client.Inbox(w.t.Context(), key))) >= count })
+}
+
+// The notes arrive as an operator that has caught up would serve them: the orders first.
+func TestATellerBooksPricesAndWagesBeforeTheOrdersThatWaitWithThem(t *testing.T) {
+	tr, ctx := found(newWorld(t), 1, 1), t.Context()
+	desk, teller, taker, earner := tr.desks[0], tr.tellers[0], tr.paidWallet(100), client.GenerateKey()
+	maker := tr.dealer(desk)
+	take := client.Take{Offer: try.Value(maker.Offer(ctx, "q1", euros)).Link, Amount: 100}
+	tr.quoted(tr.device(taker), desk, 1000)
+	try.OK(t, tr.tellerWriters[0].Close())
+
+	hurried := tr.open(tr.connect(impatient), taker, client.WriterOptions{})
+	expect(t, taken(hurried.Take(ctx, "t1", take)), client.InDoubt)
+	tr.order(earner, usd(desk, 30))
+	before := len(try.All(tr.client.Inbox(ctx, teller)))
+	try.Value(maker.Reprice(ctx, client.Quote{Offer: "q1", Want: 2000}))
+	try.Value(maker.Pay(ctx, "wages", usd(earner, 50)))
+	tr.awaitMail(teller, before+2)
+
+	tr.runTeller(teller, client.WriterOptions{})
+	expect(t, taken(tr.device(taker).Take(ctx, "t1", take)), client.Refused, client.ErrBelowLeast)
+	tr.awaitUSD(earner, 20)
+}
+
+func TestOrdersTooManyToHoldWaitForTheEndOfTheirPassAndKeepTheirOrder(t *testing.T) {
+	const enclosure = 16 << 10
+	const count = 3 * booking.IntakeWeight / enclosure
+	tr := found(newWorld(t), 1, 1)
+	desk, teller, earner := tr.desks[0], tr.tellers[0], client.GenerateKey()
+	try.OK(t, tr.tellerWriters[0].Close())
+	sealer := seal.NewSealer(tr.Network, earner)
+	for i := range count {
+		now, amount := time.Now(), uint64(1)
+		if i == count-1 { // which has the money only if it passes the others
+			amount = count
+		}
+		note := format.NewNote(teller.Address(), now, nil)
+		try.OK(t, sealer.Direct(&note, &slip.Order{
+			Ref: keyed.NewSource(client.Hash{}, now).Ref, Deadline: slip.At(now.Add(time.Hour)),
+			Payee: desk.Address(), Asset: "USD", Amount: amount, Enclosure: make([]byte, enclosure),
+		}))
+		expect(t, tr.client.SendNotes(t.Context(), note)[0], client.Saved)
+	}
+	tr.sendFrom(tr.bank, usd(desk, count))
+	tr.receive(desk, 1)
+	tr.pay(desk, usd(earner, count))
+	tr.awaitMail(teller, count+1)
+
+	tr.runTeller(teller, client.WriterOptions{})
+	tr.eventually("every verdict", func() bool { return len(try.All(tr.client.Inbox(t.Context(), teller))) == 0 })
+	tr.awaitUSD(earner, 1)
+}
+
+// jammedMarket has a dealer with an offer, and a teller that is down and whose mailbox is full.
+func jammedMarket(t *testing.T) (tr *treasury, taker client.Key, take client.Take) {
+	tr = found(newWorld(t, func(c *node.Config) { c.MailboxQuota = 64 << 10 }), 1, 1)
+	desk, taker := tr.desks[0], tr.paidWallet(100)
+	maker := tr.dealer(desk)
+	take = client.Take{Offer: try.Value(maker.Offer(t.Context(), "q1", euros)).Link, Amount: 100}
+	tr.quoted(tr.device(taker), desk, 1000)
+	try.OK(t, errors.Join(maker.Close(), tr.tellerWriters[0].Close()))
+	tr.sendFrom(tr.bank, usd(desk, 1_000_000))
+	tr.receive(desk, 1)
+
+	payer, refused := tr.open(tr.connect(impatient), desk, client.WriterOptions{}), false
+	for round := 0; !refused; round++ { // until the operators take no more of the desk's notes for that teller
+		results := make(chan client.Result, 200)
+		for i := range cap(results) {
+			payer.PayAsync(fmt.Sprint(round, "-", i), usd(client.GenerateKey(), 1), func(r client.Result) { results <- r })
+		}
+		for range cap(results) {
+			r := <-results
+			problem, _ := errors.AsType[*client.Problem](r.Err)
+			refused = refused || problem != nil && problem.Reason == wire.RecipientFull
+		}
+	}
+	payer.Crash()
+	return tr, taker, take
+}
+
+func TestAPriceThatItsTellerHasNoRoomForIsInDoubtAndIsSentLater(t *testing.T) {
+	tr, taker, _ := jammedMarket(t)
+	desk, ctx := tr.desks[0], t.Context()
+	maker := tr.open(tr.connect(impatient), desk, client.WriterOptions{})
+	tr.eventually("the desk's own new price", func() bool {
+		if _, err := maker.Reprice(ctx, client.Quote{Offer: "q1", Want: 2000}); !errors.Is(err, client.ErrInDoubt) {
+			t.Fatalf("the repricing ends with %v", err)
+		}
+		own, err := maker.Offers(ctx, client.Hash{}, desk.Address())
+		return err == nil && own[0].Want == 2000
+	})
+	maker.Crash()
+
+	tr.runTeller(tr.tellers[0], client.WriterOptions{})
+	tr.follow(tr.device(desk)) // which has only the chain to go by
+	phone := tr.device(taker)
+	tr.eventually("the teller's new price", func() bool {
+		links, err := phone.Offers(ctx, client.Hash{}, desk.Address())
+		return err == nil && links[0].Want == 2000
+	})
+}
+
+func TestAnOfferAndAPriceAreInDoubtUntilTheirTellerCanGetThem(t *testing.T) {
+	tr, ctx := found(newWorld(t, func(c *node.Config) { c.MailboxQuota = 64 << 10 }), 1, 1), t.Context()
+	desk, teller, half := tr.desks[0], tr.tellers[0], euros
+	half.Amount /= 2
+	maker := tr.dealer(desk)
+	try.Value(maker.Offer(ctx, "q1", half))
+	try.OK(t, tr.tellerWriters[0].Close())
+	tr.eventually("a payment that waits for room", func() bool {
+		for range 20 {
+			try.Value(maker.Pay(ctx, "", usd(client.GenerateKey(), 1)))
+		}
+		return tr.client.IsHeldBack(ctx, desk.Address(), teller.Address())
+	})
+	try.OK(t, maker.Close())
+
+	maker = tr.open(tr.connect(impatient), desk, client.WriterOptions{})
+	if _, err := maker.Reprice(ctx, client.Quote{Offer: "q1", Want: 2000}); !errors.Is(err, client.ErrInDoubt) {
+		t.Errorf("the repricing ends with %v", err)
+	}
+	for range 2 {
+		expect(t, made(maker.Offer(ctx, "q2", half)), client.InDoubt)
+	}
+	tr.runTeller(teller, client.WriterOptions{})
+	maker = tr.device(desk)
+	tr.eventually("the offer", func() bool { return made(maker.Offer(ctx, "q2", half)).Outcome == client.Saved })
+}
+
+func TestAStolenKeysOfferEndsOnceTheDisksHaveRoom(t *testing.T) {
+	tr, disks := lowMarket(t, 1)
+	desk, ctx := tr.desks[0], t.Context()
+	recovery := tr.protect(desk)
+	try.Value(tr.dealer(desk).Offer(ctx, "for a cent", euros))
+	disks.Fill(ctx, tr.client)
+	key, err := tr.connect(client.Options{Timeout: 5 * time.Second}).Recover(ctx, recovery)
+	if !errors.Is(err, client.ErrOffersMayStand) || !errors.Is(err, client.ErrInDoubt) {
+		t.Fatalf("the recovery ends with %v", err)
+	}
+	tr.makeRoom(disks)
+	tr.follow(tr.open(tr.client, key, client.WriterOptions{Credit: new(client.Policy)})) // and no note comes
+	tr.awaitHoldings(key, nil, 1000, deposit)
+}
+
+func TestAHandOverThatIsRepeatedAfterLowDisksEndsTheOffers(t *testing.T) {
+	tr, disks := lowMarket(t, 2)
+	heir, leaver, wallet, ctx := tr.desks[0], tr.desks[1], tr.paidWallet(100), t.Context()
+	take := client.Take{Offer: try.Value(tr.dealer(leaver).Offer(ctx, "q1", euros)).Link, Amount: 100}
+	disks.Fill(ctx, tr.client)
+	first := tr.open(tr.connect(client.Options{Timeout: 5 * time.Second}), leaver, client.WriterOptions{})
+	if err := first.HandOver(ctx, heir.Address()); !errors.Is(err, client.ErrInDoubt) {
+		t.Fatalf("the hand-over ends with %v", err)
+	}
+	first.Crash()
+	tr.makeRoom(disks)
+	try.OK(t, tr.device(leaver).HandOver(ctx, heir.Address()))
+	expect(t, taken(tr.device(wallet).Take(ctx, "t1", take)), client.Refused, client.ErrNoOffer)
+}
