@@ -142,7 +142,11 @@ func TestAnOfferAndAPriceAreInDoubtUntilTheirTellerCanGetThem(t *testing.T) {
 	try.OK(t, maker.Close())
 
 	maker = tr.open(tr.connect(impatient), desk, client.WriterOptions{})
-	if _, err := maker.Reprice(ctx, client.Quote{Offer: "q1", Want: 2000}); !errors.Is(err, client.ErrInDoubt) {
+	var err error
+	for i := 0; i < 10 && err == nil; i++ { // a list is smaller than a payment, so some may fit
+		_, err = maker.Reprice(ctx, client.Quote{Offer: "q1", Want: 2000})
+	}
+	if !errors.Is(err, client.ErrInDoubt) {
 		t.Errorf("the repricing ends with %v", err)
 	}
 	for range 2 {
