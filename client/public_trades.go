@@ -62,6 +62,7 @@ func ParseOfferLink(text string) (*OfferLink, error) {
 
 // Offer reserves an amount at the tellers, which sell it while this key is offline. The id makes it once, as Pay's pays once.
 // A wallet's offer lies at its home, and only desks can take it. A desk's is split evenly over the tellers, unless it names its taker.
+// It is Saved once every teller's mailbox has its share.
 // Each fill of a desk's offer comes as a note of KindFill, and its rest as one of KindRelease from each teller. A wallet gets advices.
 func (w *Writer) Offer(ctx context.Context, id string, o Offer) (Offered, error) {
 	return trading.Offer(ctx, w.writer, id, o)
@@ -73,7 +74,7 @@ func (w *Writer) Take(ctx context.Context, id string, t Take) (Traded, error) {
 	return trading.Take(ctx, w.writer, id, t)
 }
 
-// Reprice changes some of a desk's offers in one transition, and returns once that is committed. Each teller has the new prices when it reads its list.
+// Reprice changes some of a desk's offers in one transition, and returns once no later take can get the old prices.
 // It passes over the offers that have ended, and returns their names. If that is all of them, it is ErrRefused and ErrNoOffer. A repeat does no harm.
 func (w *Writer) Reprice(ctx context.Context, quotes ...Quote) (ended []string, _ error) {
 	return trading.Reprice(ctx, w.writer, quotes...)

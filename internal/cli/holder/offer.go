@@ -75,8 +75,8 @@ func RepriceCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "reprice --key FILE (--id KEY | LINK) [--for AMOUNT] [--expires TIME]",
 		Short: "Change the price or the expiry of a desk's offer",
-		Long: `Change the price or the expiry of a desk's offer. Each teller sells at the old price until
-it has read the new one, a moment later. A wallet cancels its offer, and makes another.
+		Long: `Change the price or the expiry of a desk's offer. Once that is saved, no later take
+gets the old price. A wallet cancels its offer, and makes another.
 
 ` + tradesAtDeskHelp + `
 
