@@ -18,6 +18,8 @@ func TestAnyUseOfAWalletClaimsWhatItIsPaidLater(t *testing.T) {
 		"collect": func(key client.Key) { try.Value(tr.device(key).Collect(ctx)) },
 		"receive": func(key client.Key) { try.OK(t, tr.device(key).Receive(ctx)) },
 		"message": func(key client.Key) { try.Value(tr.device(key).Pay(ctx, "", usd(tr.desks[0], 0))) },
+		"prices":  func(key client.Key) { try.Value(tr.device(key).Offers(ctx, client.Hash{}, tr.desks[0].Address())) },
+		"protect": func(key client.Key) { try.Value(tr.client.Protect(ctx, key, client.NewWords())) },
 		"inbox": func(key client.Key) {
 			for _, err := range tr.client.Inbox(ctx, key) {
 				try.OK(t, err)
@@ -40,7 +42,7 @@ func TestAnyUseOfAWalletClaimsWhatItIsPaidLater(t *testing.T) {
 func TestAnyUseOfTheTypeScriptClientClaimsWhatItIsPaidLater(t *testing.T) {
 	tr := newTreasury(newWorld(t, withWeb), 1)
 	browser, desk := tr.newDevice(), tr.device(tr.desks[0])
-	for _, use := range []string{"balance", "collect", "clear", "pay", "send"} {
+	for _, use := range []string{"balance", "collect", "clear", "pay", "send", "offers", "isProtected"} {
 		key := client.GenerateKey()
 		browser.call(use, key, "hello", usd(tr.desks[0], 0))
 		expect(t, result(desk.Pay(t.Context(), use, usd(key, 5))), client.Saved)

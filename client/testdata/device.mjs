@@ -14,6 +14,7 @@ const calls = {
   take: async (wallet, { id, link, amount, least }) => dealt(await wallet.take(id, { offer: parseOffer(link), amount: BigInt(amount), least: BigInt(least ?? 0) })),
   cancel: async (wallet, { id }) => dealt(await wallet.cancel(id)),
   offers: async (wallet, { to }) => ({ entries: (await wallet.offers(to)).map(({ link }) => link) }),
+  isProtected: async (wallet) => ({ entries: [String(await wallet.isProtected())] }),
   legs: async (wallet) => ({ entries: (await wallet.statement()).entries.map(({ kind, amount, asset, tradeID = "" }) => `${kind} ${amount} ${asset} ${tradeID}`.trim()) }),
   // Leaves deals in doubt in the store, as a wallet does that can reach nobody.
   async offline(_, { seed, steps }) {

@@ -41,6 +41,9 @@ export const earlyMs = 5000;
 /** These get a verdict. Every try of one has the same ref, so a verdict that waits in the mailbox may be an earlier try's. */
 const orders: Slip["type"][] = ["order", "offer", "take"];
 
+/** A wallet that has never paid may send these. They leave its account unopened, so it must show its use in another way. */
+const opensNoAccount: Slip["type"][] = ["look", "cancel", "check"];
+
 /**
  * Throws on a teller's word that this key does not act for its wallet. One that lacks the wallet's words may take them later,
  * and every try of an order has one ref, so there that word may be an old one.
@@ -59,6 +62,7 @@ export class Tellers {
     private readonly pool: Pool,
     private readonly inbox: Inbox,
     private readonly opener: Opener,
+    private readonly showUse?: () => Promise<unknown>,
   ) {}
 
   /** Returns the teller's answer, or throws an Unanswered, which says whether the slip may have reached it. */
@@ -67,7 +71,13 @@ export class Tellers {
     const { timeoutMs } = this.pool;
     const leave = await this.#places.take(Math.max(timeoutMs / 2, timeoutMs - 2 * awaitMs));
     if (!leave) throw new Unanswered("the wallet has too many payments open", false, undefined, true);
-    return this.#ask(errand).finally(leave);
+    const asking = this.#ask(errand).finally(leave);
+    const reached = await asking.then(
+      () => true,
+      (error: unknown) => error instanceof TellerSilent,
+    );
+    if (reached && opensNoAccount.includes(errand.slip.type)) await this.showUse?.();
+    return asking;
   }
 
   async #ask({ teller, slip, ref, isAnswer, patienceMs = this.pool.timeoutMs, withheld, as }: Errand): Promise<Waiting> {

@@ -108,7 +108,7 @@ export class Wallet {
     this.#writer = writer;
     const [pool, chain, opener] = [this.#pool, this.#chain, new Opener(network, key)];
     const inbox = inboxOf(pool, chain, own);
-    const [tellers, payer] = [new Tellers(pool, inbox, opener), new Payer(pool, chain, writer)];
+    const [tellers, payer] = [new Tellers(pool, inbox, opener, () => this.#use.show()), new Payer(pool, chain, writer)];
     this.#collector = new Collector(pool, chain, writer, own, inbox, opener);
     this.#accounts = new Accounts(pool, chain, writer, tellers);
     this.#recovery = new LastRecovery(pool, own);

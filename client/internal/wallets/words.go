@@ -125,6 +125,7 @@ func askHomes(
 			}
 		})
 	}
+	_ = c.ClaimPayments(ctx, key) // since a check opens no account. After a failure the next use tries again.
 	asking.Wait()
 	return reasons, errors.Join(failures...)
 }
