@@ -69,6 +69,36 @@ func TestAUseThatLeavesNoSignSaysSo(t *testing.T) {
 	tr.eventually("a use that claims", func() bool { return marks() == [4]bool{} })
 }
 
+func TestTheClaimPeriodBeginsAgainOnceFullDisksHaveTurnedASignDown(t *testing.T) {
+	disks, ctx := testnet.FillingDisks{Left: 1 << 20}, t.Context()
+	tr, wallet := found(newWorld(t, disks.Fit), 1, 1), client.GenerateKey()
+	tellerAt := func(ahead time.Duration) *client.Writer {
+		shifted := patient
+		shifted.Now = func() time.Time { return time.Now().Add(ahead) }
+		try.OK(t, tr.tellerWriters[0].Close())
+		teller := tr.open(tr.connect(shifted), tr.tellers[0], client.WriterOptions{})
+		go func() { _ = teller.Follow(ctx) }() // a teller that stops fails whatever waits for it
+		tr.tellerWriters[0] = teller
+		return tr.open(tr.connect(shifted), tr.desks[0], client.WriterOptions{})
+	}
+	expect(t, result(tellerAt(-time.Hour).Pay(ctx, "wages", usd(wallet, 5))), client.Saved)
+	tr.awaitFate(tr.desks[0], "wages", client.Unclaimed)
+
+	disks.Fill(ctx, tr.client)
+	if !try.Value(tr.connect(client.Options{Timeout: 5 * time.Second}).Balance(ctx, wallet)).Unclaimed {
+		t.Fatal("the disks have taken the sign")
+	}
+	tr.makeRoom(&disks)
+	for operator := range tr.Network.Operators { // as a larger disk would take
+		tr.Stop(operator)
+		tr.Restart(operator)
+		tr.AwaitVoting()
+	}
+
+	expect(t, result(tellerAt(format.DefaultClaimPeriod-time.Hour/2).Recall(ctx, "wages")), client.Refused, client.ErrTooSoon)
+	expect(t, result(tellerAt(format.DefaultClaimPeriod+time.Hour).Recall(ctx, "wages")), client.Saved)
+}
+
 func TestAWalletThatWasUsedOnlyBeforeTellersKeepsWhatItIsPaid(t *testing.T) {
 	tr, wallet := newTreasury(newWorld(t), 1), client.GenerateKey()
 	x := &format.Transition{Header: format.Header{Partition: wallet.Address(), Number: 1}} // all that such a use left

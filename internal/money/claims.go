@@ -34,6 +34,10 @@ func (d *Draft) barToRecall(r *slip.Recall, credit unclaimed) slip.Reason {
 	case d.facts.Now < d.endOfPeriod(r, credit):
 		return slip.TooSoon
 	}
+	// The wallet may have been used while nothing could record that, so the period has begun again.
+	if at := d.ask(Need{Question: SignTurnedDown, Desk: r.Payee}).At; at > 0 && d.facts.Now < at+d.claimPeriod() {
+		return slip.TooSoon
+	}
 	return slip.None
 }
 

@@ -17,6 +17,7 @@ func dated(at slip.Time, note *Note) *Note {
 
 func (c *chain) setUsed(wallet format.Address, used bool) {
 	c.Answers[Need{Question: UsedAsWallet, Desk: wallet}] = Answer{Yes: used}
+	c.Answers[Need{Question: SignTurnedDown, Desk: wallet}] = Answer{}
 }
 
 func recallOfWages() *Note { return from(desk, &slip.Recall{Payer: desk, Payee: alice}) }
@@ -31,6 +32,19 @@ func TestASignOfUseClaimsACredit(t *testing.T) {
 		t.Errorf("the reason is %q, want %q", denial.Reason, slip.Claimed)
 	}
 	c.book(t, SentBack, from(alice, &slip.Recall{Payer: desk, Payee: alice})) // it may still turn that down
+}
+
+func TestASignThatWasTurnedDownBeginsThePeriodAgain(t *testing.T) {
+	c := newChain(teller)
+	c.book(t, Credited, wages(alice, "USD", 5))
+	c.setUsed(alice, false)
+	c.Answers[Need{Question: SignTurnedDown, Desk: alice}] = Answer{At: 6 * day}
+	c.Now = 13*day - 1
+	if denial := only[*slip.Denial](t, c.book(t, Read, dated(c.Now, recallOfWages()))); denial.Reason != slip.TooSoon {
+		t.Errorf("the reason is %q, want %q", denial.Reason, slip.TooSoon)
+	}
+	c.Now++
+	c.book(t, SentBack, dated(c.Now, recallOfWages()))
 }
 
 func TestNoPayersClockMovesThePeriod(t *testing.T) {

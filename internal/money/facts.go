@@ -91,6 +91,8 @@ const (
 	// RowsIn has no content. Give it once Desk is no longer IsUnheard.
 	// A lone key's has no Desk, and its answer waives the rows.
 	RowsIn
+	// SignTurnedDown asks At what time full disks may last have refused the sign of use of Desk. It holds as Heirs does.
+	SignTurnedDown
 )
 
 // An Answer is what the operators said to a Need.
@@ -98,6 +100,7 @@ type Answer struct {
 	Yes      bool
 	Heirs    []format.Address
 	Treasury format.Hash // that of the Desk, for Heirs and IsTeller; zero for a lone key
+	At       slip.Time
 	Value    []byte
 	Remnants map[string]*Remnant
 }

@@ -12,6 +12,10 @@ func (c *Core) standing(s *host.Replica, caller host.Caller, call *wire.Call, m 
 		c.reads.NameSigner(s, caller, token, m.Mailbox)
 		return
 	}
+	if m.Room {
+		c.h.ReplyNow(caller, &wire.Standing{TurnedDown: c.chains.TurnedDown(m.Mailbox)})
+		return
+	}
 	if m.Teller {
 		c.reads.StandingWithRole(s, caller, token, m.Mailbox)
 		return

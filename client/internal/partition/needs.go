@@ -59,6 +59,10 @@ func (w *Writer) answer(ctx context.Context, need money.Need) (money.Answer, err
 		used, err := w.Client.WasUsedAsWallet(ctx, w.Key, need.Desk)
 		return money.Answer{Yes: used}, err
 	}
+	if need.Question == money.SignTurnedDown {
+		at, err := w.Client.WhenSignWasTurnedDown(ctx, w.Key, need.Desk)
+		return money.Answer{At: at}, err
+	}
 	if need.Question == money.IsTeller {
 		return w.Client.AskWhetherTeller(ctx, need.Desk)
 	}

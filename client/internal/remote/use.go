@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"noterelay.example/noterelay/client/internal/api"
@@ -10,6 +11,7 @@ import (
 	"noterelay.example/noterelay/internal/books"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -110,6 +112,24 @@ func (c *Conn) WasUsedAsWallet(ctx context.Context, teller format.Key, wallet fo
 	}
 	sign, err := c.Head(ctx, side, side.Address())
 	return err == nil && sign.Number > 0, err
+}
+
+// WhenSignWasTurnedDown answers money.SignTurnedDown for a teller. An operator that was down knows nothing, so it asks each.
+func (c *Conn) WhenSignWasTurnedDown(ctx context.Context, teller format.Key, wallet format.Address) (slip.Time, error) {
+	side, err := signOfUse(c.Net, teller, wallet)
+	if err != nil {
+		return 0, nil //nolint:nilerr // nobody has such a key
+	}
+	times := make([]uint64, len(c.Pool.Operators))
+	err = api.ForEach(ctx, c.Pool.Operators, func(ctx context.Context, i, operator int) error {
+		call := link.Call{Body: &wire.AskStanding{Mailbox: side.Address(), Room: true}, Prefer: &operator}
+		standing, _, err := link.Do[*wire.Standing](ctx, c.Pool, call, nil)
+		if err == nil {
+			times[i] = standing.TurnedDown
+		}
+		return err
+	})
+	return slip.Time(slices.Max(times)), err
 }
 
 // signsLeft remembers some of the signs that a client has left or failed to leave, by wallet and home.

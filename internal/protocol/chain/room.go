@@ -123,6 +123,7 @@ func (c *chain) affordChain(q *call) *wire.Problem {
 		return nil
 	}
 	if c.boxes.Usage(c.name).Notes == 0 && (!q.isControl() || !q.t.Amends()) {
+		c.noteTurnedDown(q)
 		return c.noRoom("starts a chain only to consume notes")
 	}
 	return c.afford(q.Token, chainBytes)

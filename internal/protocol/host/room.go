@@ -41,3 +41,6 @@ func (h *Host) MajorityHasRoom(s *Replica) bool {
 	}
 	return full == 0 || able >= h.Net.Majority()
 }
+
+// TurnedDownKey holds when the node last had no room to begin one of some chains.
+func TurnedDownKey(slot uint64) Key { return tableNode.Key(20).Uint(slot) }

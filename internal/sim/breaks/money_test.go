@@ -118,6 +118,8 @@ var tellerRules = []breakage{
 	inEconomy("an order does not open the account", "false advice", "teller.go", "a.Holder, a.Latest = &from, max(a.Latest, o.Ref.Time())\n\t\td.enter(a, nil, advice)", "a.Latest = max(a.Latest, o.Ref.Time())\nd.enter(a, &from, advice)"),
 	inEconomy("a credit is recalled twice", "false answer", "recall.go", "d.put(undoneKey, &back.Reason)", "_ = undoneKey"),
 	inEconomy("a recall waits for no period", "wrongly recalled", "recall.go", "case asker != nil && d.barToRecall(r, credit) != slip.None:", "case false:"),
+	atALimit("a sign that full disks turned down counts for nothing", "TestASignThatWasTurnedDownBeginsThePeriodAgain",
+		"want read", "claims.go", "at > 0 &&", "false &&"),
 	atALimit("a sign of use claims nothing", "TestASignOfUseClaimsACredit", "want", "claims.go", "d.ask(Need{Question: UsedAsWallet, Desk: r.Payee}).Yes", "false"),
 	atALimit("a payer's clock begins the period", "TestNoPayersClockMovesThePeriod", "want", "claims.go", "d.facts.Now + d.claimPeriod()", "d.noteTime + d.claimPeriod()"),
 	atALimit("a payer's clock ends the period", "TestNoPayersClockMovesThePeriod", "want", "claims.go", "case d.facts.Now <", "case d.noteTime <"),

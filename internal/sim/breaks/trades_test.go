@@ -19,6 +19,11 @@ func madeAnew(condition string) string {
 	if repeated {`
 }
 
+// inPasses is the same for the runs in which tellers read whole passes.
+func inPasses(name, symptom, file, old, replacement string) breakage {
+	return broken(name, "economy.TestNoLaterOrderPassesAPrice", symptom, edit{"money/" + file, old, replacement})
+}
+
 var tradeRules = []breakage{
 	// Price
 	inTrades("a take is rounded up", "false", "takes.go", "got, fits := o.Buys(t.Amount)", "got, fits := o.Buys(t.Amount)\nif got*o.Want < t.Amount*o.Give && got >= t.Least && got < o.Amount && !o.Whole && !isDesk {\ngot++\n}"),
@@ -68,6 +73,15 @@ var tradeRules = []breakage{
 	inTrades("an offer outlasts a freeze", "not told", "controls.go", "d.releaseEnded(c.Wallet, slip.Frozen)", ""),
 	inTrades("an offer escapes the limits", "controls broken", "takes.go", "d.allow(a, &o); barred != slip.None", "d.allow(a, &o); barred == slip.Frozen || barred != slip.None && o.Payee != (format.Address{})"),
 	inTrades("a desk lists what it has cancelled", "false list", "dealing.go", "open = slices.Delete(open, i, i+1)", ""),
+
+	// Order, and the lists that are owed
+	inPasses("a take does not wait its turn", "a later order passes", "order.go", "*slip.Take, ", ""),
+	inPasses("an order does not wait its turn", "a later order passes", "order.go", "*slip.Order, ", ""),
+	inPasses("a desk's offer waits with the takes", "a later order passes", "order.go", "return !isOutput", "return true"),
+	inPasses("a freeze waits with the orders", "a later order passes", "order.go",
+		"case *slip.Control:\n\t\treturn !s.Freezes()", "case *slip.Control:\nreturn true"),
+	inPasses("a list with no room is forgotten", "a list stays owed", "lists.go", "d.put(OwedListsKey, &left)", ""),
+	inPasses("a new key owes no list", "a list stays owed", "lists.go", "d.put(OwedListsKey, new(allTellers))", ""),
 
 	// Reconciling
 	inTrades("a rebooked take is filled again", "paid again after a recovery", "takes.go", "d.goneAlready(note.From, t.Ref, t.Amount) > 0", "false"),

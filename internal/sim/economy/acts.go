@@ -309,7 +309,7 @@ func (e *economy) changeMembers() {
 
 // settle ends the faults, and lets everything arrive.
 func (e *economy) settle() {
-	e.calm = true
+	e.calm, e.lowDisks = true, false
 	e.addTellers()
 	if e.newcomer.treasury == nil {
 		e.join(e.newcomer, e.home)

@@ -31,6 +31,8 @@ type Config struct {
 	Roles bool
 	// Trades adds offers, takes, lists and cancels.
 	Trades bool
+	// Passes adds late outputs, low disks and lists that are owed, and has tellers read whole passes.
+	Passes bool
 	// Words adds recovery words, recovered wallets and staff keys.
 	Words bool
 	// Banks adds deposits from a bank's chain, and its answers to payouts.
@@ -112,6 +114,7 @@ type economy struct {
 	Config
 	retail
 	trading
+	passes
 	rand       *rand.Rand
 	net        *format.Network
 	relay      relay
@@ -176,6 +179,9 @@ func Run(config Config) (counts map[string]int, err error) {
 		}
 		if config.Trades {
 			e.actInTrades()
+		}
+		if config.Passes {
+			e.actInPasses()
 		}
 		if config.Words {
 			e.actInWords()

@@ -23,6 +23,8 @@ type letter struct {
 	by       *party // that signed it, if one of the sender's keys was chosen
 	mandate  *slip.Mandate
 	forged   bool    // no rule made it
+	sent     int     // the moment
+	saved    int     // likewise, or 0 while it is on its way to its mailbox
 	worth    []worth // that the oracle counts as in flight
 }
 
@@ -78,9 +80,10 @@ func (e *economy) lettersFor(p *party) []*letter {
 
 // post sends a direct note, unless operators would refuse it.
 func (e *economy) post(l *letter) {
-	if !l.to.full && !l.to.closed && l.to.heir == nil && l.from.actsFor == nil {
+	if !e.lowDisks && !l.to.full && !l.to.closed && l.to.heir == nil && l.from.actsFor == nil {
 		e.chooseKey(l)
 		e.relay.send(l)
+		e.date(l)
 		e.moving = append(e.moving, l)
 	}
 }

@@ -113,6 +113,9 @@ func (o *oracle) committed(p *party, t *transition) {
 	o.heedEndings(p, t)
 	if p.isTeller() {
 		o.checkAccounts(p)
+		if o.e.Passes {
+			o.checkOrder(p, t)
+		}
 	} else if got := sumsOf(p.balances); !maps.Equal(got, o.balanceOf(p)) {
 		fail("wrong balance", "%v has %v, and should have %v", p, got, o.balanceOf(p))
 	}

@@ -265,6 +265,11 @@ func (e *economy) expire(teller *party) {
 // endTrades lets every offer expire.
 func (e *economy) endTrades() {
 	e.quiesce()
+	if e.Passes {
+		e.sendOwedLists()
+		e.quiesce()
+		e.oracle.checkPricesInForce()
+	}
 	e.now += longestOffer
 	for _, teller := range e.where((*party).isTeller) {
 		e.expire(teller)

@@ -23,6 +23,11 @@ func TestTradesBreakNoRule(t *testing.T) {
 	report(t, runModel(t, max(*seeds/5, 1), withTrades), reached)
 }
 
+func TestNoLaterOrderPassesAPrice(t *testing.T) {
+	report(t, runModel(t, max(*seeds/5, 1), func(c *Config) { withTrades(c); c.Passes = true }),
+		[]string{"an output is late", "an owed list is sent", "a wallet fills a desk's offer"})
+}
+
 func TestTradesBreakNoRuleWhileKeysChangeTheirRoles(t *testing.T) {
 	report(t, runModel(t, max(*seeds/20, 1), func(c *Config) { withTrades(c); c.Roles = true }), []string{"a wallet fills a desk's offer"})
 }

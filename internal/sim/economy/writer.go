@@ -66,6 +66,7 @@ func (e *economy) draft(p *party) *transition {
 		MayReturn: func(format.Address, bool) bool { return !paced },
 	}
 	facts.Net, facts.Wallet, facts.SignerKey = e.net, p.wallet().address, e.signerKey(p)
+	facts.LowDisks = e.lowDisks
 	facts.Bank = e.Banks && p == e.bank
 	if p == e.home.members[0] {
 		facts.Limits = e.limited.Limits
@@ -152,9 +153,15 @@ func (e *economy) drain(p *party, waiting []arrival) *transition {
 			e.take(p, t, step{release: true}, func() money.Verdict { return t.Release(key) })
 		}
 	}
-	for _, i := range e.rand.Perm(len(waiting)) {
+	inOrder := e.Passes && p.isTeller()
+	if inOrder {
+		waiting = e.readPass(waiting)
+	}
+	for place, i := range e.rand.Perm(len(waiting)) {
 		a := waiting[i]
-		if e.trouble(0.3) || p.heir != nil && !cannotGoBack(p, a.note.Stamp) {
+		if inOrder {
+			a = waiting[place]
+		} else if e.trouble(0.3) || p.heir != nil && !cannotGoBack(p, a.note.Stamp) {
 			continue
 		}
 		if p.treasury != nil && e.trouble(0.15) || p == e.bank && e.trouble(0.4) {
@@ -211,6 +218,12 @@ func (e *economy) commit(p *party, rivals ...*transition) {
 	t := e.relay.commit(p, rivals)
 	p.number++
 	e.moving = append(e.moving, t.outputs...)
+	for _, l := range t.outputs {
+		e.date(l)
+	}
+	if e.Passes {
+		e.deliver(t.outputs)
+	}
 	if t.Draft == nil {
 		e.tendTwin(p, t)
 		return
