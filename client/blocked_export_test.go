@@ -1,11 +1,9 @@
 package client
 
 import (
-	"context"
 	"time"
 
 	"noterelay.example/noterelay/client/internal/partition"
-	"noterelay.example/noterelay/client/internal/wallets"
 )
 
 // blockForAnHour has the writer take a mailbox for full.
@@ -22,9 +20,4 @@ func (w *Writer) BlockForAnHour(mailbox Address) {
 func (w *Writer) KnowsOfLowDisks() (knows bool) {
 	w.writer.InLoop(func() { knows = !w.writer.LowDisksUntil().IsZero() })
 	return knows
-}
-
-// IsHeldBack reports whether an operator says that one key's outputs wait for room in another's mailbox.
-func (c *Client) IsHeldBack(ctx context.Context, from, to Address) bool {
-	return wallets.MishapsOf(ctx, c.conn, from, to).HeldBack
 }

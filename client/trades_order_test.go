@@ -127,34 +127,31 @@ func TestAPriceThatItsTellerHasNoRoomForIsInDoubtAndIsSentLater(t *testing.T) {
 }
 
 func TestAnOfferAndAPriceAreInDoubtUntilTheirTellerCanGetThem(t *testing.T) {
-	tr, ctx := found(newWorld(t, func(c *node.Config) { c.MailboxQuota = 64 << 10 }), 1, 1), t.Context()
-	desk, teller, half := tr.desks[0], tr.tellers[0], euros
-	half.Amount /= 2
-	maker := tr.dealer(desk)
-	try.Value(maker.Offer(ctx, "q1", half))
+	tr, ctx := found(newWorld(t, func(c *node.Config) { c.MailboxQuota = 16 << 10 }), 1, 1), t.Context()
+	desk, teller, small := tr.desks[0], tr.tellers[0], euros
+	small.Amount = 10
+	try.Value(tr.dealer(desk).Offer(ctx, "q", small))
 	try.OK(t, tr.tellerWriters[0].Close())
-	tr.eventually("a payment that waits for room", func() bool {
-		for range 20 {
-			try.Value(maker.Pay(ctx, "", usd(client.GenerateKey(), 1)))
+	maker := tr.open(tr.connect(impatient), desk, client.WriterOptions{})
+	// untilInDoubt fills the teller's mailbox, which must have each note that is called saved.
+	untilInDoubt := func(write func(round int) error) (rounds int) {
+		for ; ; rounds++ {
+			before := len(try.All(tr.client.Inbox(ctx, teller)))
+			if err := write(rounds); errors.Is(err, client.ErrInDoubt) {
+				return rounds
+			} else if err != nil || len(try.All(tr.client.Inbox(ctx, teller))) == before {
+				t.Fatalf("round %d ends with %v, and the teller has no new note", rounds, err)
+			}
 		}
-		return tr.client.IsHeldBack(ctx, desk.Address(), teller.Address())
+	}
+	untilInDoubt(func(int) error {
+		_, err := maker.Reprice(ctx, client.Quote{Offer: "q", Want: 2000})
+		return err
 	})
-	try.OK(t, maker.Close())
+	last := untilInDoubt(func(round int) error { return made(maker.Offer(ctx, fmt.Sprint(round), small)).Err })
 
-	maker = tr.open(tr.connect(impatient), desk, client.WriterOptions{})
-	var err error
-	for i := 0; i < 10 && err == nil; i++ { // a list is smaller than a payment, so some may fit
-		_, err = maker.Reprice(ctx, client.Quote{Offer: "q1", Want: 2000})
-	}
-	if !errors.Is(err, client.ErrInDoubt) {
-		t.Errorf("the repricing ends with %v", err)
-	}
-	for range 2 {
-		expect(t, made(maker.Offer(ctx, "q2", half)), client.InDoubt)
-	}
 	tr.runTeller(teller, client.WriterOptions{})
-	maker = tr.device(desk)
-	tr.eventually("the offer", func() bool { return made(maker.Offer(ctx, "q2", half)).Outcome == client.Saved })
+	tr.eventually("the offer", func() bool { return made(maker.Offer(ctx, fmt.Sprint(last), small)).Err == nil })
 }
 
 func TestAStolenKeysOfferEndsOnceTheDisksHaveRoom(t *testing.T) {
