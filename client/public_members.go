@@ -34,7 +34,8 @@ func (c *Client) RecoveryOf(ctx context.Context, key Key) (Address, error) {
 
 // Recover stops every earlier key of a desk for good, and returns its new key, which has the same address.
 // What those keys have committed stands, but their offers end. The chain forgets whom it credits, since a thief may have changed that.
-// With ErrOffersMayStand the key is good, and its writers end those offers as soon as they can. After any other error, call it again.
+// With ErrOffersMayStand the key is good, and its writers end those offers as soon as they can.
+// After any other error, call it again.
 func (c *Client) Recover(ctx context.Context, recovery RecoveryKey) (Key, error) {
 	key, err := members.Recover(ctx, c.conn, recovery)
 	if err != nil {
@@ -43,7 +44,8 @@ func (c *Client) Recover(ctx context.Context, recovery RecoveryKey) (Key, error)
 	return key, trading.DisownOffers(ctx, c.opener(), key)
 }
 
-// ErrOffersMayStand reports a Recover that has stopped the earlier keys, whose offers may still be taken: some teller has
+// ErrOffersMayStand reports a Recover that has stopped the earlier keys, whose offers may still be taken: some teller
+// has
 // yet to get the new key's word, as on full disks. It is an ErrInDoubt too.
 var ErrOffersMayStand = trading.ErrOffersMayStand
 

@@ -92,7 +92,8 @@ func jammedMarket(t *testing.T) (tr *treasury, taker client.Key, take client.Tak
 	for round := 0; !refused; round++ { // until the operators take no more of the desk's notes for that teller
 		results := make(chan client.Result, 200)
 		for i := range cap(results) {
-			payer.PayAsync(fmt.Sprint(round, "-", i), usd(client.GenerateKey(), 1), func(r client.Result) { results <- r })
+			wages := usd(client.GenerateKey(), 1)
+			payer.PayAsync(fmt.Sprint(round, "-", i), wages, func(r client.Result) { results <- r })
 		}
 		for range cap(results) {
 			r := <-results

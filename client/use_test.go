@@ -95,7 +95,8 @@ func TestTheClaimPeriodBeginsAgainOnceFullDisksHaveTurnedASignDown(t *testing.T)
 		tr.AwaitVoting()
 	}
 
-	expect(t, result(tellerAt(format.DefaultClaimPeriod-time.Hour/2).Recall(ctx, "wages")), client.Refused, client.ErrTooSoon)
+	desk := tellerAt(format.DefaultClaimPeriod - time.Hour/2)
+	expect(t, result(desk.Recall(ctx, "wages")), client.Refused, client.ErrTooSoon)
 	expect(t, result(tellerAt(format.DefaultClaimPeriod+time.Hour).Recall(ctx, "wages")), client.Saved)
 }
 

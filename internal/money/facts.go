@@ -91,7 +91,8 @@ const (
 	// RowsIn has no content. Give it once Desk is no longer IsUnheard.
 	// A lone key's has no Desk, and its answer waives the rows.
 	RowsIn
-	// SignTurnedDown asks At what time full disks may last have refused the sign of use of Desk. It holds as Heirs does.
+	// SignTurnedDown asks At what time full disks may last have refused the sign of use of Desk.
+	// It holds as Heirs does.
 	SignTurnedDown
 )
 

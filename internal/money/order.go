@@ -8,8 +8,10 @@ import "noterelay.example/noterelay/internal/format/slip"
 func WaitsItsTurn(s slip.Slip, isOutput bool) bool {
 	switch s := s.(type) {
 	case *slip.Mandate:
-		_, recovers := s.Slip.(*slip.Inquiry) // which shuts the earlier key out
-		return !(recovers && s.Custody.Generation > 0) && WaitsItsTurn(s.Slip, isOutput)
+		if _, inquires := s.Slip.(*slip.Inquiry); inquires && s.Custody.Generation > 0 {
+			return false // it may shut the earlier key out
+		}
+		return WaitsItsTurn(s.Slip, isOutput)
 	case *slip.Offer:
 		return !isOutput
 	case *slip.Control:

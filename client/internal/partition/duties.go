@@ -126,7 +126,8 @@ func (w *Writer) mustWrite(now time.Time) bool {
 		return true
 	}
 	mustState := (w.duties.policyDue || w.duties.keepDue || w.duties.limitsDue) && w.duties.policyUrgent || w.mustResume()
-	return w.mustBind() || w.mustAnswer() || w.mustNameRecovery() || w.Leaving.due() || mustState && w.Tip().Number > 0 && now.After(w.duties.statesAfter)
+	return w.mustBind() || w.mustAnswer() || w.mustNameRecovery() || w.Leaving.due() ||
+		mustState && w.Tip().Number > 0 && now.After(w.duties.statesAfter)
 }
 
 // IsTeller reports whether the roster names this writer's key as a teller. It is known once the chain is claimed.

@@ -9,7 +9,8 @@ import (
 	"noterelay.example/noterelay/internal/money"
 )
 
-// A desk's register says which tellers are owed a list of its offers. Whichever writer has the chain sends those, as soon as there is room.
+// A desk's register says which tellers are owed a list of its offers.
+// Whichever writer has the chain sends those, as soon as there is room.
 
 // owedLists is what the last draft left of them. It is the loop's own.
 type owedLists struct {
@@ -17,7 +18,8 @@ type owedLists struct {
 	unread bool // there may be others
 }
 
-// MayOweLists reports whether a draft must look. A replaced key's offers are owed their end before any record says so. It runs in the loop.
+// MayOweLists reports whether a draft must look. A replaced key's offers are owed their end before any record says so.
+// It runs in the loop.
 func (w *Writer) MayOweLists() (bool, error) {
 	record, err := w.Recorded(money.OwedListsKey)
 	return record != nil || remote.WasRecovered(w.Key), err

@@ -35,7 +35,9 @@ func (w *Writer) keepOrder() *tellersOrder {
 }
 
 // usher passes on the pages' notes in the order in which they must be booked.
-func (o *tellersOrder) usher(pass context.Context, in *booking.Intake, pages chan *booking.Arrivals) chan *booking.Arrivals {
+func (o *tellersOrder) usher(
+	pass context.Context, in *booking.Intake, pages chan *booking.Arrivals,
+) chan *booking.Arrivals {
 	ordered := make(chan *booking.Arrivals)
 	go func() {
 		u, partial := booking.Usher{Intake: in, Pass: pass}, false
@@ -54,7 +56,8 @@ func (o *tellersOrder) usher(pass context.Context, in *booking.Intake, pages cha
 	return ordered
 }
 
-// send hands on a page that box has just read. It reports whether the next must be fetched at once, since notes wait for it.
+// send hands on a page that box has just read.
+// It reports whether the next must be fetched at once, since notes wait for it.
 func (o *tellersOrder) send(a *booking.Arrivals, box *mailbox.Reader, pages chan<- *booking.Arrivals) (goesOn bool) {
 	o.rereading = o.rereading && box.Rereads()
 	partial := !o.rereading && (box.InBacklog() || !box.Whole && time.Now().Before(o.oldNotesBy))

@@ -19,7 +19,8 @@ const (
 )
 
 // AwaitArrival returns once some outputs of a committed transition are saved in their mailboxes, or ctx ends.
-// Nearly always all its outputs are within a moment, which one call shows. Only otherwise does it ask which notes matter.
+// Nearly always all its outputs are within a moment, which one call shows.
+// Only otherwise does it ask which notes matter.
 func (c *Conn) AwaitArrival(ctx context.Context, from api.Payer, which func() ([]format.NoteID, error)) error {
 	notes := []format.NoteID{wire.AnyOutput}
 	for gap := firstLookAfter; len(notes) > 0; gap = min(2*gap, longestLookGap) {

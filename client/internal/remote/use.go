@@ -114,7 +114,8 @@ func (c *Conn) WasUsedAsWallet(ctx context.Context, teller format.Key, wallet fo
 	return err == nil && sign.Number > 0, err
 }
 
-// WhenSignWasTurnedDown answers money.SignTurnedDown for a teller. An operator that was down knows nothing, so it asks each.
+// WhenSignWasTurnedDown answers money.SignTurnedDown for a teller.
+// An operator that was down knows nothing, so it asks each.
 func (c *Conn) WhenSignWasTurnedDown(ctx context.Context, teller format.Key, wallet format.Address) (slip.Time, error) {
 	side, err := signOfUse(c.Net, teller, wallet)
 	if err != nil {

@@ -302,7 +302,8 @@ func (w *Wallet) Ask(ctx context.Context, r *Request) reply {
 			w.early.add(result.Answer)
 		})
 	}
-	// Not every request opens an account, and a teller may drop any. Whoever inquires shows the use once it has read all.
+	// Not every request opens an account, and a teller may drop any.
+	// Whoever inquires shows the use once it has read all.
 	if !result.Acked.IsZero() && !w.Key.ForDesk() && r.Kind != api.KindInquiry {
 		w.ShowUse(ctx, false)
 	}

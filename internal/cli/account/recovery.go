@@ -149,7 +149,7 @@ func asRecovery(cmd *cobra.Command, next string) *cobra.Command {
 			return fmt.Errorf("%w\nThe old key is stopped. Repeat this command with another --out", err)
 		}
 		if err != nil {
-			return fmt.Errorf("%w\nThe new key is in %s. Run the desk with it, which ends those offers as soon as it can.\n%s",
+			return fmt.Errorf("%w\nThe new key is in %s. Run the desk with it, which ends those offers once it can.\n%s",
 				err, command.Printable(out), next)
 		}
 		return command.Emit(cmd, map[string]any{"address": key.Address(), "generation": key.Custody().Generation},

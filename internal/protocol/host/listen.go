@@ -43,7 +43,8 @@ func (h *Host) IsTold(s *Replica) bool {
 	return h.Listening() && h.makeMajority(s, func(p *peer) bool { return h.alive(p) && !p.lagging && !p.full })
 }
 
-// InTouchSince returns when the last of a replica's peers came back from a silence, in which batches may have passed this node by.
+// InTouchSince returns when the last of a replica's peers came back from a silence, in which batches may have passed
+// this node by.
 func (h *Host) InTouchSince(s *Replica) (since time.Duration) {
 	for operator := range h.Operators() {
 		if h.Others(operator) {

@@ -77,7 +77,8 @@ var tradeRules = []breakage{
 	// Order, and the lists that are owed
 	inPasses("a take does not wait its turn", "a later order passes", "order.go", "*slip.Take, ", ""),
 	inPasses("an order does not wait its turn", "a later order passes", "order.go", "*slip.Order, ", ""),
-	inPasses("a desk's offer waits with the takes", "a later order passes", "order.go", "return !isOutput", "return true"),
+	inPasses("a desk's offer waits with the takes", "a later order passes", "order.go",
+		"return !isOutput", "return true"),
 	inPasses("a freeze waits with the orders", "a later order passes", "order.go",
 		"case *slip.Control:\n\t\treturn !s.Freezes()", "case *slip.Control:\nreturn true"),
 	inPasses("a list with no room is forgotten", "a list stays owed", "lists.go", "d.put(OwedListsKey, &left)", ""),

@@ -92,7 +92,8 @@ func (e *economy) sendOwedLists() {
 	}
 }
 
-// checkOrder follows a teller's transition. No order or take in it has passed what decides it, and was saved before it was made.
+// checkOrder follows a teller's transition.
+// No order or take in it has passed what decides it, and was saved before it was made.
 func (o *oracle) checkOrder(teller *party, t *transition) {
 	unbooked := o.e.lettersFor(teller)
 	for _, s := range slices.Backward(t.steps) {
@@ -126,7 +127,8 @@ func decidesOrders(l *letter) bool {
 	return false
 }
 
-// checkPricesInForce holds once all is quiet. Each teller then sells just what the desks mean to, at their latest prices.
+// checkPricesInForce holds once all is quiet.
+// Each teller then sells just what the desks mean to, at their latest prices.
 func (o *oracle) checkPricesInForce() {
 	for _, s := range o.shares {
 		desk, q := s.maker, o.quoteOf(s)

@@ -26,7 +26,9 @@ func (s stage) cutOffFollower(n *sim.Node, w *sim.Writer) wire.Cursor {
 }
 
 // wantsInOrder follows to the end of the pass that has an order, and wants an earlier price by then.
-func (s stage) wantsInOrder(n *sim.Node, w *sim.Writer, cursor wire.Cursor, price, order format.Note, afterPage func()) {
+func (s stage) wantsInOrder(
+	n *sim.Node, w *sim.Writer, cursor wire.Cursor, price, order format.Note, afterPage func(),
+) {
 	s.t.Helper()
 	var got []format.NoteID
 	for began := s.Now; !slices.Contains(got, order.ID) || cursor.Next < cursor.End; {
@@ -63,7 +65,8 @@ func TestAPassIsNotCutShortAmongRepairedRuns(t *testing.T) {
 	w := s.Writer()
 	cursor := s.cutOffFollower(n[4], w)
 	s.Hold(isGossip)
-	s.Hold(sim.To(n[0]), func(p sim.Packet) bool { return sim.Is[*wire.Append](p) && sim.From(n[3])(p) || sim.Is[*wire.Runs](p) })
+	s.Hold(sim.From(n[3]), sim.To(n[0]), sim.Is[*wire.Append])
+	s.Hold(sim.To(n[0]), sim.Is[*wire.Runs])
 	price := s.Save(n[3], w.Address)
 	order := s.Save(n[0], w.Address)
 	s.Run(2 * time.Second)
