@@ -12,6 +12,7 @@ After a partition a thief bought 50,000 EUR for 5 USD, seconds after `desk recov
 **A wrong guess.** The plan took it that "a pass has all that was saved before it began". That holds only for a first pass. A follower's later ones skip the survey,
 and are cut short at a run that is not known to be on a majority. So a replica that came back from a partition served a new order, or one repaired lane, as a whole pass.
 Two scenarios in `traps/order_test.go` show that. A replica now surveys once after each repair and each silence of a peer, and cuts no pass among repaired runs.
+The first try cut such a pass at the last repaired run, and 4 of 300 seeds then skipped a note, since that pass ended with no more to come. A pass is now cut at once, or not at all.
 A barrier that repairs for over 100 ms is repeated while each takes under half of the last.
 
 **Options.**
