@@ -346,6 +346,12 @@ func (w *Writer) Settle(ctx context.Context, id string, s Decision) (Decision, e
 	return settling.Settle(ctx, w.writer, id, s)
 }
 
+// RemindOfDuties is for a teller's standby, beside Prepare. Until ctx ends, it sends the teller a note whenever work
+// that needs none is overdue, such as an offer that has expired. So a host that has died is found out.
+func (w *Writer) RemindOfDuties(ctx context.Context) {
+	w.writer.RemindOfDuties(ctx)
+}
+
 // Prepare reads the idempotency keys and the records that other writers have put in the chain, and
 // returns the number of the last transition read. It fences nobody, and shortens a later takeover.
 func (w *Writer) Prepare(ctx context.Context) (uint64, error) {

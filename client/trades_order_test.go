@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node"
+	"noterelay.example/noterelay/internal/teller"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -24,6 +27,12 @@ var impatient = client.Options{Timeout: 3 * time.Second}
 func (w *world) awaitMail(key client.Key, count int) {
 	w.t.Helper()
 	w.eventually("the notes", func() bool { return len(try.All(w.client.Inbox(w.t.Context(), key))) >= count })
+}
+
+// awaitEmptied waits until none does.
+func (w *world) awaitEmptied(key client.Key) {
+	w.t.Helper()
+	w.eventually("an empty mailbox", func() bool { return len(try.All(w.client.Inbox(w.t.Context(), key))) == 0 })
 }
 
 // The notes arrive as an operator that has caught up would serve them: the orders first.
@@ -73,7 +82,7 @@ func TestOrdersTooManyToHoldWaitForTheEndOfTheirPassAndKeepTheirOrder(t *testing
 	tr.awaitMail(teller, count+1)
 
 	tr.runTeller(teller, client.WriterOptions{})
-	tr.eventually("every verdict", func() bool { return len(try.All(tr.client.Inbox(t.Context(), teller))) == 0 })
+	tr.awaitEmptied(teller)
 	tr.awaitUSD(earner, 1)
 }
 
@@ -183,4 +192,22 @@ func TestAHandOverThatIsRepeatedAfterLowDisksEndsTheOffers(t *testing.T) {
 	tr.makeRoom(disks)
 	try.OK(t, tr.device(leaver).HandOver(ctx, heir.Address()))
 	expect(t, taken(tr.device(wallet).Take(ctx, "t1", take)), client.Refused, client.ErrNoOffer)
+}
+
+func TestAStandbyTakesOverForAnOfferThatHasExpired(t *testing.T) {
+	tr := found(newWorld(t), 1, 1)
+	desk := tr.desks[0]
+	maker := tr.dealer(desk)
+	try.Value(maker.Offer(t.Context(), "q1", euros))
+	try.Value(maker.Reprice(t.Context(), client.Quote{Offer: "q1", Life: 5 * time.Second}))
+	tr.awaitEmptied(tr.tellers[0])
+	tr.tellerWriters[0].Crash()
+
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	host := &teller.Host{Client: tr.connect(patient), Key: tr.tellers[0]}
+	running.Go(func() { _ = host.Run(ctx) }) // a host that stops fails what waits for it
+	tr.awaitHoldings(desk, maker, 1000, deposit)
 }

@@ -221,6 +221,7 @@ func (h *Host) standBy(ctx context.Context, w *client.Writer, watch *standby.Wat
 	// A host that is far behind would make a short stall a long one.
 	prepare(ctx)
 	defer repeat(ctx, prepareEvery, prepare)()
+	defer repeat(ctx, prepareEvery, w.RemindOfDuties)() // which runs until it is stopped
 	for ; ; pause.For(ctx, standby.LookEvery) {
 		due, err := h.look(ctx, watch)
 		if err := cmp.Or(context.Cause(ctx), w.Err(), err); due || err != nil {

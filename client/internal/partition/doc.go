@@ -16,7 +16,7 @@
 //	build.go         the next transition; duties.go adds what no caller asks for, and errands.go a caller's step
 //	needs.go         asking the operators for the facts that the rules of money need
 //	returns.go       how fast returns leave, and sending those that were held; lists.go sends owed lists
-//	teller.go        what only a teller does, with order.go, expiries.go, vacate.go and prefetch.go
+//	teller.go        what only a teller does, with order.go, expiries.go, vacate.go, reminder.go and prefetch.go
 //	pipeline.go      transitions that have committed or were dropped; event.go reads the committed ones back
 //	keep.go          which consumed notes operators keep, less junk.go's
 //	leaving.go       what a leaving desk's transitions state

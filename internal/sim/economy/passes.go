@@ -92,6 +92,25 @@ func (e *economy) sendOwedLists() {
 	}
 }
 
+// oweLists ends a run with a list that is owed, since most are made needless by the next. A desk with an open offer
+// reprices that while its teller has no room, or has its key replaced.
+func (e *economy) oweLists() {
+	i := slices.IndexFunc(e.oracle.shares, func(s *share) bool {
+		return s.stamp != nil && e.oracle.whyEnded(s, s.teller.treasury.Account, e.timeAt(s.teller)) == ""
+	})
+	if i < 0 {
+		return
+	}
+	s := e.oracle.shares[i]
+	if e.chance(0.5) {
+		s.maker.recovered, s.maker.generation = true, s.maker.generation+1
+		return
+	}
+	s.teller.full = true
+	e.change(deal{by: s.maker, treasury: s.teller.treasury}, money.Requote{Offer: s.Ref, Want: 7})
+	s.teller.full = false
+}
+
 // checkOrder follows a teller's transition.
 // No order or take in it has passed what decides it, and was saved before it was made.
 func (o *oracle) checkOrder(teller *party, t *transition) {
@@ -136,7 +155,8 @@ func (o *oracle) checkPricesInForce() {
 			continue
 		}
 		meant, open := o.meant[s.Ref]
-		if !open || meant.Deal.(*slip.Offer).Want != q.Want {
+		if !open || desk.register[money.OfferKey(desk.address, s.Ref)] == nil ||
+			meant.Deal.(*slip.Offer).Want != q.Want {
 			fail("a list stays owed", "%v still sells %+v for %d", s.teller, s.Offer, q.Want)
 		}
 	}

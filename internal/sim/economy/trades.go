@@ -266,6 +266,7 @@ func (e *economy) expire(teller *party) {
 func (e *economy) endTrades() {
 	e.quiesce()
 	if e.Passes {
+		e.oweLists()
 		e.sendOwedLists()
 		e.quiesce()
 		e.oracle.checkPricesInForce()
