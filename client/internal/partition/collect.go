@@ -87,9 +87,12 @@ func (w *Writer) collect(ctx context.Context, gives bool) (wallets.Collected, er
 	state.Unclaimed = w.Wallet.ShowUse(ctx, g.Begun)
 	fresh, remembers := g.Fresh, w.options.State != ""
 	var earlier []api.Incoming
-	if !gives {
+	if gives {
+		earlier, err = w.Wallet.UnseenEarlier(ctx)
+	} else {
 		fresh = slices.DeleteFunc(fresh, isNews)
-	} else if earlier, err = w.Wallet.UnseenEarlier(ctx); err != nil {
+	}
+	if err != nil {
 		return wallets.Collected{}, err
 	}
 	if remembers { // the next call can clear these, so none need be consumed before the application has it
