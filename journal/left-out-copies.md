@@ -14,6 +14,8 @@ The copy has saved nothing later, since it deals with no peer that has the mark 
 
 The earlier argument showed two histories that no node can tell apart, in one of which the disk is healthy. That is true, but the healthy disk's extra note was never confirmed, so erasing it is safe in both.
 
+With four operators, two voters are enough to catch up from, and too few to compare. One of 6,000 seeds with marks waited for that for ever, so such voters need not have compared.
+
 ## Options
 
 | Option | Result |

@@ -8,4 +8,4 @@
 
 **Fix.** [A disk that missed a resumption and the mark after it is left out](../left-out-copies.md).
 
-**Tests.** Eight scenarios in `traps/leftout_test.go` with eight breaks, and `TestADiskThatMissedARestoreAndItsMarkBringsBackNoPayment` on real processes.
+**Tests.** Nine scenarios in `traps/leftout_test.go` with eight breaks, and `TestADiskThatMissedARestoreAndItsMarkBringsBackNoPayment` on real processes.

@@ -77,7 +77,7 @@ func (u *CatchUp) judge(r *shard) {
 	switch {
 	case by == uncovered, by == byConsent && r.Before(mark) && !u.agreesToMerge():
 		u.askAround(r, &r.recorded, u.askToRecord)
-	case r.Before(mark) && r.Kind() == wire.Bad, r.Lineage().LeftOut && u.threeFollow(r):
+	case r.Before(mark) && r.Kind() == wire.Bad, r.Lineage().LeftOut && u.outvoted(r):
 		u.giveUp(r)
 	case r.Lineage().LeftOut && (by == byVoters || u.canDoWithout(r)):
 		u.askAround(r, new(host.Tally[*peerState]), u.askToRecord) // the voters too, which may have compared by now

@@ -30,10 +30,14 @@ func (u *CatchUp) hearResumed(r *shard, from wire.NodeID, told wire.Resumptions)
 	}
 }
 
-// threeFollow reports whether enough peers to catch up from vote, and each holds all that was confirmed by the mark.
-func (u *CatchUp) threeFollow(r *shard) bool {
-	follows := func(v *peerState) bool { return v.kind == wire.Current && v.lineage.Voted >= u.h.Mark().Last }
-	return u.meetsEveryMajority(r.recorders(follows))
+// outvoted reports whether enough peers to catch up from vote, and each holds all that was confirmed by the mark.
+// Half of an even number of operators are enough for a catch-up, and too few to compare, so they need not have.
+func (u *CatchUp) outvoted(r *shard) bool {
+	voters := r.recorders(func(v *peerState) bool { return v.kind == wire.Current })
+	if voters.Len() >= u.h.Net.Majority() {
+		voters &= r.recorders(func(v *peerState) bool { return v.lineage.Voted >= u.h.Mark().Last })
+	}
+	return u.meetsEveryMajority(voters)
 }
 
 // canDoWithout reports whether the bad disks and those that were left out, this one included, are only a minority.

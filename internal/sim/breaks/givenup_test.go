@@ -53,7 +53,7 @@ var givenUpCopies = []breakage{
 	broken("a left-out disk is never merged", "TestALeftOutDiskIsMergedIfTwoOthersAreLost", "never happened",
 		edit{givenUp, "u.canDoWithout(r)", "true"}),
 	broken("a left-out disk goes before others have compared", "TestALeftOutDiskIsKeptUntilThreeOthersHaveCompared",
-		"nothing is erased", edit{leftOut, " && v.lineage.Voted >= u.h.Mark().Last", ""}),
+		"nothing is erased", edit{leftOut, "voters.Len() >= u.h.Net.Majority()", "false"}),
 	broken("no voter follows the mark", "TestABackupFromAfterTheLastRecoveryIsUsed", "no copy is erased",
 		edit{"protocol/catchup/follow.go", "u.followMark(u.of(s))", ""}),
 }

@@ -204,3 +204,20 @@ func TestALeftOutDiskIsKeptUntilThreeOthersHaveCompared(t *testing.T) {
 	s.want(gaveUp(n[0]), "then it is")
 	s.survives(h, n[0])
 }
+
+// Two of four are enough to catch up from, and too few to compare under a mark.
+func TestALeftOutDiskWaitsForNoComparisonThatItsVoteIsNeededFor(t *testing.T) {
+	s, n := fiveWith(t, sim.Config{Operators: 4})
+	s.Run(2 * time.Second)
+	n[0].Crash()
+	s.Run(ages)
+	s.stop(n[1:]...)
+	each(boot, n[1:]...)
+	s.untilVoting(n[1:]...)
+	s.Run(ages)
+	n[3].Crash()
+	n[1].Steer(raiseMark)
+	s.Run(ages)
+	n[0].Start()
+	s.Until("it votes again", func() bool { return gaveUp(n[0]) && votes(n[0]) })
+}
