@@ -87,7 +87,7 @@ func TestInitMakesNoSecondFirstDisk(t *testing.T) {
 		marks, _ := filepath.Glob(filepath.Join(filepath.Dir(config), "founded-*"))
 		equal(t, "marks", len(marks), 1)
 		try.OK(t, os.Remove(marks[0]))
-		equal(t, "a disk is made "+what, object[map[string]any](n.run("node", "init", "--json", "--config", config).exits(0))["created"], false)
+		equal(t, "a disk is made "+what, object[map[string]any](n.run("node", "init", "--no-durable-counter", "--json", "--config", config).exits(0))["created"], false)
 	}
 	sent := n.transfer("send", n.wallet, n.desk(0), 5)
 	eventually(t, "operator 3 reports the note", func() bool { return strings.Contains(n.client("status", "--via", "3").stdout, `"deepest_mailbox":1`) })
@@ -99,7 +99,7 @@ func TestInitMakesNoSecondFirstDisk(t *testing.T) {
 	withoutItsMark("beside a minority that holds a note")
 
 	n.kill(3, 4)
-	n.run("node", "init", "--config", config).exits(2, "made before", "node run")
+	n.run("node", "init", "--no-durable-counter", "--config", config).exits(2, "made before", "node run")
 	_, err := os.Stat(data)
 	equal(t, "the data folder is still missing", os.IsNotExist(err), true)
 

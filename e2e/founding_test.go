@@ -20,7 +20,7 @@ func TestANetworkThatNeverVotesIsFoundedAgain(t *testing.T) {
 	u := newUser(t)
 	u.followPart("the founding", between(t, readText(t, "../docs/operators.md"), "## 1.", "## 3."))
 	u.runScript("three skip a step", `
-for name in acme birch; do noterelay node init --config $name/node.toml; done
+for name in acme birch; do noterelay node init --config $name/node.toml --no-durable-counter; done
 `+each+`noterelay node run --config $name/node.toml 2> $name/node.log & echo $! > $name/pid; done`).exits(0)
 	eventually(t, "all five have met, and status names the section", func() bool {
 		status := u.run("node", "status", "--config", "acme/node.toml").stdout

@@ -83,7 +83,7 @@ func TestAddedNodeTakesItsShareAndRetires(t *testing.T) {
 	}
 	add(ports[3], ports[0]).wait().exits(2, "--join")
 	add(n.settings(0).Gossip.Address, n.settings(0).Listen.Address).wait().exits(2, "--listen")
-	sibling, counters := n.settings(0).Gossip.Address, t.TempDir()
+	sibling, counters := n.settings(0).Gossip.Address, otherVolume(t)
 	add(sibling, ports[0], "--archive", "s3://bucket").wait().exits(2, "--archive")
 	add(sibling, ports[0], "--archive", "added/data/store/old").wait().exits(2, "inside the store")
 	add(sibling, ports[0], "--durable-counter", counters).wait().exits(2, "add --never-restored")

@@ -59,9 +59,9 @@ func TestAFirstDiskIsMadeOnANewVolume(t *testing.T) {
 	for _, folder := range []string{"lost+found", "photos"} {
 		try.OK(t, os.MkdirAll(filepath.Join(u.home, "a/data", folder), 0o700))
 	}
-	u.run("node", "init", "--config", "a/node.toml").exits(1, `"photos"`)
+	u.run("node", "init", "--no-durable-counter", "--config", "a/node.toml").exits(1, `"photos"`)
 	try.OK(t, os.Remove(filepath.Join(u.home, "a/data/photos")))
-	u.run("node", "init", "--config", "a/node.toml").exits(0)
+	u.run("node", "init", "--no-durable-counter", "--config", "a/node.toml").exits(0)
 }
 
 func TestDevStartReplacesANodeThatIsStillStopping(t *testing.T) {

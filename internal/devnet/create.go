@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -137,13 +138,25 @@ func (n *Net) createConfigs() error {
 	return nil
 }
 
+// counterFlags chooses no durable counter, unless the program is an older release, which has no such flag.
+func (n *Net) counterFlags(ctx context.Context) []string {
+	const flag = "--no-durable-counter"
+	help, _ := exec.CommandContext(ctx, n.options.Program, "node", "init", "--help").Output() // init reports any failure
+	if !bytes.Contains(help, []byte(flag)) {
+		return nil
+	}
+	return []string{flag}
+}
+
 func (n *Net) createDisks(ctx context.Context) error {
+	counter := n.counterFlags(ctx)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(2 * runtime.NumCPU())
 	for _, node := range n.Nodes() {
 		group.Go(func() error {
 			nodes := strconv.Itoa(n.Shape.NodesPerOperator)
-			output, err := exec.CommandContext(ctx, n.options.Program, "node", "init", "--config", node.ConfigFile(), "--nodes", nodes).CombinedOutput()
+			args := []string{"node", "init", "--config", node.ConfigFile(), "--nodes", nodes}
+			output, err := exec.CommandContext(ctx, n.options.Program, append(args, counter...)...).CombinedOutput()
 			if err != nil {
 				return fmt.Errorf("create the disk of %v: %w: %s", node, err, output)
 			}

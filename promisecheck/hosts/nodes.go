@@ -104,6 +104,8 @@ func initialise(n *node) error {
 	flags := []string{"--nodes", "3"}
 	if n.counters != "" {
 		flags = append(flags, "--durable-counter", n.counters, "--never-restored")
+	} else {
+		flags = append(flags, "--no-durable-counter")
 	}
 	return errors.Join(os.Mkdir(n.home, 0o700), os.WriteFile(n.home+"/node.toml", settings, 0o600),
 		command("", "cp", n.operatorFile("operator.key"), n.operatorFile("network.toml"), n.home), n.sync(),

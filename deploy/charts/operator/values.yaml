@@ -40,6 +40,8 @@ durableCounter:
   # True states that no backup, snapshot or restore ever includes the volumes named counter-*, and turns the counter on.
   # A restored counter can lose notes. See "A durable counter" in docs/runbook.md.
   neverRestored: false
+  # True accepts that, after a power cut of all, writes wait for every operator. A founding needs one of the two.
+  none: false
   storage: {size: 1Gi, class: ""}
 
 web:

@@ -17,11 +17,12 @@ import (
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/node"
+	"noterelay.example/noterelay/internal/node/disk"
 )
 
 func nodeInitCommand(path *string) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "init --config FILE [--nodes N] [--durable-counter FOLDER --never-restored]",
+		Use:   "init --config FILE [--nodes N] (--durable-counter FOLDER --never-restored | --no-durable-counter)",
 		Short: "Create a node's first disk, once, when the network is founded",
 		Long: `Create a node's first disk, which claims to have missed nothing. Run it for each of the
 operator's first nodes when the network is founded. It leaves a mark beside the
@@ -29,14 +30,16 @@ configuration, and refuses to run twice. If the other operators show that the ne
 has begun, it makes no disk, and the node catches up from them.
 After losing a disk, just run the node.
 
-After a power cut of all, writes wait for every operator. With durable counters, a
-majority resumes alone. But a counter that is restored with its data can lose
-acknowledged notes, so choose one only if no backup or snapshot includes its volume.`,
-		Example: "  noterelay node init --config node.toml",
+You must choose a write counter. With none that is durable, writes wait for every
+operator after a power cut of all. With durable ones, a majority resumes alone. But one
+that is restored with its data can lose acknowledged notes, so it needs a volume of its
+own, which no backup or snapshot includes.`,
+		Example: "  noterelay node init --config node.toml --durable-counter /mnt/counter --never-restored",
 	}
 	nodes := cmd.Flags().Int("nodes", 1, "how many nodes the operator starts with; the same for each of them")
 	ifNew := cmd.Flags().Bool("if-new", false, "do nothing if the mark is there; for a step that runs before every start")
 	counter, neverRestored := addCounterFlags(cmd)
+	volatile := cmd.Flags().Bool("no-durable-counter", false, "accept that writes wait for all operators after a power cut")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		_, config, err := loadNode(cmd, *path)
 		if err != nil {
@@ -54,8 +57,12 @@ acknowledged notes, so choose one only if no backup or snapshot includes its vol
 			return command.FlagError("nodes", fmt.Errorf("give a count above this node's index, %d, and at most %d, the same for each of the first nodes", config.Index, devnet.MaxNodesPerOperator))
 		}
 		mark := foundingMark(*path, config)
-		if _, err := os.Stat(mark); err == nil && *ifNew {
+		_, err = os.Stat(mark)
+		if err == nil && *ifNew {
 			return command.Emit(cmd, map[string]any{"data_dir": config.Data, "created": false}, "This node is past its founding.")
+		}
+		if err != nil && *volatile == (config.DurableCounter != "") {
+			return command.BadInput(errChooseCounter)
 		}
 		begun, err := networkHasBegun(cmd.Context(), config)
 		if err != nil {
@@ -86,6 +93,10 @@ acknowledged notes, so choose one only if no backup or snapshot includes its vol
 	return cmd
 }
 
+var errChooseCounter = errors.New(`choose one kind of write counter. See "A durable counter" in docs/runbook.md.
+With --durable-counter FOLDER --never-restored, a majority of the operators resumes alone after a power cut of all.
+With --no-durable-counter, and no durable_counter in the configuration, writes then wait for every operator`)
+
 func addCounterFlags(cmd *cobra.Command) (folder *string, neverRestored *bool) {
 	return cmd.Flags().String("durable-counter", "", "keep the write counter in this `folder`, on a volume of its own; it is saved in the configuration"),
 		cmd.Flags().Bool("never-restored", false, "state that no backup, snapshot or restore will ever include that folder")
@@ -107,6 +118,10 @@ func chooseCounter(config *node.Config, folder string, neverRestored bool) (err 
 	config.DurableCounter, err = filepath.Abs(folder)
 	if err == nil {
 		_, err = node.Config{Data: config.Data, DurableCounter: config.DurableCounter}.Check()
+	}
+	if err == nil && disk.SameVolume(config.DurableCounter, config.Data) {
+		err = fmt.Errorf("%s is on the data folder's volume, so a restore of that would take the counter back too: "+
+			"give it a volume of its own", folder)
 	}
 	return err
 }

@@ -47,6 +47,19 @@ func checkCounterApart(cfg Config) error {
 	return nil
 }
 
+// SameVolume reports whether two folders lie on one file system, or will once they are made.
+func SameVolume(a, b string) bool { return deviceOf(a) == deviceOf(b) }
+
+func deviceOf(folder string) uint64 {
+	path, _ := filepath.Abs(folder)
+	path = followLinks(path)
+	var stat syscall.Stat_t
+	for syscall.Stat(path, &stat) != nil && path != filepath.Dir(path) {
+		path = filepath.Dir(path)
+	}
+	return stat.Dev
+}
+
 // isWithin reports whether an absolute path is a folder or lies below it, even if that is mounted in two places.
 func isWithin(path, folder string) bool {
 	folderInfo, _ := os.Stat(folder) // one that is missing is the same as no other

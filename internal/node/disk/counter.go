@@ -112,14 +112,10 @@ func fileFor(folder, kind, subject string) string {
 
 // checkDurableFolder catches the plainest mistakes. It makes no folder, since a missing one may be a volume that is not mounted.
 func checkDurableFolder(cfg Config, folder, data string) error {
-	var folderStat, dataStat syscall.Stat_t
-	if err := syscall.Stat(folder, &folderStat); err != nil {
+	if _, err := os.Stat(folder); err != nil {
 		return fmt.Errorf("durable_counter (%s) must be a folder that exists, on a volume of its own: %w", folder, err)
 	}
-	if err := syscall.Stat(data, &dataStat); err != nil {
-		return err
-	}
-	if folderStat.Dev == dataStat.Dev {
+	if SameVolume(folder, data) { // only a new node is refused, since one that runs must start again
 		cfg.Log.Warn("durable_counter is on the data's file system; never restore that as a whole, or an old disk will vote", "folder", folder)
 	}
 	return nil

@@ -22,7 +22,8 @@ pod() {
 }
 change() {
   local values=(--set image=noterelay:1,keySecret=key --set-file network=net/network.toml --set 'nodes.addresses={relay.example:7400}' --set 'nodes.settings=memory_mib = 128')
-  helm install $1 charts/operator "${values[@]}" --set founding=true >helm.log 2>&1 || broken "the install failed: $(tail -n 2 helm.log)"
+  ! helm template $1 charts/operator "${values[@]}" --set founding=true >helm.log 2>&1 && grep -q durableCounter.none helm.log || fault "a founding needs no choice of counter"
+  helm install $1 charts/operator "${values[@]}" --set founding=true,durableCounter.none=true >helm.log 2>&1 || broken "the install failed: $(tail -n 2 helm.log)"
   pod $1; [ $RC = 124 ] || broken "the first pod's node exited with $RC: $(tail -n 2 pod.err)"
   [ "${CONTROL:-}" = 1 ] && set -- $1 'nodes.settings=memory_mib = 129'
   helm upgrade $1 charts/operator "${values[@]}" --set "$2" >helm.log 2>&1; local upgrade=$?

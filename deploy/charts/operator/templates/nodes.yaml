@@ -42,9 +42,12 @@ spec:
     spec:
       {{- include "pod" (dict "labels" $labels "Values" .Values "more" .Values.nodes.pod) | nindent 6 }}
       {{- if and .Values.founding .Release.IsInstall }}
+      {{- if eq .Values.durableCounter.neverRestored .Values.durableCounter.none }}
+      {{- fail "set either durableCounter.neverRestored or durableCounter.none: see \"A durable counter\" in docs/runbook.md" }}
+      {{- end }}
       initContainers:
         - name: found
-          args: [node, init, --config, node.toml, --if-new, --nodes, {{ len .Values.nodes.addresses | quote }}]
+          args: [node, init, --config, node.toml, --if-new, --nodes, {{ len .Values.nodes.addresses | quote }}{{ if .Values.durableCounter.none }}, --no-durable-counter{{ end }}]
           {{- include "container" . | nindent 10 }}
           {{- include "node.files" . | nindent 10 }}
       {{- end }}
