@@ -59,6 +59,11 @@ func (c *Client) Reconciliation(ctx context.Context, key Key) (Reconciliation, e
 	return reconciling.ReadReconciliation(ctx, c.opener(), key)
 }
 
+// Reconciliation is the client's, for a standby. It fences nobody, and reads little more than Prepare.
+func (w *Writer) Reconciliation(ctx context.Context) (Reconciliation, error) {
+	return reconciling.ReconciliationOf(ctx, w.writer)
+}
+
 // AwaitReconciled returns once key can pay again, with a new Writer. It outwaits outages, and fences no writer.
 func (c *Client) AwaitReconciled(ctx context.Context, key Key) error {
 	return reconciling.AwaitReconciled(ctx, c.opener(), key)

@@ -130,6 +130,13 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is near max_connections."}
 
+      # Wallets may take only some of the places, and a visit by POST takes three. It is for gateways too.
+      - alert: NoterelayClientsTurnedAway
+        expr: rate(noterelay_no_place_total[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} keeps turning clients away for lack of places."}
+
       - alert: NoterelayCertificateExpiring
         expr: (noterelay_web_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
         labels: {severity: ticket}

@@ -88,6 +88,17 @@ tests:
           - {labels: '{alertname="NoterelayGatewayLacksANode"}', value: 1}
           - {labels: '{alertname="NoterelayGatewayNearLimit"}', value: 1}
 
+  - name: one port keeps turning wallets away, and another did so once
+    interval: 1m
+    input_series:
+      - {series: 'noterelay_no_place_total{instance="a"}', values: 0+20x20}
+      - {series: 'noterelay_no_place_total{instance="b"}', values: 0x10 500x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="NoterelayClientsTurnedAway"}', value: 1}
+
   - name: an archive is lost, and cannot be written
     interval: 1m
     input_series:

@@ -59,3 +59,18 @@ func TestANeedlessRecoveryStopsNobody(t *testing.T) {
 	agreeing.wait().exits(0).prints("node mark-recovery")
 	n.transfer("pay", desk, n.wallet, 1)
 }
+
+func TestAStandbyIsUnhealthyWhileItsTellerAwaitsReconciling(t *testing.T) {
+	n := newNetwork(t)
+	n.payWallet(0, 10)
+	n.awaitBalance(n.wallet, 10)
+	n.killTellers()
+	host := n.startHost(n.tellers())
+	n.markRecovery()
+	keys := n.tellerKeys()
+	eventually(t, "its health says so", func() bool { return host.has("unreconciled") == len(keys) })
+	for _, key := range keys {
+		n.client("reconcile", "--key", key).exits(0)
+	}
+	eventually(t, "it goes on", func() bool { return host.has("standing by")+host.has("active") == len(keys) })
+}

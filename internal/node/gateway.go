@@ -106,6 +106,7 @@ func RunGateway(ctx context.Context, cfg GatewayConfig) error {
 	room := portRoom(sockets, cfg.Web != "", cmp.Or(cfg.MaxConnections, DefaultGatewayConnections), 0, cmp.Or(cfg.Memory, math.MaxInt64)/3)
 	registry := meter.NewRegistry()
 	g.Register(registry, room.Clients)
+	room.OnFull = meter.NoPlaceCounter(registry).Inc
 	expiry := promauto.With(registry).NewGauge(prometheus.GaugeOpts{
 		Name: "noterelay_web_certificate_expiry_timestamp_seconds", Help: "When the certificate for browsers expires, or 0 if there is none."})
 

@@ -184,7 +184,7 @@ func (h *house) run(ctx context.Context, group *errgroup.Group, view *cluster.Cl
 			server.Answer(mail.Answers)
 		}
 		group.Go(func() error { return m.failed(m.loop.Run(ctx, post)) })
-		group.Go(func() error { return m.failed(m.loop.WatchDisk(ctx, progress)) })
+		group.Go(func() error { return m.failed(m.loop.WatchDisk(ctx, progress, k >= h.Loops)) })
 		group.Go(func() error { return m.failed(m.disk.Store.Watch(ctx)) })
 		group.Go(func() error { return m.failed(m.disk.Scrub(ctx)) })
 	}

@@ -260,6 +260,20 @@ func TestOneLoopsDamagedStoreIsReplacedAndThenDeleted(t *testing.T) {
 	}
 }
 
+func TestARestingLoopsDamagedStoreIsDeleted(t *testing.T) {
+	r := newRig(t, oneEach, alone, mixedLoops)
+	m := r.first(0)
+	m.Stop()
+	m.Loops = 1
+	m.Start()
+	m.awaitLoops(1)
+	m.Stop()
+	r.ok(os.WriteFile(filepath.Join(disk.LoopFolder(m.Data, 2), "store", "FORMAT"), []byte("garbled"), 0o600))
+	m.Start()
+	m.awaitLog(saysDamaged)
+	r.await("the damaged copy is deleted", func() bool { return m.damagedStores() == 0 })
+}
+
 func TestShardsMoveToNewLoopsOnlyWhileThatLeavesRoomForNotes(t *testing.T) {
 	p, m := newSmallRig(t, loopsBy(1, 1, 1, 1, 1))
 	p.sendMiB(smallDiskMiB * 2 / 5)

@@ -122,6 +122,9 @@ func (h *Host) takeTurns(ctx context.Context, cause error) error {
 		}
 		cause = h.takeTurn(ctx, w, watch)
 		stopped := w.Err()
+		if stopped == nil && errors.Is(cause, client.ErrUnreconciled) { // as a standby finds
+			stopped = cause
+		}
 		if err := errors.Join(context.Cause(ctx), w.Close()); err != nil {
 			return err
 		}
@@ -209,13 +212,37 @@ func (h *Host) recoveryCheck(w *client.Writer) func(context.Context) {
 	}
 }
 
+// standbyRecoveryCheck is recoveryCheck for a standby, which would otherwise seem healthy until a note waits.
+func (h *Host) standbyRecoveryCheck(w *client.Writer) func(context.Context) (unreconciled bool) {
+	var confirmed uint64
+	var asked time.Time
+	return func(ctx context.Context) bool {
+		if time.Since(asked) < checkEvery {
+			return false
+		}
+		asked = time.Now()
+		mark, err := h.Client.RecoveryMark(ctx, h.Key)
+		if err != nil || mark <= confirmed {
+			return false
+		}
+		state, err := w.Reconciliation(ctx)
+		if err == nil {
+			confirmed = mark
+		}
+		return err == nil && state.Due
+	}
+}
+
 // standBy follows the chain, and returns nil when it is time to take over.
 func (h *Host) standBy(ctx context.Context, w *client.Writer, watch *standby.Watch) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
+	unreconciled := h.standbyRecoveryCheck(w)
 	prepare := func(ctx context.Context) {
 		if _, err := w.Prepare(ctx); Lasts(err) { // otherwise the claim reads what this misses
 			fail(err)
+		} else if unreconciled(ctx) {
+			fail(client.ErrUnreconciled)
 		}
 	}
 	// A host that is far behind would make a short stall a long one.

@@ -7,6 +7,8 @@ type Room struct {
 	Clients    int // anonymous connections that are seated
 	Peers      int // those whose dialers presented a certificate
 	Handshakes int // sockets that are neither yet
+
+	OnFull func() // if set, hears of each client that is turned away for lack of a place
 }
 
 // A hall is one port's places for clients. An anonymous connection waits in the lobby until its
@@ -18,6 +20,7 @@ type hall struct {
 	porch  *Lobby
 	places *semaphore.Weighted
 	visits *semaphore.Weighted // the places that wallets may take, so that desks and tellers find one in a crowd
+	onFull func()
 }
 
 func newHall(room Room) *hall {
@@ -26,11 +29,19 @@ func newHall(room Room) *hall {
 		porch:  &Lobby{Size: room.Handshakes},
 		places: semaphore.NewWeighted(int64(room.Clients)),
 		visits: semaphore.NewWeighted(int64(room.Clients - room.Clients/8)),
+		onFull: room.OnFull,
+	}
+}
+
+func (h *hall) turnAway() {
+	if h.onFull != nil {
+		h.onFull()
 	}
 }
 
 func (h *hall) full() bool {
 	if !h.places.TryAcquire(1) {
+		h.turnAway()
 		return true
 	}
 	h.places.Release(1)
@@ -51,10 +62,12 @@ func (c *Conn) Seat(wallet bool) bool {
 		visits = count
 	}
 	if !h.visits.TryAcquire(visits) {
+		h.turnAway()
 		return false
 	}
 	if !h.places.TryAcquire(count) {
 		h.visits.Release(visits)
+		h.turnAway()
 		return false
 	}
 	c.leave()

@@ -50,7 +50,9 @@ type testServer struct {
 
 const maxKeyedConns = 4096
 
-func roomFor(clients int) Room { return Room{clients, maxKeyedConns, clients + maxKeyedConns} }
+func roomFor(clients int) Room {
+	return Room{Clients: clients, Peers: maxKeyedConns, Handshakes: clients + maxKeyedConns}
+}
 
 // seated gives each anonymous client a place, as a node does for one with a token.
 func seated(handle func(*Conn)) func(*Conn) {

@@ -132,7 +132,8 @@ func TestVisitsLeavePlacesForDesks(t *testing.T) {
 }
 
 func TestWalletsOverTLSLeavePlacesForDesks(t *testing.T) {
-	h, seated := newHall(Room{Clients: 8, Handshakes: 16}), map[bool]int{}
+	turnedAway := 0
+	h, seated := newHall(Room{Clients: 8, Handshakes: 16, OnFull: func() { turnedAway++ }}), map[bool]int{}
 	for _, wallet := range []bool{true, false} {
 		for range 8 {
 			if c := (&Conn{hall: h, leave: func() {}}); c.Seat(wallet) {
@@ -142,6 +143,9 @@ func TestWalletsOverTLSLeavePlacesForDesks(t *testing.T) {
 	}
 	if seated[true] != 7 || seated[false] != 1 {
 		t.Errorf("%d wallets and %d desks found a place", seated[true], seated[false])
+	}
+	if turnedAway != 8 {
+		t.Errorf("%d were counted as turned away", turnedAway)
 	}
 }
 

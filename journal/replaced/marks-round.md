@@ -9,3 +9,5 @@ Every test that raised a mark through one node now does so through three, and ex
 The break "a guard lists no packs" was caught by `TestGuardsCountNoArchiveThatLacksAnyOnePack`. A guard's reading now finds a missing pack too, so that test stays, and the break names `TestGuardsCountNoArchiveWithAPackOfAnotherSize`.
 
 Four breaks of the rule for given-up copies now also take out the rule for left-out ones, which finds the same disks. Their scenarios are unchanged.
+
+Tests and scripts that found a node now choose `--no-durable-counter`, and those that give `--durable-counter` use another file system. The outside script for an unreconciled standby was run with three operators' `mark-recovery` in place of one's.

@@ -33,11 +33,17 @@ func ReadReconciliation(ctx context.Context, c partition.Opener, key format.Key)
 	if mark, err := c.RecoveryFence(ctx, key.Address()); mark == 0 || err != nil {
 		return state, err
 	}
-	return state, partition.WithScratchWriter(ctx, c, key, func(w *partition.Writer) error {
-		at, err := lookAtChain(ctx, w)
-		state = Reconciliation{Due: at.due(), Fresh: at.Through > 0 && at.Through == at.head.Number}
+	err := partition.WithScratchWriter(ctx, c, key, func(w *partition.Writer) (err error) {
+		state, err = ReconciliationOf(ctx, w)
 		return err
 	})
+	return state, err
+}
+
+// ReconciliationOf is that for a writer that has not claimed its chain.
+func ReconciliationOf(ctx context.Context, w *partition.Writer) (Reconciliation, error) {
+	at, err := lookAtChain(ctx, w)
+	return Reconciliation{Due: at.due(), Fresh: at.Through > 0 && at.Through == at.head.Number}, err
 }
 
 // UnlessUnreconciled turns ErrUnknownKey into a doubt, while a lost transition may have paid the id.

@@ -10,7 +10,8 @@ import (
 )
 
 // WatchDisk tells the protocol how full the disk is, and has the progress of a catch-up logged, until ctx ends.
-func (l *Loop) WatchDisk(ctx context.Context, progress *ProgressLog) error {
+// A loop that rests should hold no shard.
+func (l *Loop) WatchDisk(ctx context.Context, progress *ProgressLog, rests bool) error {
 	was, behind, log := lane.Roomy, true, l.Disk.Log
 	damaged, err := l.Disk.Damaged()
 	if err != nil {
@@ -39,7 +40,7 @@ func (l *Loop) WatchDisk(ctx context.Context, progress *ProgressLog) error {
 		if spent {
 			damaged, err = nil, l.Disk.RemoveDamaged()
 		}
-		was, behind = space, !own.voting()
+		was, behind = space, !own.voting() && (!rests || !own.planned || own.wanted > 0)
 		if err != nil || !l.Disk.AwaitLessRoom(ctx, room, 500*time.Millisecond) {
 			return err
 		}

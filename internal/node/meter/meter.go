@@ -37,6 +37,7 @@ type Meter struct {
 	Registry               *prometheus.Registry
 	saved, paid, committed prometheus.Counter
 	troubled               prometheus.Counter
+	NoPlace                prometheus.Counter
 	declined               map[wire.Reason]prometheus.Counter
 	ack, commit, syncs     prometheus.Histogram
 	waits                  prometheus.Histogram
@@ -78,6 +79,7 @@ func New() *Meter {
 	for reason, label := range reasonLabels {
 		m.declined[reason] = declined.WithLabelValues(label)
 	}
+	m.NoPlace = NoPlaceCounter(m.Registry)
 	m.troubled = add.NewCounter(prometheus.CounterOpts{Name: "noterelay_declined_in_trouble_total",
 		Help: "Those with the reason in_doubt, no_majority, overloaded or mailbox_full."})
 	return m
@@ -197,4 +199,11 @@ func (m *Meter) Rates() (rates Traffic) {
 	}
 	m.totals, m.read = totals, now
 	return rates
+}
+
+// NoPlaceCounter adds the count that nodes and gateways share.
+func NoPlaceCounter(registry prometheus.Registerer) prometheus.Counter {
+	return promauto.With(registry).NewCounter(prometheus.CounterOpts{
+		Name: "noterelay_no_place_total", Help: "Times that a client found all the places taken that it may have.",
+	})
 }

@@ -85,6 +85,7 @@ func (n *Node) archive(ctx context.Context) tier.Figures {
 	sum := tier.Figures{Unchecked: !all}
 	for _, f := range loops {
 		sum.Packs, sum.Bytes, sum.Gone, sum.Owed = sum.Packs+f.Packs, sum.Bytes+f.Bytes, sum.Gone+f.Gone, sum.Owed+f.Owed
+		sum.Relisted += f.Relisted
 		sum.NoRoom, sum.Trouble, sum.Unchecked = sum.NoRoom || f.NoRoom, cmp.Or(sum.Trouble, f.Trouble), sum.Unchecked || f.Unchecked
 	}
 	return sum
@@ -138,6 +139,9 @@ func (n *Node) watchStorage() {
 			n.hasTrend.Store(now.Sub(room[0].at) >= trendLeast)
 		}
 		f := n.archive(n.life)
+		if len(n.Loops) > 1 && f.Packs > 0 && (was.Packs == 0 || f.Relisted != was.Relisted) {
+			n.countRepeats()
+		}
 		switch {
 		case n.life.Err() != nil:
 		case f.Trouble != nil && was.Trouble == nil:

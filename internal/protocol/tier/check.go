@@ -201,6 +201,7 @@ func (k *Keeper) unlist(gone []pack.ID) {
 		k.record.Packs, k.record.Bytes = k.record.Packs-1, k.record.Bytes-uint64(size)
 		k.h.Disk.Save(recordKey(), &k.record)
 		delete(k.gone, gone[i])
+		k.relisted++
 		next()
 	}, k.end)
 }

@@ -42,11 +42,16 @@ func (k *Keeper) Unlisted(ago time.Duration) (unlisted, advancing bool) {
 	return unread, unread && k.h.Now-k.proofs.reading < k.patience()
 }
 
+// PacksIn returns the listed packs whose ids begin with a byte.
+func (k *Keeper) PacksIn(folder byte) []pack.Pack {
+	return k.listed(packKey(pack.ID{folder}), func(_ []pack.Pack, id pack.ID) bool { return id[0] == folder })
+}
+
 func (k *Keeper) goOnListing() {
 	for v := &k.inventory; v.open < listedAtOnce && v.begun[v.next] < v.wanted && !k.glance.alarms; v.next++ {
 		folder, now := v.next, max(k.h.Now, 1)
 		v.begun[folder] = now
-		packs := k.listed(packKey(pack.ID{folder}), func(_ []pack.Pack, id pack.ID) bool { return id[0] == folder })
+		packs := k.PacksIn(folder)
 		if len(packs) == 0 && folder > 0 { // the first is always read, for the archive's mark
 			v.listed[folder] = now
 			continue

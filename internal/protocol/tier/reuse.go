@@ -87,6 +87,7 @@ func (d *debt) settle(f pack.Forest, packs []pack.Pack) {
 			d.h.Disk.Save(reusedKey(p.ID), new(host.Count))
 			d.list(p)
 			d.proofs.void()
+			d.relisted++
 		}
 	}
 	d.setForest(d.shard, d.name, f)

@@ -64,6 +64,8 @@ type Keeper struct {
 
 	unwritten error // why the last pack could not be stored, while that is still to do
 
+	relisted uint64 // packs that were taken over or given up, since the start
+
 	glance     glance
 	inventory  inventory
 	proofs     proofs
@@ -354,6 +356,7 @@ func (b *batch) add(part int, block *pack.Block) {
 type Figures struct {
 	Packs, Bytes uint64
 	Unread       uint64 // of those bytes, by the last check for a guard
+	Relisted     uint64 // changes whenever a pack that another loop may list is taken over or given up
 	Gone         int    // packs that are missing or damaged, and not yet counted in Owed
 	Owed         int    // chains, of which some history is owed
 	NoRoom       bool   // that waits, since the disk could not hold it
@@ -382,7 +385,7 @@ func (k *Keeper) unchecked() bool {
 // Figures returns them.
 func (k *Keeper) Figures() Figures {
 	f := Figures{Packs: k.record.Packs, Bytes: k.record.Bytes, Gone: len(k.gone), Trouble: k.failure(), Unchecked: k.unchecked(), NoRoom: k.noRoom && len(k.owed) > 0}
-	f.Unread = k.proofs.unread
+	f.Unread, f.Relisted = k.proofs.unread, k.relisted
 	for _, chains := range k.owed {
 		f.Owed += chains
 	}
