@@ -46,7 +46,7 @@ func TestInitTakesADurableCounterOnlyWithTheOperatorsStatement(t *testing.T) {
 			initWith("--durable-counter", folder).exits(2, "add --never-restored")
 			initWith("--durable-counter", "a/data", "--never-restored").exits(2, "inside the data folder")
 			initWith("--durable-counter", t.TempDir(), "--never-restored").exits(2, "data folder's volume")
-			initWith("--durable-counter", folder, "--never-restored", "--no-durable-counter").exits(2, "choose one kind")
+			initWith("--durable-counter", folder, "--never-restored", "--no-durable-counter").exits(2, "choose one")
 			equal(t, "the configuration after those refusals", readText(t, config), before)
 
 			initWith("--durable-counter", folder, "--never-restored").exits(0)

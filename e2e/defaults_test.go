@@ -87,7 +87,8 @@ func TestInitMakesNoSecondFirstDisk(t *testing.T) {
 		marks, _ := filepath.Glob(filepath.Join(filepath.Dir(config), "founded-*"))
 		equal(t, "marks", len(marks), 1)
 		try.OK(t, os.Remove(marks[0]))
-		equal(t, "a disk is made "+what, object[map[string]any](n.run("node", "init", "--no-durable-counter", "--json", "--config", config).exits(0))["created"], false)
+		founding := n.run("node", "init", "--no-durable-counter", "--json", "--config", config).exits(0)
+		equal(t, "a disk is made "+what, object[map[string]any](founding)["created"], false)
 	}
 	sent := n.transfer("send", n.wallet, n.desk(0), 5)
 	eventually(t, "operator 3 reports the note", func() bool { return strings.Contains(n.client("status", "--via", "3").stdout, `"deepest_mailbox":1`) })

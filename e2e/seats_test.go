@@ -33,7 +33,8 @@ func TestSeatsGuide(t *testing.T) {
 	for _, command := range []string{"node run --config ember/node.toml", "token issue --config ember/node.toml --out late.token"} {
 		u.run(strings.Fields(command)...).exits(2, `gave seat 4 to "fjord"`)
 	}
-	initial := object[struct{ Created bool }](u.run("node", "init", "--no-durable-counter", "--json", "--config", "fjord/node.toml").exits(0))
+	ran := u.run("node", "init", "--no-durable-counter", "--json", "--config", "fjord/node.toml").exits(0)
+	initial := object[struct{ Created bool }](ran)
 	equal(t, "a later holder has a first disk", initial.Created, false)
 }
 

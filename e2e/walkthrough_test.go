@@ -45,9 +45,11 @@ echo $! > a/pid`)).exits(0)
 	})
 	u.run("node", "ready", "--config", "a/node.toml", "--timeout", "0").exits(1, "node status")
 	u.runScript("stopping", `kill $(cat a/pid); until grep -q '"stopped"' a/log; do sleep 0.1; done`).exits(0)
-	u.run("node", "init", "--no-durable-counter", "--config", "a/node.toml").exits(1, "keep the folder", "A new network never votes")
+	u.run("node", "init", "--no-durable-counter", "--config", "a/node.toml").
+		exits(1, "keep the folder", "A new network never votes")
 	try.OK(t, os.RemoveAll(filepath.Join(u.home, "a", "data"))) // harmless only because no other node has met it
-	u.runScript("the repair", "noterelay node init --config a/node.toml --no-durable-counter\nnoterelay node run --config a/node.toml &").exits(0)
+	u.runScript("the repair", "noterelay node init --config a/node.toml --no-durable-counter\n"+
+		"noterelay node run --config a/node.toml &").exits(0)
 	eventually(t, "it votes, and lacks only the other founder", func() bool {
 		return strings.Contains(u.run("node", "ready", "--config", "a/node.toml", "--timeout", "0").stderr, "reaches no majority")
 	})

@@ -141,7 +141,7 @@ func (n *Net) createConfigs() error {
 // counterFlags chooses no durable counter, unless the program is an older release, which has no such flag.
 func (n *Net) counterFlags(ctx context.Context) []string {
 	const flag = "--no-durable-counter"
-	help, _ := exec.CommandContext(ctx, n.options.Program, "node", "init", "--help").Output() // init reports any failure
+	help, _ := exec.CommandContext(ctx, n.options.Program, "node", "init", "--help").Output()
 	if !bytes.Contains(help, []byte(flag)) {
 		return nil
 	}

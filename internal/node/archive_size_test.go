@@ -23,7 +23,8 @@ func TestAPackThatSeveralLoopsListCountsOnce(t *testing.T) {
 	m.awaitLoops(3)
 	r.await("the figure is the size of the packs", func() bool {
 		var size uint64
-		r.ok(filepath.WalkDir(filepath.Join(m.Data, node.ArchiveFolder), func(path string, e fs.DirEntry, err error) error {
+		archive := filepath.Join(m.Data, node.ArchiveFolder)
+		r.ok(filepath.WalkDir(archive, func(path string, e fs.DirEntry, err error) error {
 			if filepath.Ext(path) == ".pack" {
 				size += uint64(try.Value(e.Info()).Size())
 			}

@@ -39,7 +39,7 @@ own, which no backup or snapshot includes.`,
 	nodes := cmd.Flags().Int("nodes", 1, "how many nodes the operator starts with; the same for each of them")
 	ifNew := cmd.Flags().Bool("if-new", false, "do nothing if the mark is there; for a step that runs before every start")
 	counter, neverRestored := addCounterFlags(cmd)
-	volatile := cmd.Flags().Bool("no-durable-counter", false, "accept that writes wait for all operators after a power cut")
+	volatile := cmd.Flags().Bool("no-durable-counter", false, "have writes wait for all operators after a power cut")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		_, config, err := loadNode(cmd, *path)
 		if err != nil {

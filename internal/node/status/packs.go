@@ -14,7 +14,8 @@ import (
 func (n *Node) countRepeats() {
 	var repeated uint64
 	for folder := range 1 << 8 {
-		lists, _ := loop.GetAll(n.life, n.Loops, func(core *protocol.Core) []pack.Pack { return core.PacksIn(byte(folder)) })
+		list := func(core *protocol.Core) []pack.Pack { return core.PacksIn(byte(folder)) }
+		lists, _ := loop.GetAll(n.life, n.Loops, list)
 		seen := map[pack.ID]bool{}
 		for _, p := range slices.Concat(lists...) {
 			if seen[p.ID] {
