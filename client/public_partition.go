@@ -9,6 +9,7 @@ import (
 	"noterelay.example/noterelay/client/internal/earlier"
 	"noterelay.example/noterelay/client/internal/leaving"
 	"noterelay.example/noterelay/client/internal/partition"
+	"noterelay.example/noterelay/client/internal/trading"
 	"noterelay.example/noterelay/client/internal/payouts"
 	"noterelay.example/noterelay/client/internal/recalling"
 	"noterelay.example/noterelay/client/internal/settling"
@@ -29,9 +30,9 @@ func (w *Writer) PayAll(ctx context.Context, id string, payments ...Payment) (Se
 // Lookup returns what became of the payments under an id, and pays nothing. While the writer works on them,
 // they are InDoubt. The error is ErrUnknownKey if it has no record of the id, which does not close the id:
 // a request may still be on its way. It knows what other state folders paid as of its last Claim or Prepare.
-// It checks a stored outcome against the chain, as a repeat of Pay does.
+// It checks a stored outcome against the chain, as a repeat of Pay does. A take has its teller's verdict.
 func (w *Writer) Lookup(id string) (Settlement, error) {
-	return w.writer.Lookup(id)
+	return trading.Lookup(w.writer, id)
 }
 
 // Bookmark returns how far the application has handled events: the number last given to

@@ -146,6 +146,7 @@ type Ending struct {
 	Reason slip.Reason // Filled, or why a take was refused or an offer's last part came back
 	Asset  string
 	Amount uint64 // that a take has got, or that has come back
+	Until slip.Time // the expiry that an offer was made with, unless release 0.7 ended it
 }
 
 // EndingKey holds the Ending of the deal with this Ref.
@@ -157,11 +158,21 @@ func (e *Ending) Code(c *codec.Coder) {
 	e.Reason.Code(c)
 	c.Text(&e.Asset, ledger.MaxAsset)
 	codec.Uint(c, &e.Amount)
+	if e.Until > 0 || c.More() {
+		codec.Uint(c, &e.Until)
+	}
 }
 
 // isTellers reports the stamp of one of this member's tellers. Only those speak of trades.
 func (f *Facts) isTellers(stamp *format.Stamp) bool {
 	return f.isColleague(stamp) && f.Account.IsTeller(stamp.Partition)
+}
+
+// Foresee enters a note that waits in the desk's records of its deals, and moves no money. Do not commit that draft.
+func (d *Draft) Foresee(note *Note) {
+	if r, is := note.Slip.(*slip.Return); is && r.Treasury == d.facts.Treasury && !note.Stamp.IsBounce() {
+		d.accountFor(note, r)
+	}
 }
 
 // accountFor enters a teller's return in the desk's records of its own deals.
@@ -170,7 +181,7 @@ func (d *Draft) accountFor(note *Note, r *slip.Return) {
 		return
 	}
 	if r.Trade.Taker {
-		d.put(EndingKey(r.Ref), &Ending{true, r.Reason, r.Asset, r.Amount})
+		d.put(EndingKey(r.Ref), &Ending{true, r.Reason, r.Asset, r.Amount, 0})
 		return
 	}
 	o, found := load[Standing](d, OfferKey(r.By, r.Ref))
@@ -184,6 +195,6 @@ func (d *Draft) accountFor(note *Note, r *slip.Return) {
 	}
 	d.reduce(&o, gone)
 	if o.Amount == 0 {
-		d.put(EndingKey(r.Ref), &Ending{false, r.Reason, o.Asset, o.Released})
+		d.put(EndingKey(r.Ref), &Ending{false, r.Reason, o.Asset, o.Released, o.Until})
 	}
 }

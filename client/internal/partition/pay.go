@@ -49,7 +49,7 @@ func (w *Writer) Pay(ctx context.Context, id string, p api.Payment) (api.Result,
 	}
 	select {
 	case r := <-results:
-		return api.Pair(w.settleAfterLeaving(ctx, id, p, r))
+		return api.Pair(w.SettleAfterLeaving(ctx, []api.Outgoing{{ID: id, Payment: p}}, r))
 	case <-ctx.Done():
 		return api.Pair(api.DoubtError(format.NoteID{}, context.Cause(ctx)))
 	}
@@ -229,12 +229,20 @@ func (w *Writer) recoverPayments(p *folder.Pending) error {
 
 var errPayerLeft = errors.New("this desk has left its account, and never paid that id")
 
-// settleAfterLeaving ends the doubt of a writer that was denied its chain, if that has closed. The chain is then its last word on each id.
-func (w *Writer) settleAfterLeaving(ctx context.Context, id string, p api.Payment, doubt api.Result) api.Result {
-	if problem, is := errors.AsType[*wire.Problem](doubt.Err); doubt.Outcome != api.InDoubt || id == "" || !is || problem.Reason != wire.Denied {
+// IsDenied reports the error of a writer that may not write its chain, as when that has closed.
+func IsDenied(err error) bool {
+	problem, is := errors.AsType[*wire.Problem](err)
+	return is && problem.Reason == wire.Denied
+}
+
+// SettleAfterLeaving ends the doubt of a writer that was denied its chain, if that has closed.
+// The chain is then its last word on each id.
+func (w *Writer) SettleAfterLeaving(ctx context.Context, batch []api.Outgoing, doubt api.Result) api.Result {
+	c, id := w.Client, batch[0].ID
+	if doubt.Outcome != api.InDoubt || id == "" || !IsDenied(doubt.Err) {
 		return doubt
 	}
-	c, terms := w.Client, api.Fingerprint(&p, w.Client.Net)
+	terms := termsOf(c.Net, batch)
 	if tracing.LeftWithoutPaying(ctx, c, w.Key, id) {
 		return api.RefusalError(format.NoteID{}, errPayerLeft)
 	}
@@ -244,5 +252,5 @@ func (w *Writer) settleAfterLeaving(ctx context.Context, id string, p api.Paymen
 	}
 	result := w.ResultOf(PayoutResult(id, &ledger.PastPayout{Payout: *paid, Number: header.Number}, &terms, folder.RefusedLongAgo))
 	result.Ref = c.RefOf(w.Key, id, 0)
-	return w.settleUnlessLost(id, Settlement{result, []format.NoteID{result.NoteID}}, []api.Outgoing{{ID: id, Payment: p}}).Result
+	return w.settleUnlessLost(id, Settlement{result, []format.NoteID{result.NoteID}}, batch).Result
 }

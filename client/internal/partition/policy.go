@@ -112,6 +112,12 @@ func (w *Writer) mayReceive() bool {
 	return w.Err() == nil
 }
 
+// ConsumesReturns reports whether a desk that has claimed its chain may consume what its tellers send it.
+func (w *Writer) ConsumesReturns() (may bool) {
+	w.InLoop(func() { may = w.Leaving.stated == nil && (w.duties.policy != nil || w.options.Accept != nil) })
+	return may
+}
+
 // decide lets the application judge a deposit, a payment or a message to this key. Any other note is not its to turn down.
 func (w *Writer) decide(note *api.Incoming) {
 	self := w.Key.Address()

@@ -58,8 +58,15 @@ func endingOf(ctx context.Context, c *remote.Conn, key format.Key, leg *api.Leg)
 			return &money.Ending{Reason: note.Reason}, nil
 		}
 	}
-	record := money.EndingKey(leg.Ref)
-	for past, err := range history.ChangesWith(ctx, c, key, leg.Number, layout.RecordPrefix+record) {
+	return RecordedEnding(ctx, c, key, leg.Ref, leg.Number)
+}
+
+// RecordedEnding returns the ending that a desk's chain has after some transition, or nil.
+func RecordedEnding(
+	ctx context.Context, c *remote.Conn, key format.Key, ref slip.Ref, after uint64,
+) (*money.Ending, error) {
+	record := money.EndingKey(ref)
+	for past, err := range history.ChangesWith(ctx, c, key, after, layout.RecordPrefix+record) {
 		if err != nil {
 			return nil, err
 		}
@@ -68,4 +75,25 @@ func endingOf(ctx context.Context, c *remote.Conn, key format.Key, leg *api.Leg)
 		}
 	}
 	return nil, nil
+}
+
+// KindPaidIn returns KindOffer or KindTake if a transition made one under an id, and otherwise KindPlain.
+func KindPaidIn(ctx context.Context, c *remote.Conn, key format.Key, id string, number uint64) (api.Kind, error) {
+	paid, err := paidUnder(ctx, c, key, id, number)
+	if len(paid) == 0 {
+		return api.KindPlain, err
+	}
+	kind, _ := decisionIn(&paid[0])
+	return kind, nil
+}
+
+// withVerdict gives a desk's take, which its chain calls saved once it is sent, the outcome that its teller gave it.
+func withVerdict(
+	ctx context.Context, c *remote.Conn, key format.Key, sent api.Sent, teller format.Address,
+) (api.Sent, error) {
+	leg := sent.Leg()
+	leg.Via = teller
+	ending, err := endingOf(ctx, c, key, &leg)
+	sent.Result = VerdictOnTake(sent.Result, ending, nil)
+	return sent, err
 }

@@ -118,6 +118,9 @@ func FindAfter(ctx context.Context, c *remote.Conn, key format.Key, id string, a
 		} else if sent.Kind == api.KindOffer { // an offer's first share stands for them all
 			sent.To, sent.Ref = movements[0].Party, movements[0].Ref
 		}
+		if err == nil && sent.Kind == api.KindTake {
+			return withVerdict(ctx, c, key, sent, sent.To)
+		}
 		return sent, err
 	case record == nil:
 		return FindUnrecorded(ctx, c, key, id)

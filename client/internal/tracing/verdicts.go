@@ -1,11 +1,16 @@
 package tracing
 
 import (
+	"cmp"
+	"fmt"
+
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/internal/format/movement"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/money"
 )
 
-// These decisions are TypeScript's too. testdata/vectors/outcomes.json holds both clients to them.
+// A wallet's decisions are TypeScript's too. testdata/vectors/outcomes.json holds both clients to them.
 
 // decisionIn returns what a movement says of the order, the offer or the take that made it. A payment has KindPlain.
 // The outcome is InDoubt if the movement is no verdict.
@@ -45,4 +50,17 @@ func WhyNoOffer(kind api.Kind, made, unused bool) string {
 		return "the id is that of a take or a payment, which stands"
 	}
 	return ""
+}
+
+// VerdictOnTake returns the outcome of a desk's take that has committed. With no ending it is in doubt, for any cause.
+func VerdictOnTake(sent api.Result, ending *money.Ending, cause error) api.Result {
+	switch {
+	case ending == nil:
+		sent.Outcome = api.InDoubt
+		sent.Err = fmt.Errorf("%w: the take is sent, and its answer has yet to come: %w", api.ErrInDoubt,
+			cmp.Or(cause, api.ErrTellerSilent))
+	case ending.Reason != slip.Filled:
+		sent.Outcome, sent.Err = api.Refused, api.RefusalError(sent.NoteID, ending.Reason).Err
+	}
+	return sent
 }

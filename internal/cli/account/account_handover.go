@@ -52,6 +52,7 @@ as soon as the other desk has received, since payments to it wait until then.`,
 			return err
 		}
 		return command.Emit(cmd, map[string]any{"heir": heir},
-			fmt.Sprintf("All has gone to %v. Once that desk has received it, remove this one with 'account propose', 'sign' and 'apply'.", heir))
+			fmt.Sprintf("All has gone to %v, but for any money in offers or takes, which follows after the removal.\n"+
+				"Once that desk has received it, remove this one with 'account propose', 'sign' and 'apply'.", heir))
 	})
 }

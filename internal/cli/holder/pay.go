@@ -81,7 +81,9 @@ func refusedUntried(cause error) (client.Result, error) {
 }
 
 // openPayer opens a writer for an order. If it cannot, it returns the order's outcome.
-func openPayer(s *session.Session, o *order, accountFile string) (_ *client.Writer, unopened client.Result, err error) {
+func openPayer(
+	s *session.Session, o *order, accountFile string, adjust ...func(*client.WriterOptions) error,
+) (_ *client.Writer, unopened client.Result, err error) {
 	unspared := s.SpareRunningDesk()
 	switch {
 	case errors.Is(unspared, session.ErrDeskRunsElsewhere):
@@ -92,10 +94,10 @@ func openPayer(s *session.Session, o *order, accountFile string) (_ *client.Writ
 	case unspared != nil: // a desk may run elsewhere, and only the operators can answer a repeat
 		return nil, unopened, idUnchecked(unspared)
 	}
-	writer, err := s.OpenToTrade(accountFile, func(options *client.WriterOptions) error {
+	writer, err := s.OpenToTrade(accountFile, append(adjust, func(options *client.WriterOptions) error {
 		options.PrivateIDs = o.drawn // no other folder has the id yet, and no repeat has this option
 		return nil
-	})
+	})...)
 	if err != nil {
 		return nil, unopened, notAttempted{err}
 	}

@@ -145,7 +145,7 @@ func (d deal) try(s *session.Session, o *order) (told report, err error) {
 	case desk != nil:
 		return d.make(desk, o.id)
 	}
-	writer, unopened, err := openPayer(s, o, "")
+	writer, unopened, err := openPayer(s, o, "", s.HeedKeyFile)
 	if err != nil {
 		return report{Result: unopened}, err
 	}
@@ -157,9 +157,6 @@ func (d deal) try(s *session.Session, o *order) (told report, err error) {
 		}
 	}
 	told, err = d.make(writer, o.id)
-	if errors.Is(err, client.ErrNoPolicy) { // which is bad input, but only after the take is sent
-		err = fmt.Errorf("%w: the take is sent, and the desk needs 'receive --credit-from' for its answer", client.ErrInDoubt)
-	}
 	if told.Advice != nil {
 		_, _ = writer.Tidy(s.Cmd.Context()) // so that the next command finds the verdict, and few advices wait
 	}
@@ -191,7 +188,7 @@ func withTrader(s *session.Session, writes bool, do func(deskd.Trader) error) er
 	if err != nil {
 		return notAttempted{err}
 	}
-	writer, err := s.OpenToTrade("")
+	writer, err := s.OpenToTrade("", s.HeedKeyFile)
 	if err != nil {
 		return notAttempted{err}
 	}

@@ -64,19 +64,35 @@ func (s *Session) ReadStatedPolicy() (*StatedPolicy, error) {
 	if err != nil {
 		return nil, command.FlagError(stopCreditFlag, err)
 	}
-	words, err = files.CreditedSenders(s.Cmd.Flag("key").Value.String())
-	if err == nil {
-		stated.keyFile, err = parsePolicy(words)
-	}
-	if stated.keyFile != nil {
-		digest := sha256.Sum256([]byte(strings.ToLower(strings.Join(words, " "))))
-		stated.keyFile.Label = fmt.Sprintf("%.8x", digest)
-	}
+	stated.keyFile, err = s.policyInKeyFile()
 	if err != nil {
-		return nil, command.FlagError("key", err)
+		return nil, err
 	}
 	s.adviseOnBanks(stated)
 	return stated, nil
+}
+
+// policyInKeyFile returns nil if the file says nothing.
+func (s *Session) policyInKeyFile() (policy *client.Policy, err error) {
+	words, err := files.CreditedSenders(s.Cmd.Flag("key").Value.String())
+	if err == nil {
+		policy, err = parsePolicy(words)
+	}
+	if policy != nil {
+		digest := sha256.Sum256([]byte(strings.ToLower(strings.Join(words, " "))))
+		policy.Label = fmt.Sprintf("%.8x", digest)
+	}
+	return policy, command.FlagError("key", err)
+}
+
+// HeedKeyFile has a writer credit whom the key file names, for a command that may consume and has no flag for that.
+func (s *Session) HeedKeyFile(options *client.WriterOptions) (err error) {
+	stated := &StatedPolicy{report: func(text string, args ...any) { command.Progress(s.Cmd, text, args...) }}
+	stated.keyFile, err = s.policyInKeyFile()
+	if stated.keyFile != nil {
+		options.ChoosePolicy = stated.Choose
+	}
+	return err
 }
 
 func (s *Session) sendersToStop(added *client.Policy) (senders []client.Address, err error) {
