@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
@@ -109,6 +111,22 @@ func TestADesksCancelWaitsBehindItsOffer(t *testing.T) {
 	if done := <-cancelled; done.Released != euros.Amount {
 		t.Fatalf("the cancel comes to %+v", done)
 	}
+}
+
+func TestADesksRepricingWaitsBehindItsOffer(t *testing.T) {
+	tr, ctx := newTreasury(newWorld(t), 1), t.Context()
+	maker := tr.dealer(tr.desks[0])
+	try.OK(t, maker.Claim(ctx))
+	tr.Freeze(0, 1, 2)
+	var calls errgroup.Group
+	calls.Go(func() error { return made(maker.Offer(ctx, "q1", euros)).Err })
+	tr.eventually("the offer to be queued", func() bool { return maker.IsOpen("q1") })
+	calls.Go(func() error {
+		_, err := maker.Reprice(ctx, client.Quote{Offer: "q1", Want: 2000})
+		return err
+	})
+	tr.Thaw(0, 1, 2)
+	try.OK(t, calls.Wait())
 }
 
 func TestACutOffDeskRefusesNoChangeFromItsOwnBooks(t *testing.T) {

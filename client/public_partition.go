@@ -9,11 +9,11 @@ import (
 	"noterelay.example/noterelay/client/internal/earlier"
 	"noterelay.example/noterelay/client/internal/leaving"
 	"noterelay.example/noterelay/client/internal/partition"
-	"noterelay.example/noterelay/client/internal/trading"
 	"noterelay.example/noterelay/client/internal/payouts"
 	"noterelay.example/noterelay/client/internal/recalling"
 	"noterelay.example/noterelay/client/internal/settling"
 	"noterelay.example/noterelay/client/internal/shop"
+	"noterelay.example/noterelay/client/internal/trading"
 )
 
 // A Settlement is what became of an idempotency key.

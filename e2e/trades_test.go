@@ -2,11 +2,14 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"testing"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestTheTradingGuide(t *testing.T) {
@@ -270,4 +273,15 @@ func TestACancelRacesWithTakesWhileTheTellersRestart(t *testing.T) {
 	for i, taker := range takers {
 		n.awaitHoldings(taker, 4*filled[i], 500-5*filled[i])
 	}
+}
+
+func TestATakeCreditsWhomTheKeyFileNames(t *testing.T) {
+	n := newMarket(t)
+	link := object[dealt](n.offerEuros().exits(0)).Offer.Link
+	n.client("receive", "--key", n.desk(1), "--credit-from", "none").exits(0)
+	key := readText(t, n.desk(1)) + "\n# credit-from: " + n.address(n.wallet) + "\n"
+	try.OK(t, os.WriteFile(n.desk(1), []byte(strings.Replace(key, "# credit-from: anyone\n", "", 1)), 0o600))
+	n.transfer("send", n.wallet, n.desk(1), 7)
+	n.client("take", link, "--key", n.desk(1), "--pay", "100").exits(0)
+	n.awaitHoldings(n.desk(1), 80, 407)
 }

@@ -145,8 +145,8 @@ type Ending struct {
 	OfTake bool
 	Reason slip.Reason // Filled, or why a take was refused or an offer's last part came back
 	Asset  string
-	Amount uint64 // that a take has got, or that has come back
-	Until slip.Time // the expiry that an offer was made with, unless release 0.7 ended it
+	Amount uint64    // that a take has got, or that has come back
+	Until  slip.Time // the expiry that an offer was made with, unless release 0.7 ended it
 }
 
 // EndingKey holds the Ending of the deal with this Ref.

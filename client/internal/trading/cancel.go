@@ -118,10 +118,10 @@ func bindToCancel(ctx context.Context, w *partition.Writer, id string, treasury 
 }
 
 // cancelAsMember is for a desk, which may have made the offer as a wallet before it joined.
-func cancelAsMember(ctx context.Context, w *partition.Writer, id string, link *offerlink.Link) Cancelled {
+func cancelAsMember(ctx context.Context, w *partition.Writer, t *trader, id string, link *offerlink.Link) Cancelled {
 	ref := refOfOffer(w, id, link)
 	if _, open := ownOffer(w, ref); open {
-		return cancelAsDesk(ctx, w, ref)
+		return cancelAsDesk(ctx, w, t, ref)
 	}
 	at, _, err := findOrdered(ctx, w, id, link)
 	if err != nil {
@@ -135,7 +135,7 @@ func cancelAsMember(ctx context.Context, w *partition.Writer, id string, link *o
 			return noOffer(tracing.MadeNone)
 		}
 	}
-	done := cancelAsDesk(ctx, w, ref)
+	done := cancelAsDesk(ctx, w, t, ref)
 	if done.Outcome != api.Refused || !errors.Is(done.Err, ErrNoOffer) || at.Treasury == (format.Hash{}) {
 		return done
 	}

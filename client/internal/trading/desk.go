@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/booking"
@@ -27,10 +26,12 @@ func dealAsDesk(ctx context.Context, w *partition.Writer, id string, t *trader, 
 	if keyed.NamesSource(id) {
 		return api.KeyReused(id)
 	}
+	var unclaimed error
 	if w.Account() == nil { // or the writer might take the key for a wallet's
-		if err := w.Claim(ctx); err != nil {
-			return notBegun(err)
-		}
+		unclaimed = w.Claim(ctx)
+	}
+	if unclaimed != nil && !partition.IsDenied(unclaimed) {
+		return notBegun(unclaimed)
 	}
 	o, kind := terms.Order(), api.KindOffer
 	var shares []money.Share
@@ -46,10 +47,14 @@ func dealAsDesk(ctx context.Context, w *partition.Writer, id string, t *trader, 
 	for i, share := range shares {
 		batch[i] = api.Outgoing{ID: id, Kind: kind, Payment: api.Payment{To: share.Teller, Asset: o.Asset, Amount: share.Amount, Memo: memo}}
 	}
+	if unclaimed != nil {
+		return w.SettleAfterLeaving(ctx, batch, notBegun(unclaimed))
+	}
 	results := make(chan api.Result, 1)
 	w.Submit(batch, func(r api.Result) { results <- r })
 	select {
 	case result := <-results:
+		result = w.SettleAfterLeaving(ctx, batch, result)
 		if kind == api.KindOffer {
 			return awaitShares(ctx, w, id, result)
 		}
@@ -57,44 +62,6 @@ func dealAsDesk(ctx context.Context, w *partition.Writer, id string, t *trader, 
 	case <-ctx.Done():
 		return api.DoubtError(format.NoteID{}, context.Cause(ctx))
 	}
-}
-
-// awaitTake completes the result of a take that has committed.
-func awaitTake(ctx context.Context, w *partition.Writer, t *Traded) {
-	ending, err := awaitEnding(ctx, w, t.Ref)
-	switch {
-	case err != nil:
-		t.Outcome, t.Err = api.InDoubt, fmt.Errorf("%w: the take is sent, and its answer has yet to come: %w", api.ErrInDoubt, err)
-	case ending.Reason == slip.Filled:
-		t.Got = ending.Amount
-	default:
-		t.Outcome, t.Err = api.Refused, api.RefusalError(t.NoteID, ending.Reason).Err
-	}
-}
-
-// awaitEnding waits until the tellers have accounted for all of a deal's money. Unless the desk follows its mailbox, it receives.
-func awaitEnding(ctx context.Context, w *partition.Writer, ref slip.Ref) (ending money.Ending, _ error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, w.Client.Pool.Timeout, fmt.Errorf("%w: %w", link.ErrTimeout, api.ErrTellerSilent))
-	defer cancel()
-	key := money.EndingKey(ref)
-	err := w.Reader.LookUp(ctx, layout.RecordPrefix+key)
-	for err == nil {
-		var record []byte
-		_, advanced := w.Book.Head()
-		record, err = w.Book.Register.Get(key)
-		if record != nil {
-			return ending, codec.Decode(record, &ending)
-		}
-		if err == nil && !w.IsFollowing() {
-			err = w.Receive(ctx)
-		}
-		select {
-		case <-advanced:
-		case <-time.After(partition.ErrandEvery):
-		}
-		err = cmp.Or(context.Cause(ctx), err, w.Err())
-	}
-	return ending, err
 }
 
 func refOfOffer(w *partition.Writer, id string, link *offerlink.Link) slip.Ref {
@@ -110,12 +77,22 @@ func ownOffer(w *partition.Writer, ref slip.Ref) (o money.Standing, found bool) 
 	return o, err == nil && codec.Decode(record, &o) == nil
 }
 
-// ownOffers needs only the key, and fences nobody.
-func ownOffers(ctx context.Context, w *partition.Writer) ([]slip.Offer, error) {
+// releasesSought bounds how much of a backlog a list of offers reads.
+const releasesSought = 10_000
+
+// ownOffers needs only the key, and fences nobody. It leaves out those whose releases wait in the mailbox.
+func ownOffers(ctx context.Context, w *partition.Writer, t *trader) ([]slip.Offer, error) {
 	if err := w.CheckCurrent(ctx); err != nil {
 		return nil, err
 	}
-	books := money.NewDraft(&money.Facts{Self: w.Key.Address(), Recovered: remote.WasRecovered(w.Key), Now: slip.At(w.Client.Now())}, w.Book.Register, nil)
+	waiting := releasesSought
+	if w.IsFollowing() {
+		waiting = 0
+	}
+	books, err := booksAfter(ctx, w, t, waiting)
+	if err != nil {
+		return nil, err
+	}
 	return books.OpenOffers(), books.Err()
 }
 
@@ -124,6 +101,10 @@ func Reprice(ctx context.Context, w *partition.Writer, quotes ...api.Quote) (end
 	changes, err := requotes(ctx, w, quotes)
 	if err != nil {
 		return nil, notBegun(err).Err
+	}
+	isQueued := func(q api.Quote) bool { return w.Core.IsOpen(q.Offer) }
+	if err := w.Await(ctx, func() bool { return !slices.ContainsFunc(quotes, isQueued) }); err != nil {
+		return nil, notBegun(err).Err // an offer that is still being made has not ended
 	}
 	var open []slip.Offer
 	err = saveLists(ctx, w, func(d *booking.Draft) money.Verdict {
@@ -165,16 +146,16 @@ func requotes(ctx context.Context, w *partition.Writer, quotes []api.Quote) (cha
 }
 
 // cancelAsDesk returns all that has come back of an offer, so a repeat has the same answer.
-func cancelAsDesk(ctx context.Context, w *partition.Writer, ref slip.Ref) (done Cancelled) {
+func cancelAsDesk(ctx context.Context, w *partition.Writer, t *trader, ref slip.Ref) (done Cancelled) {
 	_, err := commitLists(ctx, w, func(d *booking.Draft) money.Verdict {
 		return d.Requote(money.Requote{Offer: ref, Cancel: true})
 	})
 	if errors.Is(err, ErrNoOffer) {
 		err = unlessEnded(ctx, w, ref, err)
 	}
-	var ending money.Ending
+	var ending *money.Ending
 	if err == nil {
-		ending, err = awaitEnding(ctx, w, ref)
+		ending, err = awaitEnding(ctx, w, t, ref)
 		if err != nil {
 			err = fmt.Errorf("%w: the cancel is sent, and some tellers have yet to answer: %w", api.ErrInDoubt, err)
 		}

@@ -142,8 +142,9 @@ func Offer(ctx context.Context, w *partition.Writer, id string, o api.Offer) (Of
 		Offer: *api.DealAt(terms, made.Ref, sent).(*slip.Offer)}, 1
 	if t.account != nil {
 		shares := money.Shares(t.tellers, terms)
-		if own, found := ownOffer(w, made.Ref); found {
-			made.Link.Until = own.Until
+		made.Link.Until = slip.At(made.NoteID.Time()) + terms.Until // within a moment of the first expiry
+		if until, known := expiryOf(ctx, w, &t, made.Ref); known {
+			made.Link.Until = until
 		}
 		made.Link.Amount, made.Tellers = shares[0].Amount, len(shares)
 	}
@@ -165,7 +166,7 @@ func Take(ctx context.Context, w *partition.Writer, id string, take api.Take) (T
 	switch {
 	case traded.Outcome != api.Saved:
 	case t.account != nil:
-		awaitTake(ctx, w, &traded)
+		awaitTake(ctx, w, &t, &traded)
 	default:
 		traded.Got = traded.Advice.Trade.Amount
 	}
@@ -191,7 +192,7 @@ func Cancel(ctx context.Context, w *partition.Writer, offer string) (Cancelled, 
 	case err != nil:
 		done.Result = notBegun(err)
 	case t.account != nil:
-		done = cancelAsMember(ctx, w, offer, link)
+		done = cancelAsMember(ctx, w, &t, offer, link)
 	default:
 		done = cancelAsWallet(ctx, w, &t, offer, link)
 	}
@@ -225,7 +226,7 @@ func Offers(ctx context.Context, w *partition.Writer, treasury format.Hash, make
 	}
 	var offers []slip.Offer
 	if t.account != nil && maker == self {
-		offers, err = ownOffers(ctx, w)
+		offers, err = ownOffers(ctx, w, &t)
 	} else {
 		offers, err = look(ctx, w, &t, maker)
 	}

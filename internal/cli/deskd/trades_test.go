@@ -68,6 +68,9 @@ func TestDesksTradeThroughTheirAPIs(t *testing.T) {
 	}
 	take := func(id string, link any) string { return fmt.Sprintf(`{"id":%q,"link":%q,"amount":"100"}`, id, link) }
 	taker.ask(422, "POST /v1/takes", take("stale", stale["link"]))
+	if found := taker.ask(200, "GET /v1/payments?id=stale", ""); found["outcome"] != "refused" {
+		t.Errorf("the lookup of a refused take says %v", found)
+	}
 	traded := taker.ask(200, "POST /v1/takes", take("t1", link))
 	if again := taker.ask(200, "POST /v1/takes", take("t1", link)); traded["got"] != "50" || fmt.Sprint(again) != fmt.Sprint(traded) {
 		t.Errorf("got %v, and then %v", traded, again)
