@@ -140,3 +140,22 @@ func TestACutOffDeskRefusesNoChangeFromItsOwnBooks(t *testing.T) {
 	}
 	expect(t, ended(first.Cancel(ctx, "q1")), client.InDoubt)
 }
+
+func TestANewKeyDeniesNoOfferThatItsTellersStillSell(t *testing.T) {
+	tr, disks := lowMarket(t, 1)
+	ctx, recovery := t.Context(), tr.protect(tr.desks[0])
+	link := try.Value(tr.dealer(tr.desks[0]).Offer(ctx, "for a cent", euros)).Link
+	disks.Fill(ctx, tr.client)
+	brief := tr.connect(client.Options{Timeout: 3 * time.Second})
+	var key client.Key
+	tr.eventually("the new key", func() bool {
+		var err error
+		key, err = brief.Recover(ctx, recovery)
+		return errors.Is(err, client.ErrOffersMayStand)
+	})
+	desk := tr.open(brief, key, client.WriterOptions{Credit: new(client.Policy)})
+	expect(t, ended(desk.Cancel(ctx, link.String())), client.InDoubt)
+	tr.makeRoom(disks)
+	tr.eventually("an outcome", func() bool { return ended(desk.Cancel(ctx, link.String())).Settled() })
+	tr.awaitHoldings(key, tr.open(tr.client, key, client.WriterOptions{}), 1000, deposit)
+}

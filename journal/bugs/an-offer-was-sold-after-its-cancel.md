@@ -9,6 +9,7 @@
 | A wallet's offer had no record yet, in Go and in TypeScript | No record was taken for no offer | The cancel binds the id for any terms, and the teller closes its `Ref` |
 | The network file lacked the treasury of a drawn id | The id was then looked up as the user's | It is bad input |
 | The wallet had become a desk | The cancel went by the key's role | It goes by the id's record, and the teller ends a new member's offers |
+| From reading: a new key, or a leaver, had forgotten an offer whose list still waited | No record was taken for no offer | The refusal waits until every teller has a list without it |
 
 A payment under an id that a cancel had closed was called "a different payment". That verdict now matches any terms.
 

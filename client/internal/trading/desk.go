@@ -153,6 +153,9 @@ func cancelAsDesk(ctx context.Context, w *partition.Writer, t *trader, ref slip.
 	if errors.Is(err, ErrNoOffer) {
 		err = unlessEnded(ctx, w, ref, err)
 	}
+	if errors.Is(err, ErrNoOffer) { // a hand-over or a new key forgets offers before their tellers know
+		err = cmp.Or(saveLists(ctx, w, (*booking.Draft).Relist), err)
+	}
 	var ending *money.Ending
 	if err == nil {
 		ending, err = awaitEnding(ctx, w, t, ref)

@@ -102,7 +102,7 @@ func awaitEnding(ctx context.Context, w *partition.Writer, t *trader, ref slip.R
 	return ending, err
 }
 
-var errAskTheHeir = errors.New("this desk has left, so its heir has had the answer: look for the trade in its statement")
+var errAskTheHeir = errors.New("this desk has left, so look for the trade in its heir's statement")
 
 // awaitTake completes the result of a take that has committed.
 func awaitTake(ctx context.Context, w *partition.Writer, t *trader, traded *Traded) {
