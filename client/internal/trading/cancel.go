@@ -41,7 +41,7 @@ func cancelAsWallet(ctx context.Context, w *partition.Writer, t *trader, id stri
 	} else if at.Treasury == (format.Hash{}) {
 		return noOffer(tracing.MadeNone)
 	}
-	done := cancelAtHome(ctx, w, at.Source)
+	done := cancelAtHome(ctx, w, w.Client.Net.Tellers[at.Treasury], at.Source)
 	if done.Outcome != api.Saved || done.Released > 0 || link != nil {
 		return done
 	}
@@ -56,10 +56,11 @@ func cancelAsWallet(ctx context.Context, w *partition.Writer, t *trader, id stri
 }
 
 // cancelAtHome has a teller end the offer under a Ref, or refuse that for good if it has no verdict.
-func cancelAtHome(ctx context.Context, w *partition.Writer, source keyed.Source) (done Cancelled) {
-	c := w.Client
-	cancel := &slip.Cancel{Ref: keyed.NewSource(source.Treasury, c.Now()).Ref, Offer: source.Ref}
-	ended, err := askForOffers(ctx, w, c.HomeOf(source.Treasury, w.Key.Wallet()), api.KindCancel, cancel.Ref, cancel)
+func cancelAtHome(
+	ctx context.Context, w *partition.Writer, tellers []format.Address, source keyed.Source,
+) (done Cancelled) {
+	cancel := &slip.Cancel{Ref: keyed.NewSource(source.Treasury, w.Client.Now()).Ref, Offer: source.Ref}
+	ended, err := askForOffers(ctx, w, slip.WalletOf(w.Key.Wallet()).Home(tellers), api.KindCancel, cancel.Ref, cancel)
 	done.Outcome = api.Saved
 	if err != nil {
 		done.Result = api.DoubtError(format.NoteID{}, err)
@@ -136,10 +137,11 @@ func cancelAsMember(ctx context.Context, w *partition.Writer, t *trader, id stri
 		}
 	}
 	done := cancelAsDesk(ctx, w, t, ref)
-	if done.Outcome != api.Refused || !errors.Is(done.Err, ErrNoOffer) || at.Treasury == (format.Hash{}) {
+	// A teller ends a member's offers by itself once it has read the roster, and heeds no order of a desk's new key.
+	if !errors.Is(done.Err, ErrNoOffer) || at.Treasury != t.treasury || remote.WasRecovered(w.Key) {
 		return done
 	}
-	if earlier := cancelAtHome(ctx, w, at.Source); earlier.Outcome != api.Saved || earlier.Released > 0 {
+	if earlier := cancelAtHome(ctx, w, t.tellers, at.Source); earlier.Outcome != api.Saved || earlier.Released > 0 {
 		return earlier
 	}
 	return done

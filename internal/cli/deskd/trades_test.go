@@ -79,6 +79,9 @@ func TestDesksTradeThroughTheirAPIs(t *testing.T) {
 		t.Errorf("the cancel comes to %v", done)
 	}
 	maker.ask(422, "DELETE /v1/offers?offer=q3", "")
+	unknown := try.Value(client.ParseOfferLink(link.(string)))
+	unknown.Ref[0]++
+	maker.ask(422, "DELETE /v1/offers?offer="+unknown.String(), "")
 	maker.ask(422, "PATCH /v1/offers", `{"quotes":[{"offer":"q1","want":"5"}]}`)
 	if left := maker.ask(200, "GET /v1/offers", ""); fmt.Sprint(left) != "map[offers:[]]" {
 		t.Errorf("these are left: %v", left)
