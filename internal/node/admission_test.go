@@ -59,7 +59,7 @@ func TestANodeThatWaitsForItsDiskDoesNotSayThatItIsBusy(t *testing.T) {
 }
 
 func TestALinkInUseGetsHeartbeats(t *testing.T) {
-	r := newRig(t, oneEach, alone)
+	r := newRig(t, oneEach, alone, loopsBy(3, 1, 1, 1, 1))
 	r.Stop(4)
 	l := r.first(0).pose(wire.NodeID{Operator: 4})
 	beats := make(chan []byte, 1)
@@ -72,7 +72,7 @@ func TestALinkInUseGetsHeartbeats(t *testing.T) {
 		l.write(&wire.Envelope{})
 		return len(beats) > 0
 	})
-	if frame := <-beats; len(frame) > 0 {
-		t.Errorf("got %x", frame)
+	if frame := <-beats; len(frame) != 1 || frame[0] != 3 {
+		t.Errorf("a node of three loops sent %x", frame)
 	}
 }

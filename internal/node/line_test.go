@@ -193,7 +193,7 @@ func (l *line) awaitEnd() {
 	began := time.Now()
 	l.deadline.Reset(rigPatience)
 	frame, err := l.conn.Read()
-	for err == nil && len(frame) == 0 { // a heartbeat
+	for err == nil && len(frame) == 1 { // a heartbeat
 		frame, err = l.conn.Read()
 	}
 	if err == nil || time.Since(began) > rigPatience/2 {

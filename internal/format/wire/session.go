@@ -4,7 +4,7 @@
 // A connection opens with a Hello. A node answers a client's with a Replies
 // frame holding a Welcome or a Problem. The client sends Requests frames, for which
 // it need not wait, and the node sends Replies frames. A peer sends only Envelopes,
-// and is answered only with empty frames, as heartbeats.
+// and is answered only with heartbeats, of one byte: how many loops the node runs.
 package wire
 
 import (

@@ -1,0 +1,3 @@
+# Tests changed with the fixes to a node's loops
+
+- `TestALinkInUseGetsHeartbeats` expected an empty frame. It now expects the one byte that counts the node's loops, and `awaitEnd` passes over such a frame.
