@@ -2,7 +2,9 @@ package client_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/testnet/try"
@@ -114,6 +116,112 @@ func TestATellerPaysNoEarlierOrderAgainToAPartyThatItGaveUpOn(t *testing.T) {
 			expect(t, a.payOnce(wallet, "tea", usd(payee, 40)), client.Saved)
 			a.awaitUSD(wallet, 59)
 			a.awaitWaiting(payee, 0)
+		})
+	}
+}
+
+func TestARebookedPaymentCountsAgainstTheDailyLimit(t *testing.T) {
+	a, ctx := newHalvedAudited(t, 2, restored, spared, restored), t.Context()
+	desk, shop, home, wallet := a.desks[0], a.desks[1], a.tellers[0], a.keyOn(spared)
+	limits := []client.Limit{{Asset: "USD", Payment: client.Unlimited, Day: 500}}
+	a.pay(shop, usd(wallet, 900))
+	a.awaitUSD(wallet, 900)
+	try.OK(t, a.client.SetLimits(ctx, home, wallet.Address(), client.Controls{Limits: limits}))
+	limited := a.device(desk)
+	try.OK(t, errors.Join(limited.SetLimits(limits), limited.Claim(ctx), limited.Close()))
+	a.losingWithoutTellers(func() {
+		for _, payer := range []client.Key{desk, wallet} {
+			expect(t, a.payOnce(payer, "first", usd(shop, 400)), client.Saved)
+		}
+		a.receive(shop, 2)
+	})
+	today := time.Now().UTC().YearDay()
+	a.reconcile(desk, shop)
+	a.reconcileAll(home, shop)
+	for _, payer := range []client.Key{desk, wallet} {
+		second := a.payOnce(payer, "second", usd(shop, 400))
+		if !client.IsOverLimit(second.Err) && time.Now().UTC().YearDay() == today {
+			t.Errorf("the second payment is %+v", second)
+		}
+	}
+}
+
+func TestEachLostPaymentOfOneRequestIsRebookedForItsOwnPayer(t *testing.T) {
+	for _, loser := range []string{"the teller", "the shop"} {
+		t.Run(loser, func(t *testing.T) {
+			shopsNode := map[string]uint32{"the teller": spared, "the shop": restored}[loser]
+			a := newHalvedAudited(t, 2, spared, shopsNode, 1-shopsNode)
+			shop, home, wallets := a.desks[1], a.tellers[0], []client.Key{a.keyOn(spared), a.keyOn(spared), a.keyOn(spared)}
+			for _, wallet := range wallets {
+				a.pay(a.desks[0], usd(wallet, 30))
+				a.awaitUSD(wallet, 30)
+			}
+			request := a.request(a.client, "lamp")
+			allPay := func() {
+				for _, wallet := range wallets {
+					expect(t, a.payRequest(wallet, request), client.Saved)
+				}
+				a.awaitWaiting(shop, 3)
+			}
+			sell := func() {
+				a.receive(shop, 3)
+				a.awaitUSD(wallets[1], 30)
+				a.awaitUSD(wallets[2], 30)
+			}
+			if loser == "the teller" {
+				a.losingWithoutTellers(allPay)
+				a.reconcileAll(home, shop)
+				sell()
+			} else {
+				allPay()
+				a.losingWithoutTellers(sell)
+				a.reconcileAll(shop, home)
+				a.receive(shop, 3)
+			}
+			a.closesWith(2*deposit-60, 60)
+			if sale := try.Value(a.device(shop).Sale(t.Context(), "lamp")); sale.Payer != wallets[0].Address() {
+				t.Errorf("the sale is %+v", sale)
+			}
+		})
+	}
+}
+
+func TestDealsThatAreLostWithTheirTellersMailboxAreNotWrittenOff(t *testing.T) {
+	for name, pays := range map[string]uint64{"part of an offer is sold": 100, "all of it is": 1000} {
+		t.Run(name, func(t *testing.T) {
+			a, ctx := newHalvedAudited(t, 2, spared, spared, restored), t.Context()
+			maker, taker, home := a.desks[0], a.desks[1], a.tellers[0]
+			try.OK(t, a.dealer(maker).Close())
+			var take client.Take
+			a.losingWithoutTellers(func() {
+				quoting, taking := a.device(maker), a.device(taker)
+				try.Value(quoting.Offer(ctx, "q1", euros))
+				take = client.Take{Offer: a.quoted(taking, maker, 1000), Amount: pays}
+				try.Value(taking.Take(ctx, "t1", take))
+				a.awaitHoldings(maker, quoting, 200, deposit+pays)
+				try.OK(t, errors.Join(quoting.Close(), taking.Close()))
+			})
+			a.reconcileAll(home, maker, taker)
+			again := a.device(taker)
+			a.awaitHoldings(taker, again, pays*8/10, deposit-pays)
+			expect(t, taken(again.Take(ctx, "t1", take)), client.Saved)
+			try.OK(t, again.Close())
+
+			var verdict *client.Verdict
+			a.eventually("the close", func() bool {
+				a.answer(a.desks...)
+				v, report, err := a.client.CloseBooks(ctx, a.auditor, a.account, client.CloseOptions{AcceptOpenings: true})
+				try.OK(t, err)
+				verdict = v
+				return report != nil || len(v.Faults) > 0
+			})
+			var lost []string
+			for _, loss := range verdict.Losses {
+				lost = append(lost, loss.Amount.String()+" "+loss.Asset)
+			}
+			if want := map[uint64]string{100: "720 EUR"}[pays]; len(verdict.Faults) > 0 || strings.Join(lost, ", ") != want {
+				t.Errorf("the close comes to %q, and writes off %q", a.describe(verdict), lost)
+			}
 		})
 	}
 }

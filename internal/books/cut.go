@@ -114,7 +114,7 @@ func (c *Cut) Figures() (map[string]*Figures, []Count) {
 	}
 	for channel, t := range c.flows {
 		toItself := channel.Way <= money.FromMember && channel.Party == c.self
-		if t.count == 0 || toItself && c.last == nil {
+		if t.count == 0 && t.sum.Sign() == 0 || toItself && c.last == nil {
 			continue
 		} else if toItself { // what it has not consumed bounces to its heir
 			channel.Party = format.Address{}

@@ -132,11 +132,13 @@ func (h hiding) padLosses(losses []Loss, figures map[string]*Figures) {
 }
 
 // missUnmeasured lists the assets in which the nets of two members differ, and whose loss the call does not measure.
+// If none does, it lists the first: a teller may have rebooked all of an offer whose note is lost.
 func (j *judging) missUnmeasured(s side, ours, theirs map[string]pedersen.Commitment) {
 	assets := slices.Concat(slices.Collect(maps.Keys(ours)), slices.Collect(maps.Keys(theirs)))
 	slices.Sort(assets)
-	for _, asset := range slices.Compact(assets) {
-		if _, listed := findLoss(j.call.Losses, s, asset); !listed && ours[asset] != theirs[asset] {
+	for i, asset := range slices.Compact(assets) {
+		differs := ours[asset] != theirs[asset] || i == 0 && maps.Equal(ours, theirs)
+		if _, listed := findLoss(j.call.Losses, s, asset); !listed && differs {
 			j.Missing = append(j.Missing, s.loss(asset, Amount{}))
 		}
 	}

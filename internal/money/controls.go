@@ -60,6 +60,29 @@ func (s *spending) add(limits []slip.Limit, asset string, largest uint64, total 
 	return slip.None
 }
 
+// count adds a rebooked payment, which no limit can refuse. Its day is lost, so it counts as today's.
+func (s *spending) count(now slip.Time, asset string, sum uint64) {
+	s.turnDay(now)
+	s.sums = withBalance(s.sums, asset, s.sums.Of(asset).AddWrap64(sum), true)
+}
+
+func (a *account) countSpent(now slip.Time, asset string, sum uint64) {
+	if limitsAsset(a.Controls.Limits, asset) {
+		a.spent.count(now, asset, sum)
+	}
+}
+
+func (d *Draft) countSpent(asset string, sum uint64) {
+	if spent, _ := load[spending](d, spendingKey); limitsAsset(d.facts.Limits, asset) {
+		spent.count(d.facts.Now, asset, sum)
+		d.put(spendingKey, &spent)
+	}
+}
+
+func limitsAsset(limits []slip.Limit, asset string) bool {
+	return slices.ContainsFunc(limits, func(l slip.Limit) bool { return l.Asset == asset })
+}
+
 // Spend counts payments of this key's against Facts.Limits, or returns why those forbid them. Pay calls it.
 func (d *Draft) Spend(asset string, largest uint64, total ledger.Sum) slip.Reason {
 	if len(d.facts.Limits) == 0 {

@@ -50,10 +50,13 @@ const flowBytes = 12 // in a page, besides its asset and an outsider's address
 
 // flow notes one amount. It is all that a payment pays for the close, so it only appends.
 func (d *Draft) flow(way Way, party format.Address, number uint64, asset string, sum amount) {
-	if d.facts.Account == nil || sum.IsZero() {
-		return
+	if d.facts.Account != nil && !sum.IsZero() {
+		d.addFlow(Flow{Channel{way, party, asset}, number, 1, sum})
 	}
-	f := Flow{Channel{way, party, asset}, number, 1, sum}
+}
+
+func (d *Draft) addFlow(f Flow) {
+	way, party, asset := f.Way, f.Party, f.Asset
 	var last Flow
 	if d.flowCount > 0 {
 		last = d.flows[d.flowCount-1]
@@ -62,7 +65,7 @@ func (d *Draft) flow(way Way, party format.Address, number uint64, asset string,
 	if asset != last.Asset {
 		d.Change += len(asset)
 	}
-	if f.Channel != last.Channel || number != last.Number {
+	if f.Channel != last.Channel || f.Number != last.Number {
 		d.Change += flowBytes
 		if way == PaidOut || way == PaidBack || way == Deposited && d.facts.PaysOutTo(party) {
 			d.Change += len(party)
@@ -103,6 +106,7 @@ func (d *Draft) flowsOf(s slip.Slip, way Way, party format.Address, number uint6
 func (d *Draft) flowsIn(note *Note) {
 	switch {
 	case !d.facts.isColleague(note.Stamp):
+	case note.Bounce == nil && d.countRestOf(note):
 	case note.Bounce == nil:
 		d.flowsOf(note.Slip, FromMember, note.Stamp.Partition, note.Stamp.Number)
 	case note.Bounce.Paid.Partition == d.facts.Self:

@@ -27,6 +27,8 @@ type Survivor struct {
 	Return  bool           // it sent the Payment back
 	Kept    bool           // and a lone key has since credited that after all, so it is debited as a payment is
 	Trade   *slip.Trade    // of a fill, a release, a refused take, a take, or a share of an offer
+	// Request says that PaysRequest holds. Its Payer then tells it from the others with that Ref.
+	Request bool
 	// Refunds is as in a Payment, and nil if that is not known: only the payer's own folder says it.
 	Refunds *string
 }
@@ -54,6 +56,15 @@ func survivorKey(ref slip.Ref, isReturn bool) string {
 	return survivorPrefix + string(append(ref[:], flagIf(isReturn, 1)))
 }
 
+// PaysRequest reports a wallet's payment of a shop's request, or its return, that one member has sent another.
+func PaysRequest(account *format.Account, from, to format.Address, p *slip.Payment) bool {
+	members := account.Index(from) >= 0 && account.Index(to) >= 0 && account.IsTeller(from) != account.IsTeller(to)
+	return members && till.IsRequest(p.Ref) && p.Payer != format.Address{} && p.Payer != from && p.Payer != to
+}
+
+// requestName stands for the Ref of such a payment among survivors, since all who pay one request have the same.
+func requestName(p *slip.Payment) slip.Ref { return ShareName(p.Ref, p.Payer) }
+
 func arrearsKey(owner slip.Wallet, asset string) string {
 	return arrearsPrefix + string(owner[:]) + asset
 }
@@ -66,11 +77,15 @@ func (d *Draft) Rebook(s Survivor) Verdict {
 		if d.get(key) != nil || !s.Return && d.get(settledKey(s.Ref)) != nil { // the chain has it, as a payment out of suspense
 			return Verdict{}
 		}
+		if s.Request && d.get(survivorKey(s.Ref, s.Return)) != nil { // from a row that named no payer
+			return Verdict{}
+		}
 		record := rebooked{payee: s.Payee, asset: s.Asset, amount: s.Amount}
 		switch {
 		case s.Return && s.Trade != nil && f.isTeller():
 			record.open = true
 			d.redoTrade(&s)
+			d.countCause(&s)
 		case s.Return && !s.Kept, f.isTeller() && (s.Payer == format.Address{} || s.Payer == f.Self): // a teller itself pays only out of suspense
 			record.open = true
 		case f.isTeller() && f.keeps(slip.WalletOf(s.Payer)):
@@ -85,6 +100,9 @@ func (d *Draft) Rebook(s Survivor) Verdict {
 			}
 		case !d.debit(s.Asset, amountOf(&s.Payment)): // a lone key can consume its funding first
 			return because(Refused, slip.LowBalance)
+		}
+		if !record.open && !f.isTeller() && !s.Return {
+			d.countSpent(s.Asset, s.Amount)
 		}
 		d.countSurvivor(&s)
 		d.put(key, &record)
@@ -112,6 +130,7 @@ func (d *Draft) rebookOrder(from format.Address, o *slip.Order) {
 	a := d.account(slip.WalletOf(from))
 	d.add(arrearsKey(a.wallet, o.Asset), amount{Lo: o.Amount})
 	d.collect(a, o.Asset)
+	a.countSpent(d.facts.Now, o.Asset, o.Amount)
 	if key := verdictKey(a.wallet, o.Ref); d.get(key) == nil {
 		d.put(key, &pastVerdict{order: bareFingerprint(from, o), entry: a.Number + 1}) // its time is lost
 	}
@@ -153,10 +172,14 @@ func (d *Draft) awaitsCause(p *slip.Payment, isReturn bool) bool {
 }
 
 // wasSentBack reports a transfer that a lost transition has sent back, so that its payer has the money.
-// All who pay one request of a shop's have the same Ref, and a survivor does not say whose payment it returned.
+// All who pay one request of a shop's have the same Ref, so only a survivor that names its payer tells of those.
 func (d *Draft) wasSentBack(note *Note, t *slip.Transfer) bool {
 	shared := d.facts.Account != nil && t.Payer != note.From && till.IsRequest(t.Ref)
-	return !shared && d.awaitsCause(&t.Payment, true)
+	p := t.Payment
+	if shared && d.hasRebooked() {
+		p.Ref = requestName(&p)
+	}
+	return d.awaitsCause(&p, true)
 }
 
 // hasSurvived is causedSurvivor for a return.
@@ -164,9 +187,9 @@ func (d *Draft) hasSurvived(r *slip.Return) bool {
 	if !d.hasRebooked() {
 		return false
 	}
-	p := r.Payment
-	p.Ref = r.Name()
-	return d.causedSurvivor(&p, true)
+	p, byPayer := r.Payment, r.Payment
+	p.Ref, byPayer.Ref = r.Name(), requestName(&r.Payment)
+	return d.causedSurvivor(&byPayer, true) || d.causedSurvivor(&p, true)
 }
 
 // settleSurvivor makes a payment out of suspense with no note, if that has survived. A desk's balance gets back what Rebook took.

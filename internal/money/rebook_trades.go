@@ -40,6 +40,8 @@ func ShareName(ref slip.Ref, teller format.Address) slip.Ref {
 // Name tells a survivor from the others of its kind.
 func (s *Survivor) Name() slip.Ref {
 	switch {
+	case s.Request:
+		return requestName(&s.Payment)
 	case s.Return:
 		return (&slip.Return{Payment: s.Payment, Trade: s.Trade}).Name()
 	case s.Trade != nil && !s.Trade.Taker:
@@ -102,6 +104,7 @@ func (d *Draft) refill(taker format.Address, t *slip.Take, got uint64) {
 		return
 	}
 	a := d.exchange(taker, t.Asset, t.Amount, t.For, got)
+	a.countSpent(d.facts.Now, t.Asset, t.Amount)
 	v := &pastVerdict{order: bareFingerprint(taker, new(t.Order())), entry: a.Number + 1, got: got}
 	if _, decided := d.verdictOn(a, t.Ref); !decided {
 		d.put(verdictKey(a.wallet, t.Ref), v)

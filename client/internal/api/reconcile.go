@@ -27,6 +27,8 @@ type Survivor struct {
 	Payer  format.Address `json:"payer,omitzero"`
 	Payee  format.Address `json:"payee,omitzero"`
 	NoteID format.NoteID  `json:"note_id,omitzero"`
+	// Request says that a wallet paid it for a shop's request. Such a return has its Payer and its Payee.
+	Request bool `json:"request,omitempty"`
 	// Trade is set for an offer's share, a take, and a teller's return about one. Such a return has its Payer and its Payee.
 	Trade *slip.Trade `json:"trade,omitempty"`
 	// Parcel is a sweep or an estate. Its row has no Asset and no Amount.
@@ -40,7 +42,9 @@ type Survivor struct {
 // ForRules returns a row as the rules take it.
 func ForRules(row *Survivor) money.Survivor {
 	payment := slip.Payment{Payer: row.Payer, Payee: row.Payee, Ref: row.Ref, Asset: row.Asset, Amount: row.Amount}
-	return money.Survivor{Payment: payment, Mailbox: row.To, Return: row.Return, Trade: row.Trade, Kept: row.Kept}
+	return money.Survivor{
+		Payment: payment, Mailbox: row.To, Return: row.Return, Trade: row.Trade, Kept: row.Kept, Request: row.Request,
+	}
 }
 
 // A RowName tells a payer's survivors apart.
@@ -118,7 +122,7 @@ func (l *Listing) checkRow(row *Survivor) error {
 	if row.Trade != nil {
 		err = errors.Join(err, ledger.CheckAsset(row.Trade.Asset, row.Trade.Amount))
 	}
-	if row.Payer != (format.Address{}) || row.Return && row.Trade != nil {
+	if row.Payer != (format.Address{}) || row.Request || row.Return && row.Trade != nil {
 		err = errors.Join(err, seal.CheckAddress(row.Payer), seal.CheckAddress(row.Payee))
 	}
 	return err

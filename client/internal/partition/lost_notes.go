@@ -14,6 +14,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/money"
 )
 
 // tellUnlessLost passes on the result of a batch that was saved before this call asked for it.
@@ -70,6 +71,9 @@ func (w *Writer) ConfirmPaid(ctx context.Context, id string, s Settlement, batch
 		if lost != nil {
 			break
 		}
+	}
+	if errors.Is(lost, tracing.ErrLostNote) && w.ReadRecord(money.EndingKey(s.Ref)) != nil {
+		return nil // its teller has accounted for the whole deal
 	}
 	if errors.Is(lost, tracing.ErrLostNote) && account == nil {
 		// Under an earlier release a wallet paid through desks, and did not record which.

@@ -9,6 +9,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/movement"
 	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/format/till"
 )
 
 var banksMovements = map[api.Kind]movement.Kind{
@@ -32,6 +33,9 @@ func RecordMovements(p *folder.Pending, net *format.Network, account *format.Acc
 		m := history.MovementAt(note, p.Signed.Account, net.Trusted)
 		if teller {
 			m.Party, m.Via = note.From, format.Address{}
+			if note.Kind == api.KindReturn && note.For != nil && till.IsRequest(note.Ref) { // whose payers share a Ref
+				m.Payee = note.For.Partition
+			}
 		} else if api.BookingOf(&p.Received[i]).Unvetted != nil {
 			m.Via = note.From
 		}

@@ -25,7 +25,12 @@ func ListSurvivors(
 	if err != nil {
 		return nil, err
 	}
+	account, err := c.JoinedAccount(ctx, key)
+	if err != nil {
+		return nil, err
+	}
 	l := &lister{
+		account: account,
 		Listing: api.Listing{By: key.Address(), Of: payer, After: after, Mark: mark, Rows: []api.Survivor{}},
 		has:     map[listed]bool{}, parcels: map[movement.Place]bool{}, cameBack: map[slip.Ref]bool{},
 	}
@@ -36,10 +41,6 @@ func ListSurvivors(
 		l.addWaiting(&note)
 	}
 	unmarked, err := lastUnmarked(ctx, c, key, payer, after)
-	if err != nil {
-		return nil, err
-	}
-	account, err := c.JoinedAccount(ctx, key)
 	if err != nil {
 		return nil, err
 	}
@@ -67,6 +68,7 @@ type listed struct {
 
 type lister struct {
 	api.Listing
+	account *format.Account
 	has     map[listed]bool
 	parcels map[movement.Place]bool
 	// cameBack has the returns that the chain has taken. The record of a repeat does not say that it was a return.
@@ -77,12 +79,18 @@ type lister struct {
 
 func (l *lister) add(row api.Survivor) {
 	row.To = l.By
+	paid := slip.Payment{Payer: row.Payer, Ref: row.Ref}
+	toShopOrBack := row.Trade == nil && row.Return == l.account.IsTeller(l.By)
+	row.Request = toShopOrBack && money.PaysRequest(l.account, l.Of, l.By, &paid)
+	if row.Request && row.Return {
+		row.Payee = l.Of
+	}
 	switch name := (listed{api.NameOf(&row), row.Number}); {
 	case row.Number <= l.After || l.has[name]:
 	case row.Ref == slip.Ref{} || row.Amount == 0 && row.Parcel == nil:
 		l.Partial = true
 	default:
-		if row.Return && row.Trade == nil {
+		if row.Return && row.Trade == nil && !row.Request {
 			row.Payer, row.Payee = format.Address{}, format.Address{}
 		}
 		l.has[name] = true
@@ -144,6 +152,9 @@ func (l *lister) addConsumed(m *movement.Movement, atTeller bool) {
 	row := api.Survivor{Number: m.Place.Number, Ref: m.Ref, Asset: m.Asset, Amount: m.Amount, Trade: m.Trade, Return: isReturn}
 	if !atTeller && m.Party != (format.Address{}) {
 		row.Payer, row.Payee = m.Party, l.By
+	}
+	if atTeller && isReturn {
+		row.Payer = m.Payee
 	}
 	if !atTeller && m.Trade != nil {
 		row.Return, row.Payer, row.Payee = true, cmp.Or(m.Payee, l.By), m.Party

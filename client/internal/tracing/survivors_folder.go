@@ -13,6 +13,7 @@ import (
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/format/till"
 )
 
 // A LostEnd is what a state folder has of transitions that its chain lacks.
@@ -86,14 +87,20 @@ func lostEvents(ctx context.Context, r *folder.Records) (lost []*api.Event, err 
 
 // movesBooks reports a note whose records a folder does not keep, so that only its payee can list it.
 func movesBooks(out api.Outgoing) bool {
-	return out.Kind == api.KindSweep || out.Kind == api.KindEstate || out.Kind == api.KindFill || out.Kind == api.KindRelease
+	kinds := []api.Kind{api.KindSweep, api.KindEstate, api.KindFill, api.KindRelease}
+	return slices.Contains(kinds, out.Kind) || returnsRequest(out)
+}
+
+// returnsRequest reports what may be the return of a request's payment. Its row's name depends on what its teller has kept.
+func returnsRequest(out api.Outgoing) bool {
+	return out.Kind == api.KindReturn && out.Route.For != nil && till.IsRequest(out.Ref)
 }
 
 func survivorsIn(e *api.Event) (rows []api.Survivor) {
 	for _, out := range slices.Concat(e.Paid, e.Relayed) {
 		row := api.Survivor{Number: e.Number, Ref: out.Ref, Asset: out.Asset, Amount: out.Amount, To: out.Via, NoteID: out.NoteID}
 		switch {
-		case out.Amount == 0 || out.Ref == slip.Ref{}:
+		case out.Amount == 0 || out.Ref == slip.Ref{} || returnsRequest(out):
 		case out.Kind == api.KindReturn:
 			row.Return = true
 			rows = append(rows, row)

@@ -40,6 +40,7 @@ var reached = []string{
 	"bounced return sent back: " + slip.TurnedDown.String(), "bounced return suspended: " + slip.NoHeir.String(),
 	"estate credited", "bounced estate credited", "a note waits for an estate", "desk left", "desk abandoned", "member recovered",
 	"sweep credited", "earlier note paid", "earlier note read: " + slip.AtHome.String(), "earlier note sent back: " + slip.NotOwed.String(),
+	"an order comes again before the rows", "a bank's return is rebooked",
 	"survivor paid", "survivor suspended", "survivor read", "*slip.Sweep rebooked: paid", "*slip.Estate rebooked: paid",
 	"books closed", "books proved", "losses written off", "advice held", "archive searched", "twins race", "a bank's debt is written off",
 	"a foreign desk's sweep is suspended", "a desk that has left recalls", "a sign of use stops a recall", "recall suspended: " + slip.PayeeIsDesk.String(),
@@ -67,6 +68,7 @@ func TestRetailBreaksNoRule(t *testing.T) {
 	report(t, runModel(t, max(*seeds/3, 1), func(c *Config) { c.Retail = true }), []string{
 		"transfer sent back: " + slip.AlreadyPaid.String(), "refund paid: ", "refund waits: ", "books closed", "controls stop a key's chain", "an order outlasts its request",
 		"a desk's new day: " + slip.OverDailyLimit.String(), "a desk's slow clock: " + slip.OverDailyLimit.String(),
+		"a safeguard is restated: credited",
 		"refund refused: " + slip.OverRefund.String(), "refund refused: " + slip.NoSuchSale.String(),
 		"order refused: " + slip.Frozen.String(), "order refused: " + slip.OverPaymentLimit.String(), "order refused: " + slip.OverDailyLimit.String(),
 		"order refused: " + slip.BarredAsset.String(), "control read: " + slip.ControlsChanged.String(), "control read: " + slip.Misrouted.String(),

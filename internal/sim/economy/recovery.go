@@ -27,19 +27,37 @@ type recoveries struct {
 type twin struct {
 	party
 	lost []*transition
+	// lostMailbox says that the desks' offers and takes do not come again.
+	lostMailbox bool
+}
+
+func (w *twin) again() *twin { return &twin{party: w.copy(), lost: w.lost} }
+
+func (w *twin) lostSteps(yield func(step) bool) {
+	for _, t := range w.lost {
+		for _, s := range t.steps {
+			if !yield(s) {
+				return
+			}
+		}
+	}
 }
 
 // tendTwin follows each commit.
 func (e *economy) tendTwin(p *party, t *transition) {
 	r := &e.recoveries
 	switch w := r.twins[p]; {
+	case p == e.bank && p.treasury == nil:
+		e.tendBanksTwin(p, t)
 	case w != nil && (t.Draft == nil || p.recovered || slices.ContainsFunc(t.steps, func(s step) bool { return !canLose(p, s) })):
 		delete(r.twins, p)
 	case w != nil:
 		w.lost = append(w.lost, t)
-		e.recover(p, &twin{w.copy(), w.lost})
+		e.recover(p, w.again())
 		if p.isTeller() {
-			e.giveUpOnDesks(&twin{w.copy(), w.lost})
+			e.giveUpOnDesks(w.again())
+			e.giveUpOnPayees(p, w.again())
+			e.recover(p, &twin{party: w.copy(), lost: w.lost, lostMailbox: true})
 		}
 	case p.treasury != nil && !p.forges && !p.recovered && p.register[money.FlowTable] != nil && r.rand.IntN(4) == 0:
 		r.twins[p] = &twin{party: p.copy()}
@@ -89,9 +107,13 @@ func isStatement(l *letter) bool {
 func survivorsOf(s step) (all []money.Survivor) {
 	for _, l := range s.outputs {
 		if t, is := l.slip.(*slip.Transfer); is && t.Amount > 0 {
-			all = append(all, money.Survivor{Payment: t.Payment, Mailbox: l.to.address})
+			request := l.from.isTeller() && paysRequest(l, t.Payment)
+			all = append(all, money.Survivor{Payment: t.Payment, Mailbox: l.to.address, Request: request})
 		} else if r, is := l.slip.(*slip.Return); is {
-			all = append(all, money.Survivor{Payment: r.Payment, Mailbox: l.to.address, Return: true, Trade: r.Trade})
+			all = append(all, money.Survivor{
+				Payment: r.Payment, Mailbox: l.to.address, Return: true, Trade: r.Trade,
+				Request: r.Trade == nil && l.to.isTeller() && paysRequest(l, r.Payment),
+			})
 		} else if d, is := l.slip.(slip.Deal); is {
 			_, isTake := d.(*slip.Take)
 			o := d.Order()
@@ -100,6 +122,12 @@ func survivorsOf(s step) (all []money.Survivor) {
 		}
 	}
 	return all
+}
+
+// paysRequest reports a wallet's payment of a request, or its return, between a teller and a shop.
+func paysRequest(l *letter, p slip.Payment) bool {
+	members := l.from.treasury != nil && l.from.treasury == l.to.treasury
+	return members && money.PaysRequest(l.from.treasury.Account, l.from.address, l.to.address, &p)
 }
 
 // parcelsOf returns the sweeps and estates of a step.
@@ -142,10 +170,8 @@ func (w *twin) sweepAgain(t *transition, s step) {
 
 func (e *economy) recover(p *party, w *twin) {
 	var survivors []money.Survivor
-	for _, t := range w.lost {
-		for _, s := range t.steps {
-			survivors = append(survivors, survivorsOf(s)...)
-		}
+	for s := range w.lostSteps {
+		survivors = append(survivors, survivorsOf(s)...)
 	}
 	refs := map[slip.Ref]bool{}
 	for _, s := range survivors {
@@ -157,7 +183,7 @@ func (e *economy) recover(p *party, w *twin) {
 	held := w.keysOf(money.HeldTable)
 	for _, i := range e.recoveries.rand.Perm(2 * len(survivors)) { // each is listed twice
 		s := survivors[i/2]
-		if i/2%2 == 0 && w.treasury.IsTeller(s.Mailbox) { // as that teller's chain tells of it
+		if i/2%2 == 0 && w.treasury.IsTeller(s.Mailbox) && !s.Request { // as that teller's chain tells of it
 			s.Payer, s.Payee = format.Address{}, format.Address{}
 		}
 		verdict := w.step(w.lost[len(w.lost)-1], func(d *money.Draft) money.Verdict { return d.Rebook(s) })
@@ -178,6 +204,10 @@ func (e *economy) recover(p *party, w *twin) {
 			if s.arrival == nil || s.verdict.Outcome == money.Refused {
 				continue
 			}
+			if _, isDeal := s.arrival.slip.(slip.Deal); isDeal && s.arrival.note.Stamp != nil && w.lostMailbox {
+				e.counts["a deal is lost with its teller's chain"]++
+				continue
+			}
 			t := t
 			switch s.arrival.slip.(type) {
 			case *slip.Offer, *slip.List: // which must find the offers that they did
@@ -194,11 +224,12 @@ func (e *economy) recover(p *party, w *twin) {
 		}
 	}
 	surplus := w.books()
-	for entry, amount := range p.books() {
+	for entry, amount := range new(p.copy()).books() {
 		surplus[entry] -= amount
 	}
 	for entry, amount := range surplus {
-		if amount != 0 {
+		// The rest of a lost offer is missing, but the flows must explain all that is there.
+		if amount != 0 && (!w.lostMailbox || entry.channel.Way == money.OpeningIn) {
 			fail("wrong rebooking", "%v has %d too much in %+.8x, having lost %v", p, amount, entry, w.lost)
 		}
 	}
@@ -244,6 +275,11 @@ func (p *party) books() map[bookEntry]int64 {
 			all[bookEntry{key, money.Channel{Asset: asset}}] = amount
 		}
 	}
+	for _, key := range p.keysOf(money.SaleTable) {
+		if sale := new(money.Sale); key[len(key)-1] == 0 && codec.Decode(p.register[key], sale) == nil {
+			all[bookEntry{account: key + string(sale.Payer[:])}] = int64(sale.Amount)
+		}
+	}
 	for _, key := range p.keysOf(ledger.OwedPrefix, ledger.PaidOutPrefix, money.SuspenseTable) {
 		var sum ledger.Sum
 		_ = codec.Decode(p.register[key], &sum) // the oracle checks that
@@ -256,6 +292,9 @@ func (p *party) books() map[bookEntry]int64 {
 				f.Way, amount = money.OpeningIn, -amount
 			}
 			all[bookEntry{channel: f.Channel}] += amount
+			if f.Way == money.FromMember {
+				all[bookEntry{"notes", f.Channel}] += int64(f.Count)
+			}
 		}
 	}
 	return all

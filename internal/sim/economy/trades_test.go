@@ -16,6 +16,7 @@ func TestTradesBreakNoRule(t *testing.T) {
 		"take sent back: " + slip.Misrouted.String(), "offer refused: " + slip.Frozen.String(), "offer refused: " + slip.OverDailyLimit.String(),
 		"bounced return sent back: " + slip.Filled.String(), "a trade is rebooked", "books closed", "look read",
 		"a Ref is closed by its refusal", "a Ref is closed by its cancel", "a Ref is closed by its ending",
+		"a deal is lost with its teller's chain",
 	}
 	for _, reason := range []slip.Reason{slip.NoSuchOffer, slip.OfferExpired, slip.OtherAssets, slip.OtherTaker, slip.BelowLeast, slip.OverOffer, slip.OnlyWhole, slip.PayeeFull, slip.Expired} {
 		reached = append(reached, "take refused: "+reason.String(), "take sent back: "+reason.String())

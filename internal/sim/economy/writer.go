@@ -230,6 +230,7 @@ func (e *economy) commit(p *party, rivals ...*transition) {
 	}
 	p.balances = t.Balances
 	p.keepPage(t)
+	safeguards := p.safeguardsBefore(t)
 	for key, value := range t.Edits {
 		if _, archived := p.archive[key]; money.Lasting(key) && (archived || value == nil || p.register[key] != nil) {
 			fail("lasting record rewritten", "%v: %q", p, key)
@@ -249,6 +250,9 @@ func (e *economy) commit(p *party, rivals ...*transition) {
 		_, _ = fmt.Fprintf(e.Trace, "%v %v: %v\n", e.now, p, t)
 	}
 	e.oracle.committed(p, t)
+	if len(safeguards) > 0 && p.isTeller() && !p.forges {
+		e.restate(p, t, safeguards)
+	}
 	e.tendTwin(p, t)
 }
 
