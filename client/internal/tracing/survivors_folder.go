@@ -91,7 +91,7 @@ func movesBooks(out api.Outgoing) bool {
 	return slices.Contains(kinds, out.Kind) || returnsRequest(out)
 }
 
-// returnsRequest reports what may be the return of a request's payment. Its row's name depends on what its teller has kept.
+// returnsRequest reports what may be the return of a request's payment. Only its teller can say what its row is named.
 func returnsRequest(out api.Outgoing) bool {
 	return out.Kind == api.KindReturn && out.Route.For != nil && till.IsRequest(out.Ref)
 }
