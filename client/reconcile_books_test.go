@@ -280,9 +280,56 @@ func TestAReturnThatTakesALostPaymentsNumberHidesNothing(t *testing.T) {
 	})
 	w.receiveWith(key, turnDown, 1)
 	w.awaitWaiting(other, 3)
-	if done, err := w.client.Reconcile(t.Context(), key, client.ReconcileOptions{}); !errors.Is(err, client.ErrUnheard) {
+	done, err := w.client.Reconcile(t.Context(), key, client.ReconcileOptions{})
+	if !errors.Is(err, client.ErrUnheard) || done.Unheard[0].Number == 0 {
 		t.Errorf("it comes to %+v, %v", done, err)
 	}
 	w.reconcile(key, other)
 	w.expectBalance(key, 92)
+}
+
+func TestALostPayoutIsNamedAndThenWrittenOff(t *testing.T) {
+	a := newHalvedAudited(t, 2, spared, spared, spared)
+	payer, bank := a.desks[0], a.keyOn(restored)
+	a.nameBank(bank)
+	closes := func(figure int, accept bool, faults int, short, lost string) {
+		t.Helper()
+		options := client.CloseOptions{Expect: map[string]string{"USD": fmt.Sprint(figure)}, AcceptOpenings: accept}
+		var v *client.Verdict
+		a.eventually("the close", func() bool {
+			a.answer(a.desks...)
+			verdict, report, err := a.client.CloseBooks(t.Context(), a.auditor, a.account, options)
+			try.OK(t, err)
+			v, a.report = verdict, report
+			return report != nil
+		})
+		var named string
+		for _, l := range v.Short {
+			named += l.Amount.String()
+		}
+		if len(v.Faults) != faults || named != short || v.Totals[0].Lost.String() != lost {
+			t.Fatalf("with the figure %d it comes to %+v", figure, v)
+		}
+	}
+	for range 2 { // nothing was recovered yet
+		closes(2*deposit+7, true, 1, "", "0")
+	}
+	a.losingWithoutTellers(func() {
+		a.pay(payer, usd(bank, 40))
+		a.awaitWaiting(bank, 1)
+	})
+	a.reconcileAll(payer)
+	closes(2*deposit+9, true, 1, "49", "0") // a mistyped figure
+	closes(2*deposit, true, 1, "40", "0")
+	closes(2*deposit, true, 0, "", "40")
+	a.pay(payer, usd(bank, 40))
+	closes(2*deposit-40, false, 0, "", "40")
+	var saved client.Report
+	try.OK(t, codec.Decode(codec.Encode(a.report), &saved))
+	if losses := try.Value(saved.Verify(a.Network)).Losses; len(losses) != 1 || !losses[0].IsAtBank() {
+		t.Errorf("a later report has the losses %+v", losses)
+	}
+	for range 2 { // the figures have matched since
+		closes(2*deposit, true, 1, "", "40")
+	}
 }

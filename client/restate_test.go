@@ -64,7 +64,8 @@ func TestReplacingAKeyPassesAnyClaim(t *testing.T) {
 	recovery := recoveryOf(tr.desks[0])
 	unstated := recovery.Replacement(tr.Network, 20)
 	expect(t, tr.payOnce(unstated, "rent", usd(tr.desks[1], 60)), client.InDoubt, client.ErrUnreconciled)
-	newest := try.Value(tr.client.Recover(t.Context(), recovery))
+	newest, err := tr.client.Recover(t.Context(), recovery)
+	try.OK(t, err)
 	tr.expectShutOut(unstated)
 	expect(t, tr.payOnce(newest, "rent", usd(tr.desks[1], 60)), client.Saved)
 }

@@ -560,6 +560,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [reconcile-takes-silence-for-evidence](bugs/reconcile-takes-silence-for-evidence.md): `reconcile` exited with 0, and money was then made
 - [recovery-lets-a-thief-back-in](bugs/recovery-lets-a-thief-back-in.md): A recovery let a thief back in, and reconciling locked a desk for good
 - [rebooking-forgets](bugs/rebooking-forgets.md): Rebooking forgot a take's flow, a request's payer and the day's limit
+- [lost-payout-fails-every-close](bugs/lost-payout-fails-every-close.md): A payout that a recovery lost failed every later close
 - [bank-forgets-a-return](bugs/bank-forgets-a-return.md): A bank was told that it had nothing to reconcile, and had forgotten a return
 - [an-outage-closed-a-banks-return](bugs/an-outage-closed-a-banks-return.md): An outage closed a bank's return for good, and a mistaken try hid a recovered wallet's payment
 - [a-long-chain-holds-up-mending](bugs/a-long-chain-holds-up-mending.md): A long chain held up the mending of an archive

@@ -18,9 +18,9 @@ import (
 // A recovery can lose a note and keep its debit. The two members' books then differ by that amount for good.
 // A call can have them show the difference, and nothing more: both hide the same random amount, and give the rest in the clear.
 
-// A Loss is money that left one of two members, and has not reached the other.
+// A Loss is money that left one of two members, and has not reached the other. See also IsAtBank.
 type Loss struct {
-	Members [2]format.Address `json:"members"` // the lower first
+	Members [2]format.Address `json:"members,omitzero"` // the lower first
 	Asset   string            `json:"asset"`
 	Amount  Amount            `json:"amount"`
 }
@@ -47,7 +47,8 @@ func (s side) loss(asset string, amount Amount) Loss {
 // CodeLosses codes a list of them, in order.
 func CodeLosses(c *codec.Coder, losses *[]Loss) {
 	codec.List(c, losses, maxLines)
-	if c.Decoding() && (!ascends(*losses, compareLosses) || slices.ContainsFunc(*losses, func(l Loss) bool { return !isLower(l.Members[0], l.Members[1]) })) {
+	isUnordered := func(l Loss) bool { return !l.IsAtBank() && !isLower(l.Members[0], l.Members[1]) }
+	if c.Decoding() && (!ascends(*losses, compareLosses) || slices.ContainsFunc(*losses, isUnordered)) {
 		c.Fail(errors.New("the losses are out of order"))
 	}
 }

@@ -37,6 +37,7 @@ const (
 	Bank          SourceKind = "bank"
 	Sender        SourceKind = "sender" // that has never been one of the treasury's banks
 	AbandonedDesk SourceKind = "abandoned_desk"
+	KeptByBanks   SourceKind = "kept_by_banks" // since a recovery lost it on its way to one, or from one
 )
 
 // isAbandoned reports the party of a member's line that no answer speaks for.
@@ -76,6 +77,7 @@ func (s *Source) net() Amount { return s.Deposits.minus(s.Payouts) }
 
 func (j *judging) total() {
 	sources, openings, owed := j.sources(), j.addOpenings(), map[string]Amount{}
+	j.writeOffShortfalls(sources)
 	for _, a := range j.sound {
 		for _, p := range a.Positions {
 			owed[p.Asset] = owed[p.Asset].plus(p.Owed)

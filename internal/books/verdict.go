@@ -34,6 +34,8 @@ type Verdict struct {
 	Losses []Loss `json:"losses,omitempty"`
 	// Missing has what it waits for, which is late or lost. An amount is 0 until the call measures it.
 	Missing []Loss `json:"missing,omitempty"`
+	// Short has what the totals lack of the expected ones, if a recovery may have lost that on its way to or from a bank.
+	Short []Loss `json:"short,omitempty"`
 
 	// Accepts has the Losses for the next close's call.
 	Accepts []Loss `json:"-"`

@@ -27,7 +27,7 @@ type CloseOptions struct {
 	// NewRoot gives up a close that still waits, and begins another.
 	NewRoot bool
 	// AcceptOpenings takes all opening positions on trust, as the first close does those of desks from an earlier release.
-	// After a recovery it also writes off what is Missing.
+	// After a recovery it also writes off what is Missing, and what the last close found Short.
 	AcceptOpenings bool
 	// Progress is told how many members have answered.
 	Progress func(done, total uint64)
@@ -40,6 +40,9 @@ type closeRecord struct {
 	openings  books.Openings // as the last close fixed them
 	losses    []books.Loss   // likewise
 	soundAt   slip.Time      // the time of the last close with no fault, which has seen what all earlier recoveries lost
+
+	matchedAt  slip.Time    // the same, of a close that was given the banks' figures
+	shortfalls []books.Loss // that the last close has named
 }
 
 // Code implements codec.Value.
@@ -51,6 +54,10 @@ func (r *closeRecord) Code(c *codec.Coder) {
 	if hasLosses {
 		books.CodeLosses(c, &r.losses)
 		codec.Uint(c, &r.soundAt)
+	}
+	if r.matchedAt > 0 || len(r.shortfalls) > 0 || c.More() {
+		codec.Uint(c, &r.matchedAt)
+		books.CodeLosses(c, &r.shortfalls)
 	}
 }
 
@@ -85,8 +92,16 @@ func CloseBooks(ctx context.Context, c *remote.Conn, auditor format.Key, account
 		return verdict, nil, nil
 	}
 	next := closeRecord{hasClosed: true, openings: books.Openings{Fixed: verdict.Fixed}, losses: verdict.Accepts, soundAt: k.record.soundAt}
+	verdict.Short, err = k.findShortfalls(ctx, verdict)
+	if err != nil {
+		return nil, nil, err
+	}
+	next.matchedAt, next.shortfalls = k.record.matchedAt, verdict.Short
 	if len(verdict.Faults) == 0 {
 		next.soundAt = k.record.waiting.Time
+		if len(options.Expect) > 0 {
+			next.matchedAt = next.soundAt
+		}
 	}
 	if _, err := WritePost(ctx, c, k.side, &next); err != nil {
 		return nil, nil, err
@@ -126,7 +141,11 @@ func (k *closing) gather(ctx context.Context) (*books.Gathering, *books.Verdict,
 			k.options.Progress(uint64(members-len(verdict.Waits)), uint64(members))
 		}
 		unopened = verdict.Unopened
-		if recalled, err := k.callForMissing(ctx, verdict); err != nil {
+		recalled, err := k.callForMissing(ctx, verdict)
+		if err == nil && !recalled {
+			recalled, err = k.callForShortfalls(ctx, verdict)
+		}
+		if err != nil {
 			return nil, nil, err
 		} else if recalled {
 			roll = nil

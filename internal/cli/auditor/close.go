@@ -105,7 +105,14 @@ func emitVerdict(cmd *cobra.Command, path, title string, v *client.Verdict) erro
 		text += fmt.Sprintf("This close takes the opening positions of %d members on trust, and fixes them.\n", len(v.Accepted))
 	}
 	for _, l := range v.Losses {
-		text += fmt.Sprintf("A recovery lost %v %s between %v and %v, which is written off.\n", l.Amount, l.Asset, l.Members[0], l.Members[1])
+		where := fmt.Sprintf("between %v and %v", l.Members[0], l.Members[1])
+		if l.IsAtBank() {
+			where = "on its way to or from a bank"
+		}
+		text += fmt.Sprintf("A recovery lost %v %s %s, which is written off.\n", l.Amount, l.Asset, where)
+	}
+	for _, l := range v.Short {
+		text += fmt.Sprintf("The banks have %v %s more than the books.\n", l.Amount, l.Asset)
 	}
 	for _, l := range v.Missing {
 		text += fmt.Sprintf("It misses %v %s between %v and %v.\n", l.Amount, l.Asset, l.Members[0], l.Members[1])
@@ -134,6 +141,10 @@ func describeTotal(t books.Total) string {
 		rows = append(rows, row{t.Opening.String(), "from earlier releases"})
 	}
 	for _, s := range t.Sources {
+		if s.Kind == books.KeptByBanks {
+			rows = append(rows, row{s.Deposits.String(), "more at the banks, since its notes were lost"})
+			continue
+		}
 		party := map[books.SourceKind]string{books.Bank: "bank", books.Sender: "sender", books.AbandonedDesk: "abandoned desk"}[s.Kind]
 		if s.Party == (client.Address{}) {
 			party = "other " + party + "s"
@@ -163,6 +174,9 @@ func failureOf(v *client.Verdict) (err error) {
 	switch {
 	case slices.ContainsFunc(v.Faults, func(f books.Fault) bool { return f.Kind == books.Reopened }):
 		return fmt.Errorf("the books are wrong:\n%w\nIf a carry-over or a settled suspense entry explains the total, close again with --accept-openings", err)
+	case len(v.Short) > 0:
+		return fmt.Errorf("the books are wrong:\n%w\nThe network was recovered, so a payout or a deposit may be lost. "+
+			"If the banks confirm that, write it off with --accept-openings and the same --expect", err)
 	case err != nil:
 		return fmt.Errorf("the books are wrong:\n%w", err)
 	case len(v.Missing) > 0:

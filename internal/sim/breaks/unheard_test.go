@@ -9,7 +9,7 @@ var lateRows = []breakage{
 		"d.awaitRows(note.From) || d.awaitRows(t.Maker)", "false"),
 	inTrades("a take of an unheard desk's offer is refused", "refuses a take that was filled", "takes.go",
 		"isTake && d.mayHaveFilled(t)", "isTake && t == nil"),
-	inEconomy("an order to an unheard party is paid again", "paid again after a recovery", "teller.go",
+	inEconomy("an order to an unheard party gets a verdict", "an unheard party was paid", "teller.go",
 		"if d.mayHavePaid(o) {", "if false {"),
 	inEconomy("a bank credits a payout before its payer's rows", "the bank has", "book.go",
 		"if d.mayHaveReturned(note) {", "if false {"),

@@ -198,10 +198,19 @@ func (e *economy) recover(p *party, w *twin) {
 		}
 	}
 	e.rebookParcels(w)
+	// Notes come in any order, so a desk gets those first that it had sent back.
+	comesFirst := func(s step) bool { return !p.isTeller() && s.arrival != nil && s.verdict.Outcome == money.SentBack }
+	for _, t := range w.lost {
+		for _, s := range t.steps {
+			if comesFirst(s) {
+				w.step(t, func(d *money.Draft) money.Verdict { return d.Book(new(s.arrival.note)) })
+			}
+		}
+	}
 	for _, t := range w.lost {
 		for _, s := range t.steps {
 			w.sweepAgain(t, s)
-			if s.arrival == nil || s.verdict.Outcome == money.Refused {
+			if s.arrival == nil || s.verdict.Outcome == money.Refused || comesFirst(s) {
 				continue
 			}
 			if _, isDeal := s.arrival.slip.(slip.Deal); isDeal && s.arrival.note.Stamp != nil && w.lostMailbox {

@@ -39,7 +39,7 @@ function unchecked({ caveats }, root) {
     !expected && "No bank's figure was checked, so deposits and payouts are each member's own word.",
     abandoned > 0 && `${counted(abandoned, "desk has", "desks have")} left with no last answer. Deposits and payouts there are not counted.`,
     accepted > 0 && `This close took ${counted(accepted, "opening position", "opening positions")} on trust.`,
-    losses > 0 && "Money that a recovery lost between members is written off. The auditor's report has the amounts.",
+    losses > 0 && "Money that a recovery lost is written off. The auditor's report has the amounts.",
     version < root.version && "The treasury's members have changed since this close.",
   ];
 }
