@@ -16,7 +16,7 @@ var lateRows = []breakage{
 	inTrades("a deal that is lost with the mailbox has no flow", "wrong rebooking", "rebook.go", "d.countCause(&s)", ""),
 	inTrades("a rebooked deal that comes again counts twice", "wrong rebooking", "rebook_causes.go",
 		"if counted.IsZero() {", "if true {"),
-	inRetail("a shop's return goes to another payer of the request", "wrong rebooking", "rebook.go",
+	inRetail("a shop's return goes to another payer of the request", "paid again after a recovery", "rebook.go",
 		"p.Ref = requestName(&p)", "return false"),
 	inRetail("a lost freeze is not restated", "thief let in", "safeguards.go",
 		"a.Controls, a.Controls.Frozen = lost, lost.Frozen || now.Frozen", "a.Controls.Limits = lost.Limits"),
