@@ -14,7 +14,7 @@ import (
 // IsAtBank reports a loss on the way to a bank, or from one.
 func (l *Loss) IsAtBank() bool { return l.Members == [2]format.Address{} }
 
-// Shortfalls returns by how much the totals are below the expected ones, if a sound close would come of writing that off.
+// Shortfalls returns by how much the totals are below the expected ones, if the close has no other fault.
 func (v *Verdict) Shortfalls(expected map[string]string) (all []Loss) {
 	isOther := func(f Fault) bool { return f.Kind != Unexpected }
 	if !v.IsClosed() || len(v.Abandoned) > 0 || slices.ContainsFunc(v.Faults, isOther) {
@@ -49,7 +49,9 @@ func (k *Call) WithShortfalls(shortfalls []Loss) *Call {
 
 // SameLosses reports whether two lists are equal.
 func SameLosses(a, b []Loss) bool {
-	return slices.EqualFunc(a, b, func(a, b Loss) bool { return compareLosses(a, b) == 0 && a.Amount.minus(b.Amount).IsZero() })
+	return slices.EqualFunc(a, b, func(a, b Loss) bool {
+		return compareLosses(a, b) == 0 && a.Amount.minus(b.Amount).IsZero()
+	})
 }
 
 // writeOffShortfalls adds the call's to the losses, and to the sources, where the banks' figures have them.

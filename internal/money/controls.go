@@ -73,9 +73,10 @@ func (a *account) countSpent(now slip.Time, asset string, sum uint64) {
 }
 
 func (d *Draft) countSpent(asset string, sum uint64) {
-	if spent, _ := load[spending](d, spendingKey); limitsAsset(d.facts.Limits, asset) {
-		spent.count(d.facts.Now, asset, sum)
-		d.put(spendingKey, &spent)
+	if limitsAsset(d.facts.Limits, asset) {
+		today, _ := load[spending](d, spendingKey)
+		today.count(d.facts.Now, asset, sum)
+		d.put(spendingKey, &today)
 	}
 }
 
