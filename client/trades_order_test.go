@@ -211,3 +211,24 @@ func TestAStandbyTakesOverForAnOfferThatHasExpired(t *testing.T) {
 	running.Go(func() { _ = host.Run(ctx) }) // a host that stops fails what waits for it
 	tr.awaitHoldings(desk, maker, 1000, deposit)
 }
+
+func TestOffersThatHaveEndedCloseNoNewOffersID(t *testing.T) {
+	tr, ctx, small := found(newWorld(t), 1, 1), t.Context(), euros
+	small.Amount = 10
+	maker := tr.dealer(tr.desks[0])
+	try.OK(t, tr.tellerWriters[0].Close())
+	for i := range slip.MaxDeskOffers {
+		try.Value(maker.Offer(ctx, fmt.Sprint(i), small))
+	}
+	expect(t, made(maker.Offer(ctx, "one too many", small)), client.Refused)
+	try.Value(maker.Reprice(ctx, client.Quote{Offer: "0", Life: time.Millisecond}))
+	tr.eventually("its expiry", func() bool {
+		return len(try.Value(maker.Offers(ctx, client.Hash{}, tr.desks[0].Address()))) < slip.MaxDeskOffers
+	})
+	expect(t, made(maker.Offer(ctx, "next", small)), client.InDoubt, client.ErrBusy)
+	expect(t, made(maker.Offer(ctx, "1", small)), client.Saved)
+
+	tr.runTeller(tr.tellers[0], client.WriterOptions{})
+	tr.follow(maker)
+	tr.eventually("the next offer", func() bool { return made(maker.Offer(ctx, "next", small)).Err == nil })
+}

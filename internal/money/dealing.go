@@ -56,6 +56,7 @@ func (d *Draft) Deal(deal slip.Deal) Verdict {
 		if offer, is := deal.(*slip.Offer); is {
 			return d.sendShares(offer)
 		}
+		d.rememberTake(&o)
 		d.send(PlaceOf(f.Account.Tellers.Addresses, o.Payee, f.Self, f.inRoster(o.Payee)), deal)
 		return slip.None
 	})
@@ -80,6 +81,11 @@ func (d *Draft) sendShares(o *slip.Offer) slip.Reason {
 
 // OpenOffers returns those that a desk has not cancelled and that have not expired, at their present prices. Each Amount is what no teller has accounted for.
 func (d *Draft) OpenOffers() []slip.Offer { return slices.DeleteFunc(d.listedOffers(), d.hasExpired) }
+
+// EndedOffersFillShelf reports whether a desk has room for another offer only once the tellers have accounted for one.
+func (d *Draft) EndedOffersFillShelf() bool {
+	return len(d.shelfOf(d.facts.Self).refs) >= slip.MaxDeskOffers && len(d.OpenOffers()) < slip.MaxDeskOffers
+}
 
 func (d *Draft) hasExpired(o slip.Offer) bool { return d.facts.Now > o.Until }
 
@@ -181,6 +187,7 @@ func (d *Draft) accountFor(note *Note, r *slip.Return) {
 		return
 	}
 	if r.Trade.Taker {
+		d.unspendTake(r)
 		d.put(EndingKey(r.Ref), &Ending{true, r.Reason, r.Asset, r.Amount, 0})
 		return
 	}

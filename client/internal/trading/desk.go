@@ -50,6 +50,11 @@ func dealAsDesk(ctx context.Context, w *partition.Writer, id string, t *trader, 
 	if unclaimed != nil {
 		return w.SettleAfterLeaving(ctx, batch, notBegun(unclaimed))
 	}
+	if kind == api.KindOffer {
+		if err := checkShelf(ctx, w, t, id); err != nil {
+			return api.DoubtError(format.NoteID{}, err)
+		}
+	}
 	results := make(chan api.Result, 1)
 	w.Submit(batch, func(r api.Result) { results <- r })
 	select {

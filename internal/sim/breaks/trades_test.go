@@ -74,6 +74,11 @@ var tradeRules = []breakage{
 	inTrades("an offer escapes the limits", "controls broken", "takes.go", "d.allow(a, &o); barred != slip.None", "d.allow(a, &o); barred == slip.Frozen || barred != slip.None && o.Payee != (format.Address{})"),
 	inTrades("a desk lists what it has cancelled", "false list", "dealing.go", "open = slices.Delete(open, i, i+1)", ""),
 
+	atALimit("a refused take counts", "TestADesksLimitCountsOnlyWhatItsTakesPayOnTheirDay", "want paid", "dealing.go",
+		"d.unspendTake(r)", ""),
+	atALimit("yesterday's take is taken off today", "TestADesksLimitCountsOnlyWhatItsTakesPayOnTheirDay", "want refused",
+		"take_limits.go", "take.day == today.day && ", ""),
+
 	// Order, and the lists that are owed
 	inPasses("a take does not wait its turn", "a later order passes", "order.go", "*slip.Take, ", ""),
 	inPasses("an order does not wait its turn", "a later order passes", "order.go", "*slip.Order, ", ""),

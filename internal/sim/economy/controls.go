@@ -158,6 +158,21 @@ func (j judge) checkControls(a *account, o *slip.Order, paid bool) {
 	}
 }
 
+// A countedTake has counted against a desk's limits for a day.
+type countedTake struct {
+	slip.Order
+	day time.Time
+}
+
+// uncount follows a return of a trade. What a take has not paid counts no more.
+func (j judge) uncount(r *slip.Return) {
+	for _, t := range j.counted {
+		if r.Trade.Taker && t.Ref == r.Ref && r.By == j.p.address && t.day.Equal(j.e.limited.day) {
+			j.e.limited.spent.add(t.Asset, int64(r.Trade.Amount)-int64(t.Amount))
+		}
+	}
+}
+
 // checkLimits judges a desk's payment.
 func (j judge) checkLimits(asset string, amount uint64) {
 	if len(j.facts.Limits) > 0 && !j.e.limited.take(j.facts.Now, asset, amount, true) {

@@ -13,10 +13,11 @@ import (
 
 // tradeBooks is what the oracle knows of trades, from what the parties asked for and the order in which the tellers consumed it.
 type tradeBooks struct {
-	shares []*share                // that are open, the oldest first
-	listed map[[2]*party][]*letter // all that a teller has had from a desk
-	owed   []*slip.Return          // to desks, until a desk or its heir has credited that
-	meant  map[slip.Ref]deal       // the offers that desks have not cancelled, at their latest prices
+	shares  []*share                // that are open, the oldest first
+	listed  map[[2]*party][]*letter // all that a teller has had from a desk
+	owed    []*slip.Return          // to desks, until a desk or its heir has credited that
+	counted []countedTake           // that the limited desk has sent
+	meant   map[slip.Ref]deal       // the offers that desks have not cancelled, at their latest prices
 }
 
 // A share is an offer at one teller. Its Amount is what is left.
@@ -98,6 +99,7 @@ func (j judge) checkLegs() {
 			fail("both or neither", "%v gets %+v again", j.p, r)
 		}
 		j.owed = slices.Delete(j.owed, i, i+1)
+		j.uncount(r)
 	}
 }
 
@@ -333,6 +335,9 @@ func (j judge) beganTrading() {
 	if j.deal != nil {
 		o := j.deal.Order()
 		j.checkLimits(o.Asset, o.Amount)
+		if _, isTake := j.deal.(*slip.Take); isTake && len(j.facts.Limits) > 0 {
+			j.counted = append(j.counted, countedTake{o, j.e.limited.day})
+		}
 		j.balanceOf(j.p).add(o.Asset, -int64(o.Amount))
 		if offer, is := j.deal.(*slip.Offer); is {
 			j.meant[o.Ref] = deal{Deal: new(*offer), by: j.p}
