@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -105,6 +106,11 @@ func TestReceiveDoesNotTellOfARepeatAsASecondPayment(t *testing.T) {
 	for _, state := range []string{"phone", "laptop"} {
 		n.transfer("pay", n.wallet, n.desk(1), 7, "--id", "lamp", "--state", state)
 	}
+	c, key := n.library(), try.Value(client.LoadKey(n.wallet))
+	eventually(t, "the repeat's own answer arrives", func() bool { // the laptop has gone by the phone's
+		isRepeat := func(note client.Incoming) bool { return note.Advice != nil && note.Advice.Repeat }
+		return slices.ContainsFunc(try.All(c.Inbox(t.Context(), key)), isRepeat)
+	})
 	told := "\n" + n.client("receive", "--key", n.wallet).exits(0, "A repeat changed nothing").stderr
 	equal(t, "payments told of", strings.Count(told, "\nPaid 7 USD"), 1)
 }
