@@ -38,7 +38,8 @@ A visit that hears nothing for 1.5 s, plus what its dial's first step took, goes
 - An open visit is replaced by the pool, as before. An unanswered ping only moves the client's later dials to the next way.
 - The next client begins with UDP again. An ask shows nothing of whether knocks pass, so to remember would need a probe of its own.
 
-In the test, a note was saved after 1.7 s where only TLS passes, and after 1.7 to 3.8 s where knocks are dropped. Where small datagrams pass and large ones do not, it took 1.9 to 8.5 s, since each operator's visit opens well. Such a write may be in doubt at a timeout of 5 s.
+In the test, a note was saved after 1.7 s where only TLS passes, and after 1.7 to 3.8 s where knocks are dropped. Where small datagrams pass and large ones do not, it first took up to 8.5 s, since each operator's visit opened well. A tester's payment on a path with an MTU of 1,200 stayed in doubt.
+So once a client has begun a visit, its further asks fill a datagram, and are lost where that is. The note then took 0.3 to 3.8 s. To fill every ask, as QUIC does, would add 1.2 KB to each visit.
 
 A frozen node now gets one more dial from a wallet that waits 1.5 s for it, and a full link may get a TLS handshake. No surge was run with this change.
 

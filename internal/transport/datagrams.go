@@ -53,12 +53,17 @@ func NewDatagrams(socket net.Conn) *Datagrams {
 func (d *Datagrams) now() time.Duration { return max(time.Since(d.began), 1) }
 
 // Ask sends the first datagram, which is never repeated. It names the door's key that the wallet knows, if any.
-func (d *Datagrams) Ask(known door.ID) error {
+// A full one is as large as any datagram, so its answer shows that the path carries those.
+func (d *Datagrams) Ask(known door.ID, full bool) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	var body [datagram.AskSize - datagram.HeadSize]byte
-	copy(body[:], known[:])
-	return d.send(&datagram.Packet{Kind: datagram.Ask, Body: body[:]})
+	size := datagram.AskSize
+	if full {
+		size = datagram.MaxSize
+	}
+	body := make([]byte, size-datagram.HeadSize)
+	copy(body, known[:])
+	return d.send(&datagram.Packet{Kind: datagram.Ask, Body: body})
 }
 
 // Shown waits for the answer to Ask.

@@ -29,7 +29,7 @@ func (s *doorstep) ask(socket net.Conn) *Datagrams {
 	d := NewDatagrams(socket)
 	s.Cleanup(func() { _ = d.Close() })
 	eventually(s.T, "the door shows its card", func() bool {
-		try.OK(s, d.Ask(door.ID{}))
+		try.OK(s, d.Ask(door.ID{}, true))
 		shown, _ := d.Shown()
 		return shown != nil
 	})
@@ -247,7 +247,7 @@ func TestABusyDoorTurnsAsksAwayAndThenKnocks(t *testing.T) {
 	isBusy := func() bool {
 		d := NewDatagrams(s.socket())
 		defer func() { _ = d.Close() }()
-		try.OK(t, d.Ask(door.ID{}))
+		try.OK(t, d.Ask(door.ID{}, false))
 		_, err := d.Shown()
 		return errors.Is(err, door.ErrBusy)
 	}

@@ -12,3 +12,11 @@
 | `TestWipedOperatorDoesNotMakeAMajority` | A returning wallet's write left in its first packet. | [Every visit asks first.](doubt-in-an-outage.md) Over UDP that was so already. | That test |
 
 The first was forced with a build whose clearing waits 0.4 s and whose pages end after 16 notes. It then failed 4 of 4 runs with CI's very message, and 0 of 4 with the fix.
+
+## What later searches found
+
+A scratch build delivered each transition's notes 0.2 s late, gave a census 0.1 ms, and held the browser's requests for up to 40 ms, and 4% of them for up to 0.7 s. All 427 tests of `e2e` ran once on it.
+One failed: `TestReceiveDoesNotTellOfARepeatAsASecondPayment` received before the teller had answered the repeat. It now waits for that answer.
+
+Two tests of `e2e/reboots_test.go` [stage a joint stop again](../replaced/browser-4.md) if a node was over 0.3 s late. In 72 runs, six at a time on three cores, neither had to, so that hides no frequent fault.
+It stays. The runbook promises nothing for a later node, no test can keep a process from being held up, and to widen the window would change which operators must return. The simulator tests these stops with no second try.

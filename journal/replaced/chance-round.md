@@ -12,3 +12,4 @@
 | `node.TestAWalletReturnsWithItsPassAndGetsPastARestart`, `TestAWritersStateKeepsItsWalletsPasses` | They look at what follows the ask. A restart now costs no second dial. | The same tests |
 | `e2e.TestCopiesOfVisitsPayNothingTwiceAndNothingThatWasRefused` | Its eavesdropper passes the ask on, and holds the knock. | The same test |
 | promisecheck's "outages refuse" | It no longer excuses a regular, unless the check has kept its packet back. | A doctored record, "a visit in doubt" |
+| `e2e.TestReceiveDoesNotTellOfARepeatAsASecondPayment` | It waits for the repeat's answer before it receives. | The same checks |

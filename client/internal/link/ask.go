@@ -36,7 +36,7 @@ func (c *conn) reachDoor(ctx context.Context, v *visit, first way) (net.Conn, *d
 		return raw, nil, err
 	}
 
-	asked, err := p.ask(ctx, operator, v.address, v.known.Key(p.Network.Tenure(operator), time.Now()))
+	asked, err := p.ask(ctx, operator, v.address, v.known.Key(p.Network.Tenure(operator), time.Now()), plan.full)
 	if err != nil {
 		raw, err := dialTCP(ctx)
 		return raw, nil, err
@@ -48,6 +48,7 @@ func (c *conn) reachDoor(ctx context.Context, v *visit, first way) (net.Conn, *d
 		p.carriedByUDP(operator)
 	case shown != nil:
 		v.datagrams = asked
+		p.doors.withPaths(func(k *paths) { k.begun = true })
 	case err == nil:
 		p.doors.withPaths(func(k *paths) { k.lostToTCP(operator, plan) })
 		p.With(func(*pool.Pool) { c.state.BeganAgain(time.Since(dialled)) })
@@ -55,13 +56,14 @@ func (c *conn) reachDoor(ctx context.Context, v *visit, first way) (net.Conn, *d
 	return raw, shown, err
 }
 
-func (p *Pool) ask(ctx context.Context, operator int, address string, known door.ID) (*transport.Datagrams, error) {
+func (p *Pool) ask(ctx context.Context, operator int, address string, known door.ID,
+	full bool) (*transport.Datagrams, error) {
 	socket, err := p.hooks.DialUDP(ctx, operator, address)
 	if err != nil {
 		return nil, err
 	}
 	asked := transport.NewDatagrams(socket)
-	if err := asked.Ask(known); err != nil {
+	if err := asked.Ask(known, full); err != nil {
 		return nil, errors.Join(err, asked.Close())
 	}
 	return asked, nil
@@ -119,7 +121,7 @@ func (p *Pool) carriedByUDP(operator int) { p.doors.withPaths(func(k *paths) { k
 func (p *Pool) probe(operator int, address string) {
 	ctx, cancel := context.WithTimeout(p.life, datagram.WalletQuiet)
 	defer cancel()
-	asked, err := p.ask(ctx, operator, address, door.ID{})
+	asked, err := p.ask(ctx, operator, address, door.ID{}, true)
 	if err != nil {
 		return
 	}

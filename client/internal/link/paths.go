@@ -29,7 +29,8 @@ const (
 type paths struct {
 	trust uint8 // counts down with each client that asks
 	seats [format.MaxOperators]path
-	asks  int // of this client
+	asks  int  // of this client
+	begun bool // it has begun a visit over UDP
 }
 
 type path struct {
@@ -51,6 +52,7 @@ func (k *paths) Code(c *codec.Coder) {
 type plan struct {
 	headStart time.Duration // of UDP, or 0 to begin with TCP
 	probe     bool          // beside TCP, to find out if UDP passes again
+	full      bool          // its ask is of the largest size
 	counted   bool          // as a failure
 }
 
@@ -62,6 +64,8 @@ func (k *paths) plan(operator int, now time.Time) plan {
 		return plan{probe: n&(n-1) == 0 || n%probeEvery == 0}
 	}
 	p := plan{headStart: min(firstHeadStart<<min(k.asks, 8), longestHeadStart)}
+	// A client dials again because its visit has stalled. On a path that drops full datagrams, so would the next.
+	p.full = k.begun
 	k.asks++
 	if k.asks == 1 {
 		k.trust = max(k.trust, 1) - 1

@@ -73,3 +73,13 @@ func TestAWalletWhoseUDPIsBlockedWaitsLongOnce(t *testing.T) {
 	c.lostToTCP(0, c.visit(0, 0, firstHeadStart))
 	c.visit(0, 0, 0)
 }
+
+func TestOnlyAnAskAfterAVisitOfTheSameClientIsFull(t *testing.T) {
+	c := newCommuter(t)
+	first, beside := c.visit(0, 0, firstHeadStart), c.plan(1, c.now)
+	c.begun = true
+	after, next := c.plan(2, c.now), c.visit(0, 0, firstHeadStart)
+	if first.full || beside.full || !after.full || next.full {
+		t.Errorf("the plans are %+v", []plan{first, beside, after, next})
+	}
+}
