@@ -168,7 +168,7 @@ const (
 	KindLook     = api.KindLook     // it asks a teller for a maker's offers
 	KindOffers   = api.KindOffers   // the answer to a look or a cancel
 	KindFill     = api.KindFill     // what a desk gets by a trade. Its Ref is that of the desk's own offer or take, and its Payer the other party.
-	KindRelease  = api.KindRelease  // what was left of a desk's offer at one teller, and the Reason why that ended
+	KindRelease  = api.KindRelease  // what was left of a desk's offer at one teller, or of its take, and the Reason
 	KindReport   = api.KindReport   // the answer to a control with a staff key
 	KindMandate  = api.KindMandate  // a wallet's slip that names its recovery key
 

@@ -68,7 +68,7 @@ func TestAnIDTradesOnceFromGoAndTypeScript(t *testing.T) {
 		if byGo.Got != 40 || byScript.Got != 40 || byGo.ID != byScript.TradeID {
 			t.Errorf("Go has %+v, and TypeScript %+v", byGo, byScript)
 		}
-		legs = append(legs, "gave 51 USD "+byGo.ID, "got 40 EUR "+byGo.ID)
+		legs = append(legs, "gave 50 USD "+byGo.ID, "got 40 EUR "+byGo.ID)
 	}
 	for _, id := range []string{"by Go", phone.NewTakeID(take)} {
 		first := try.Value(phone.Take(ctx, id, take))
@@ -90,10 +90,10 @@ func TestAnIDTradesOnceFromGoAndTypeScript(t *testing.T) {
 	d.ends(wallet, deviceCall{"call": "legs"}, want)
 	d.ends(wallet, deviceCall{"call": "collect"}, "saved")
 	d.ends(wallet, deviceCall{"call": "legs"}, want)
-	tr.awaitHoldings(wallet, nil, 160, 600-4*51-1)
+	tr.awaitHoldings(wallet, nil, 160, 600-4*50-1)
 	trades := tr.tradesOf(wallet)
 	for id, rows := range trades {
-		if fmt.Sprint(rows) != "[-51 USD 40 EUR]" || len(trades) != 4 || !strings.Contains(want, id) {
+		if fmt.Sprint(rows) != "[-50 USD 40 EUR]" || len(trades) != 4 || !strings.Contains(want, id) {
 			t.Errorf("Go's statement has %v", trades)
 		}
 	}

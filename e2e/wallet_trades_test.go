@@ -59,7 +59,7 @@ func TestTheWalletPageBuysAtADesksPrice(t *testing.T) {
 	b.reads("#estimate", "You get at least 8.00 EUR")
 	b.screenshot("prices")
 	b.click("#take")
-	b.shows("#deal", "You pay\n\n10.00 USD\n\nYou get at least\n\n8.00 EUR")
+	b.shows("#deal", "You pay at most\n\n10.00 USD\n\nYou get at least\n\n8.00 EUR")
 	b.screenshot("review")
 	b.click("#deal-confirm")
 	b.shows("#buying .notice", "Traded: you paid 10.00 USD, and got 8.00 EUR.")
@@ -173,4 +173,17 @@ func TestATradeInDoubtSurvivesAReloadOfThePage(t *testing.T) {
 	b.reads("#activity .state", "Traded\nTraded\nReceived")
 	b.hides("#doubts")
 	b.reads("#balances", "8.00 EUR\n90.00 USD")
+}
+
+func TestTheWalletPageKeepsTheChangeOfATake(t *testing.T) {
+	n, b, desk, link := tradingPage(t)
+	try.Value(desk.Reprice(t.Context(), client.Quote{Offer: "q1", Want: 500 * link.Give}))
+	n.awaitPrice(link, 500*link.Give)
+	b.click("#buy summary")
+	b.shows("#prices", "1 EUR = 500")
+	b.spends("9.99")
+	b.shows("#deal", "You pay at most\n\n9.99 USD")
+	b.click("#deal-confirm")
+	b.shows("#buying .notice", "Traded: you paid 5.00 USD, and got 0.01 EUR.")
+	b.reads("#balances", "0.01 EUR\n95.00 USD")
 }

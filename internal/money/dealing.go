@@ -153,6 +153,7 @@ type Ending struct {
 	Asset  string
 	Amount uint64    // that a take has got, or that has come back
 	Until  slip.Time // the expiry that an offer was made with, unless release 0.7 ended it
+	Paid   uint64    // by a take that was filled, unless release 0.7 filled it for its whole amount
 }
 
 // EndingKey holds the Ending of the deal with this Ref.
@@ -164,8 +165,11 @@ func (e *Ending) Code(c *codec.Coder) {
 	e.Reason.Code(c)
 	c.Text(&e.Asset, ledger.MaxAsset)
 	codec.Uint(c, &e.Amount)
-	if e.Until > 0 || c.More() {
+	if e.Until > 0 || e.Paid > 0 || c.More() {
 		codec.Uint(c, &e.Until)
+	}
+	if e.Paid > 0 || c.More() {
+		codec.Uint(c, &e.Paid)
 	}
 }
 
@@ -188,7 +192,7 @@ func (d *Draft) accountFor(note *Note, r *slip.Return) {
 	}
 	if r.Trade.Taker {
 		d.unspendTake(r)
-		d.put(EndingKey(r.Ref), &Ending{true, r.Reason, r.Asset, r.Amount, 0})
+		d.put(EndingKey(r.Ref), &Ending{true, r.Reason, r.Asset, r.Amount, 0, r.Trade.Amount})
 		return
 	}
 	o, found := load[Standing](d, OfferKey(r.By, r.Ref))
@@ -202,6 +206,6 @@ func (d *Draft) accountFor(note *Note, r *slip.Return) {
 	}
 	d.reduce(&o, gone)
 	if o.Amount == 0 {
-		d.put(EndingKey(r.Ref), &Ending{false, r.Reason, o.Asset, o.Released, o.Until})
+		d.put(EndingKey(r.Ref), &Ending{false, r.Reason, o.Asset, o.Released, o.Until, 0})
 	}
 }

@@ -17,7 +17,7 @@ func countedKey(desk format.Address, ref slip.Ref) string {
 
 // countCause follows the rebooking of a desk's leg, release or refused take.
 func (d *Draft) countCause(s *Survivor) {
-	asset, paidOut := s.Asset, d.sum(goneKey(s.Payer, s.Ref))
+	asset, paidOut := s.Asset, d.sum(goneKey(s.Payer, s.Ref)).Add(d.sum(goneKey(s.Payer, fillName(s.Ref))))
 	switch leg := (&slip.Return{Payment: s.Payment, Trade: s.Trade}); {
 	case s.Mailbox != s.Payer: // an heir has it
 		return
@@ -34,6 +34,9 @@ func (d *Draft) countCause(s *Survivor) {
 	d.setSum(key, paidOut)
 	// The rest of an offer is lost with its note, which a close must go on missing.
 	notes := uint64(flagIf(s.Trade.Taker, 1))
+	if s.Trade.Taker { // which a take's change alone is not
+		d.setSum(countedKey(s.Payer, fillName(s.Ref)), amount{Lo: 1})
+	}
 	d.addFlow(Flow{Channel: Channel{FromMember, s.Payer, asset}, Count: notes, Sum: paidOut.Sub(counted)})
 }
 
@@ -50,9 +53,12 @@ func (d *Draft) countRestOf(note *Note) bool {
 		return false
 	}
 	d.set(key, nil)
-	if _, isOffer := deal.(*slip.Offer); isOffer {
-		from := Channel{FromMember, note.Stamp.Partition, o.Asset}
-		d.addFlow(Flow{from, note.Stamp.Number, 1, amount{Lo: o.Amount - counted.Lo}})
+	notes, rest := uint64(1), o.Amount-counted.Lo
+	if d.take(countedKey(note.Stamp.Partition, fillName(o.Ref)), amount{Lo: 1}) {
+		notes = 0
+	}
+	if notes+rest > 0 {
+		d.addFlow(Flow{Channel{FromMember, note.Stamp.Partition, o.Asset}, note.Stamp.Number, notes, amount{Lo: rest}})
 	}
 	return true
 }

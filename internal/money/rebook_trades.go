@@ -31,6 +31,18 @@ func (d *Draft) goneAlready(desk format.Address, ref slip.Ref, most uint64) uint
 	return gone.Lo
 }
 
+// fillName tells what a take's fill has cost from its change, which is gone under the take's own Ref.
+func fillName(take slip.Ref) slip.Ref { return ShareName(take, format.Address{}) }
+
+// restOfTake returns a desk's take less what was paid out of it before its note came again, and whether it was filled.
+func (d *Draft) restOfTake(desk format.Address, t *slip.Take) (_ *slip.Take, refilled bool) {
+	rest := *t
+	paid := d.goneAlready(desk, fillName(t.Ref), rest.Amount)
+	rest.Amount -= paid
+	rest.Amount -= d.goneAlready(desk, t.Ref, rest.Amount)
+	return &rest, paid > 0
+}
+
 // ShareName stands for the Ref of one share of an offer among survivors, since all its shares have the same.
 func ShareName(ref slip.Ref, teller format.Address) slip.Ref {
 	digest := sha256.Sum256(append(ref[:], teller[:]...))
@@ -99,13 +111,13 @@ func (d *Draft) refill(taker format.Address, t *slip.Take, got uint64) {
 		d.enter(a, &t.Maker, saleOf(taker, t, got))
 	}
 	if d.facts.inRoster(taker) {
-		d.add(goneKey(taker, t.Ref), amount{Lo: t.Amount})
+		d.add(goneKey(taker, fillName(t.Ref)), amount{Lo: t.Amount})
 		d.payDesk(d.takersLeg(taker, t, got))
 		return
 	}
 	a := d.exchange(taker, t.Asset, t.Amount, t.For, got)
 	a.countSpent(d.facts.Now, t.Asset, t.Amount)
-	v := &pastVerdict{order: bareFingerprint(taker, new(t.Order())), entry: a.Number + 1, got: got}
+	v := &pastVerdict{order: bareFingerprint(taker, new(t.Order())), entry: a.Number + 1, got: got, paid: t.Amount}
 	if _, decided := d.verdictOn(a, t.Ref); !decided {
 		d.put(verdictKey(a.wallet, t.Ref), v)
 	}

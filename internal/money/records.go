@@ -101,6 +101,7 @@ type pastVerdict struct {
 	entry  uint64
 	at     slip.Time // 0 if it is not known, as an earlier release recorded none
 	got    uint64    // by a take
+	paid   uint64    // for that. An earlier release recorded none, and charged a take's whole amount.
 }
 
 // isClosed reports the verdict of a cancel that came first. That knew no terms, so it answers an order with any.
@@ -143,6 +144,9 @@ func (v *pastVerdict) Code(c *codec.Coder) {
 	}
 	if v.got > 0 || c.More() {
 		codec.Uint(c, &v.got)
+	}
+	if v.paid > 0 || c.More() {
+		codec.Uint(c, &v.paid)
 	}
 }
 

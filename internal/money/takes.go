@@ -1,6 +1,7 @@
 package money
 
 import (
+	"cmp"
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
@@ -23,23 +24,45 @@ func (d *Draft) dealt(note *Note, deal slip.Deal) Verdict {
 	if !isTake {
 		return d.offered(note, deal.(*slip.Offer))
 	}
-	if d.goneAlready(note.From, t.Ref, t.Amount) > 0 {
-		return Verdict{Outcome: Credited}
-	}
-	if d.awaitRows(note.From) || d.awaitRows(t.Maker) {
+	t, refilled := d.restOfTake(note.From, t)
+	if t.Amount > 0 && (d.awaitRows(note.From) || d.awaitRows(t.Maker)) {
 		return Verdict{}
 	}
+	if refilled || t.Amount == 0 {
+		d.giveChange(note.From, t, 0)
+		return Verdict{Outcome: Credited}
+	}
+	order.Amount = t.Amount
 	var got uint64
+	charged := d.charged(t)
 	reason := d.try(func() (reason slip.Reason) {
-		got, reason = d.fill(note.From, true, t)
+		got, reason = d.fill(note.From, true, charged)
 		return reason
 	})
 	if reason != slip.None {
 		d.payDesk(d.returnOf(order.Payment(note.From), reason, slip.Trade{Taker: true, Ref: t.Offer}))
 		return because(SentBack, reason)
 	}
-	d.payDesk(d.takersLeg(note.From, t, got))
+	d.payDesk(d.takersLeg(note.From, charged, got))
+	d.giveChange(note.From, t, charged.Amount)
 	return Verdict{Outcome: Credited}
+}
+
+// charged returns a take with only the amount that its whole units cost, at the offer's present price.
+func (d *Draft) charged(t *slip.Take) *slip.Take {
+	charged := *t
+	if o, found := load[Standing](d, OfferKey(t.Maker, t.Offer)); found && d.whyEnded(&o, d.listOf(o.Maker)) == slip.None {
+		charged.Amount = o.Charge(t.Amount)
+	}
+	return &charged
+}
+
+// giveChange releases the rest of a desk's take, which came with all its money.
+func (d *Draft) giveChange(desk format.Address, t *slip.Take, paid uint64) {
+	if paid < t.Amount {
+		rest := &Standing{Maker: desk, Offer: slip.Offer{Ref: t.Ref, Asset: t.Asset, Amount: t.Amount - paid}}
+		d.payDesk(d.restOf(rest, slip.Change))
+	}
 }
 
 // fill takes out of an offer what a take buys, and pays the maker. The take's money is in hand, and the caller pays the taker.
@@ -116,6 +139,7 @@ func (d *Draft) orderDeal(note *Note, deal slip.Deal) Verdict {
 	v, repeated := d.verdictOn(a, o.Ref)
 	if repeated {
 		this := fingerprint(digest[:])
+		o.Amount = min(o.Amount, cmp.Or(v.paid, o.Amount))
 		if v.isClosed() || v.got > 0 && v.order == bareFingerprint(from, &o) { // the second was rebooked
 			this = v.order
 		}
@@ -127,12 +151,17 @@ func (d *Draft) orderDeal(note *Note, deal slip.Deal) Verdict {
 	v = pastVerdict{order: fingerprint(digest[:]), entry: a.Number + 1, at: d.facts.Now}
 	before := *a
 	before.Balances, before.spent.sums = slices.Clone(a.Balances), slices.Clone(a.spent.sums)
+	charged := deal
+	if t, isTake := deal.(*slip.Take); isTake {
+		charged = d.charged(t)
+		v.paid = charged.Order().Amount
+	}
 	v.reason = d.try(func() (reason slip.Reason) {
-		v.got, reason = d.makeDeal(a, from, deal)
+		v.got, reason = d.makeDeal(a, from, charged)
 		return reason
 	})
 	if v.reason != slip.None {
-		a, v.got = &before, 0
+		a, v.got, v.paid = &before, 0, 0
 	}
 	d.put(verdictKey(a.wallet, o.Ref), &v)
 	d.conclude(a, from, &v, v.advice(deal, digest))
@@ -184,6 +213,7 @@ func (d *Draft) conclude(a *account, from format.Address, v *pastVerdict, advice
 // advice returns what a wallet is told of its deal.
 func (v *pastVerdict) advice(deal slip.Deal, digest format.Hash) slip.Advice {
 	o := deal.Order()
+	o.Amount = cmp.Or(v.paid, o.Amount)
 	advice := slip.Advice{Event: slip.Offered, Ref: o.Ref, Party: o.Payee, Asset: o.Asset, Amount: ledger.Sum{Lo: o.Amount}, Terms: slip.Terms(digest[:])}
 	if t, isTake := deal.(*slip.Take); isTake {
 		advice.Event, advice.Trade = slip.Traded, &slip.Trade{Taker: true, Ref: t.Offer, Asset: t.For, Amount: v.got}

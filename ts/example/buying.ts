@@ -116,7 +116,7 @@ export function wireBuying(session: Session): () => void {
     const take = readTake(offer);
     const proposal = {
       title: `Buy ${offer.asset} from ${nameOf(offer.maker)}?`,
-      gives: { label: "You pay", asset: offer.for, amount: take.amount },
+      gives: { label: "You pay at most", asset: offer.for, amount: take.amount },
       gets: { label: "You get at least", asset: offer.asset, amount: take.least },
       price: `At the price shown, ${formatPrice(offer)}.`,
       party: offer.maker,

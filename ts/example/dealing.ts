@@ -78,7 +78,7 @@ function outcomeOf(deal: Deal): string {
     if (deal.outcome === "refused") return `Nothing was cancelled. ${why(deal)}`;
     return deal.released > 0n ? `Cancelled: ${formatMoney(deal.released, deal.asset)} is back in your balance.` : "The offer has ended.";
   }
-  const money = formatMoney(deal.amount, deal.asset);
+  const money = formatMoney((deal.kind === "take" ? deal.paid : undefined) ?? deal.amount, deal.asset);
   if (deal.outcome === "refused") return `${deal.kind === "take" ? "Nothing was traded" : "No offer was made"}. ${whyNotMade(deal)}`;
   if (deal.kind === "take") return `Traded: you paid ${money}, and got ${formatMoney(deal.got ?? 0n, deal.for)}.`;
   return `Your offer of ${money} is open. Send its link to a desk.`;

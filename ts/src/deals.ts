@@ -58,8 +58,8 @@ interface Made extends Verdict, Flagged {
 /** An offer, and what is known of its making. A saved one has its `offer`, with the link. */
 export type Offered = Made & { kind: "offer"; want: bigint; offer?: OfferLink };
 
-/** A take, and what is known of it. A saved one has what it `got`, and the id that both parties' statements have. */
-export type Traded = Made & { kind: "take"; maker: string; least: bigint; got?: bigint; tradeID?: string };
+/** A take, and what is known of it. A saved one has what it `paid` and `got`, and the id that both parties' statements have. */
+export type Traded = Made & { kind: "take"; maker: string; least: bigint; paid?: bigint; got?: bigint; tradeID?: string };
 
 /** A cancel of the `offer` with that id or link. It has what this call has `released` of the `asset`, which is nothing after a repeat. */
 export type Cancelled = Verdict & { kind: "cancel"; offer: string; time: number; asset: string; released: bigint };
@@ -201,7 +201,7 @@ export class Deals {
     const isOpen = deal.outcome === "in_doubt";
     if (isOpen) await keep(deal);
     // Only this try's verdict may say what it came to, since a recovery may have lost the last one.
-    for (const result of ["offer", "got", "tradeID", "beforeRecovery"]) Reflect.deleteProperty(deal, result);
+    for (const result of ["offer", "paid", "got", "tradeID", "beforeRecovery"]) Reflect.deleteProperty(deal, result);
     let ended;
     try {
       const head = known ?? (await this.orders.walletsHead());
@@ -251,10 +251,10 @@ export class Deals {
     const answer = await this.tellers.ask({ teller: this.#home(treasury), slip, ref, isAnswer: (advice) => answers(advice, slip) });
     const verdict = await this.orders.verdictIn(answer, treasury, head, began);
     if (verdict.outcome !== "saved") return verdict;
-    const { trade, first = began } = answer.slip as SlipOf<"advice">;
+    const { moved, trade, first = began } = answer.slip as SlipOf<"advice">;
     const offer = dealAt(terms, ref, Number(first));
     if (offer.type === "offer") return { ...verdict, offer: describeLink({ treasury, maker: self, offer }) };
-    return { ...verdict, got: trade?.amount ?? 0n, tradeID: tradeID(formatAddress(self), bytesToHex(ref)) };
+    return { ...verdict, paid: moved?.amount ?? 0n, got: trade?.amount ?? 0n, tradeID: tradeID(formatAddress(self), bytesToHex(ref)) };
   }
 
   /** Returns where an offer lies, if its link or its drawn id says. */

@@ -47,7 +47,7 @@ export interface OfferLink extends Pick<Offer, "asset" | "amount" | "for" | "wan
   until: number;
 }
 
-/** It pays an `amount` of the asset that an offer wants. */
+/** It pays at most an `amount` of the asset that an offer wants: only what the whole units that it gets cost. */
 export interface Take {
   offer: OfferLink;
   amount: bigint;

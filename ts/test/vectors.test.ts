@@ -139,7 +139,8 @@ const kinds: Record<string, (input: string) => Fields | void | Promise<Fields>> 
 const folder = new URL("../../testdata/vectors/", import.meta.url);
 
 test("every file of vectors is read", () => {
-  const files = readdirSync(folder).filter((name) => name.endsWith(".json") && name !== "flow.json");
+  const withOwnTests = ["flow.json", "outcomes.json"];
+  const files = readdirSync(folder).filter((name) => name.endsWith(".json") && !withOwnTests.includes(name));
   assert.deepEqual(new Set(files), new Set(Object.keys(kinds).map((kind) => `${kind}.json`)));
 });
 

@@ -35,7 +35,7 @@ const (
 	KindLook                 // it asks a teller for a maker's offers
 	KindOffers               // the answer to a look or a cancel
 	KindFill                 // what a desk gets by a trade. Its Ref is that of the desk's own offer or take, and its Payer the other party.
-	KindRelease              // what was left of a desk's offer at one teller, and the Reason why that ended
+	KindRelease              // what was left of a desk's offer at one teller, or of its take, and the Reason
 	KindReport               // the answer to a control with a staff key
 	KindMandate              // a wallet's slip that names its recovery key
 

@@ -68,7 +68,7 @@ func OfferTerms(o *Offer) *slip.Offer {
 	}
 }
 
-// A Take pays an Amount of the asset that an offer wants.
+// A Take pays at most an Amount of the asset that an offer wants: only what the whole units that it gets cost.
 type Take struct {
 	Offer  *offerlink.Link
 	Amount uint64

@@ -53,7 +53,7 @@ func endingOf(ctx context.Context, c *remote.Conn, key format.Key, leg *api.Leg)
 		if err != nil {
 			return nil, err
 		}
-		ends := note.Trade != nil && (note.Trade.Taker || note.Trade.Releases())
+		ends := note.Trade != nil && (note.Trade.Taker || note.Trade.Releases() && !leg.Take)
 		if ends && !note.Direct() && note.Stamp.Partition == leg.Via && note.Ref == leg.Ref {
 			return &money.Ending{Reason: note.Reason}, nil
 		}

@@ -115,7 +115,7 @@ func awaitTake(ctx context.Context, w *partition.Writer, t *trader, traded *Trad
 	}
 	traded.Result = tracing.VerdictOnTake(traded.Result, ending, err)
 	if traded.Outcome == api.Saved {
-		traded.Got = ending.Amount
+		traded.Paid, traded.Got = ending.Paid, ending.Amount
 	}
 }
 

@@ -1,6 +1,7 @@
 package trading
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,8 +33,8 @@ type Offered struct {
 // Traded is what became of a take. Saved means that both legs are paid, and Refused that neither is.
 type Traded struct {
 	api.Result
-	Got uint64
-	ID  string // that both parties' statements have; "" unless it is Saved
+	Paid, Got uint64 // Paid is what Got cost, which may be less than the take's amount
+	ID        string // that both parties' statements have; "" unless it is Saved
 }
 
 // Cancelled is what has come back of an offer.
@@ -168,9 +169,10 @@ func Take(ctx context.Context, w *partition.Writer, id string, take api.Take) (T
 	case t.account != nil:
 		awaitTake(ctx, w, &t, &traded)
 	default:
-		traded.Got = traded.Advice.Trade.Amount
+		traded.Paid, traded.Got = traded.Advice.Amount.Lo, traded.Advice.Trade.Amount
 	}
 	if traded.Outcome == api.Saved {
+		traded.Paid = cmp.Or(traded.Paid, take.Amount)
 		traded.ID = slip.TradeID(w.Key.Wallet(), traded.Ref)
 	}
 	return traded, traded.Err

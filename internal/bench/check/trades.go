@@ -63,7 +63,7 @@ func (c *checker) checkLegs(id history.Ref, t *deal, makerDrained bool) {
 		c.violate(OneLeg, "for take %x, %v paid %d, and the maker %v got %d", id, t.Payer, t.debited, t.To, t.credited)
 	case t.credited > 0 && t.sold != t.bought:
 		c.violate(OneLeg, "for take %x, the maker %v gave %d, and %v got %d", id, t.To, t.sold, t.Payer, t.bought)
-	case t.debited != t.Amount || t.bought < t.least:
+	case t.debited > t.Amount || t.credited > t.debited || t.bought < t.least:
 		c.violate(WrongPrice, "take %x of %v asked at least %d for %d, and got %d for %d", id, t.Payer, t.least, t.Amount, t.bought, t.debited)
 	case t.told != 0 && t.told != t.bought:
 		c.violate(WrongPrice, "take %x of %v got %d, and was told %d", id, t.Payer, t.bought, t.told)
@@ -90,13 +90,19 @@ func (c *checker) checkPrices(trades map[history.Ref]*deal, fills []booking) {
 		}
 		place := [2]history.Party{b.Partition, t.To}
 		ahead := slices.IndexFunc(quotes[t.To][reached[place]:], func(q *history.Quote) bool {
-			return !c.before(b.in.certified, q.From) && q.Want > 0 && uint128.From64(t.Amount).Mul64(q.Give).Div64(q.Want).Equals64(b.Amount)
+			return !c.before(b.in.certified, q.From) && t.isPricedBy(q, b.Amount)
 		})
 		if ahead < 0 {
 			c.violate(WrongPrice, "%v gave %d for the %d of take %x, which was not a price of %v then", b.Step, b.Amount, t.Amount, b.Ref, t.To)
 		}
 		reached[place] += max(ahead, 0)
 	}
+}
+
+// isPricedBy reports whether the take got all that its amount buys, and paid only what that costs.
+func (t *deal) isPricedBy(q *history.Quote, got uint64) bool {
+	buys := func(paid uint64) bool { return uint128.From64(paid).Mul64(q.Give).Div64(q.Want).Equals64(got) }
+	return q.Want > 0 && buys(t.Amount) && (t.debited == 0 || buys(t.debited) && !buys(t.debited-1))
 }
 
 // checkHoldings wants a wallet's account to have all that it has bought, and no more. No wallet spends that asset.

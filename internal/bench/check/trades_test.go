@@ -49,6 +49,14 @@ func oneTake(change func(*fill)) story {
 	})
 }
 
+// dearly has a take of 5 meet a price at which 4 buy as much.
+func dearly(f fill) story {
+	return trading(func(w *world, a, b *writer) {
+		w.Quotes.Add(history.Quote{Maker: a.party, Give: 3, Want: 4, From: w.tick()})
+		w.take(a, b, 1, f)
+	})
+}
+
 var tradeBreaches = []breach{
 	{"a taker pays, and gets nothing", []Rule{OneLeg}, oneTake(func(f *fill) { f.bought = 0 })},
 	{"a taker gets its leg, and pays nothing", []Rule{OneLeg}, oneTake(func(f *fill) { *f = fill{bought: 4, holds: 4} })},
@@ -58,7 +66,8 @@ var tradeBreaches = []breach{
 	{"a maker gets the leg of a take that was not filled", []Rule{Overcredited}, oneTake(func(f *fill) { *f = fill{credited: 5, sold: 4} })},
 	{"a take is saved, and not filled", []Rule{Unpaid}, oneTake(func(f *fill) { *f = fill{told: 4} })},
 	{"a fill is at a price that nobody quoted", []Rule{WrongPrice}, oneTake(func(f *fill) { *f = fairly(3) })},
-	{"a taker pays less than it said", []Rule{WrongPrice}, oneTake(func(f *fill) { f.debited-- })},
+	{"a taker pays less than its units cost", []Rule{WrongPrice}, oneTake(func(f *fill) { f.debited-- })},
+	{"a taker pays more than its units cost", []Rule{WrongPrice}, dearly(fill{5, 3, 3, 5, 3, 3})},
 	{"a taker is told of more than it got", []Rule{WrongPrice}, oneTake(func(f *fill) { f.told++ })},
 	{"a repeat is told another amount", []Rule{OutcomeChanged}, trading(func(w *world, a, b *writer) {
 		w.take(a, b, 1, fairly(4))
@@ -80,6 +89,7 @@ var tradeBreaches = []breach{
 }
 
 var tradesAllowed = map[string]story{
+	"a taker keeps its change":        dearly(fill{4, 3, 3, 4, 3, 3}),
 	"a take in doubt has neither leg": oneTake(func(f *fill) { *f = fill{} }),
 	"a take in doubt has both legs":   oneTake(func(f *fill) { f.told = 0 }),
 	"a teller is late to one price, and skips another": trading(func(w *world, a, b *writer) {

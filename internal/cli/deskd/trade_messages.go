@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format/slip"
 )
 
 // An offering is the body of a request to make an offer.
@@ -92,6 +93,7 @@ type listings struct {
 type Dealt struct {
 	Offer    *Listing `json:"offer,omitempty"`
 	Tellers  int      `json:"tellers,omitempty"`
+	Paid     uint64   `json:"paid,string,omitempty"`
 	Got      uint64   `json:"got,string,omitempty"`
 	TradeID  string   `json:"trade_id,omitempty"`
 	Released *uint64  `json:"released,string,omitempty"`
@@ -128,7 +130,7 @@ func tradeIn(n *client.Incoming) *Trade {
 	case kind == client.MovementGot && n.Trade != nil:
 		return &Trade{Kind: TradeFill, ID: n.TradeID(n.Payee), Taker: n.Trade.Taker, Gave: n.Trade.Amount, GaveAsset: n.Trade.Asset}
 	case kind == client.MovementReleased:
-		return &Trade{Kind: TradeRelease, Reason: n.Reason.String()}
+		return &Trade{Kind: TradeRelease, Taker: n.Reason == slip.Change, Reason: n.Reason.String()}
 	case kind == client.MovementRefunded && n.Trade != nil:
 		return &Trade{Kind: TradeRefusal, Taker: n.Trade.Taker, Reason: n.Reason.String()}
 	}

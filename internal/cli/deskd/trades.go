@@ -60,7 +60,7 @@ func (a *api) take(w http.ResponseWriter, r *http.Request) error {
 		return invalid(err)
 	}
 	traded, _ := a.writer.Take(r.Context(), body.ID, t) // the result has the error
-	return a.tellDeal(w, traded.Result, Dealt{Got: traded.Got, Asset: link.Asset, TradeID: traded.ID})
+	return a.tellDeal(w, traded.Result, Dealt{Paid: traded.Paid, Got: traded.Got, Asset: link.Asset, TradeID: traded.ID})
 }
 
 func (a *api) reprice(w http.ResponseWriter, r *http.Request) error {

@@ -59,7 +59,7 @@ func (r *Remote) Offer(ctx context.Context, id string, o client.Offer) (made cli
 // Take is client.Writer.Take at the desk.
 func (r *Remote) Take(ctx context.Context, id string, t client.Take) (client.Traded, error) {
 	result, done := r.deal(ctx, http.MethodPost, "/v1/takes", taking{id, t.Offer.String(), strconv.FormatUint(t.Amount, 10), amountField(t.Least)})
-	return client.Traded{Result: result, Got: done.Got, ID: done.TradeID}, result.Err
+	return client.Traded{Result: result, Paid: done.Paid, Got: done.Got, ID: done.TradeID}, result.Err
 }
 
 // Reprice is client.Writer.Reprice at the desk.

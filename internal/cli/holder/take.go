@@ -19,7 +19,8 @@ func TakeCommand() *cobra.Command {
 		Short: "Buy from an offer: both legs are paid, or neither",
 		Long: `Buy from an offer, whose link comes from 'offers' or from its maker. A teller pays both
 legs in one step, or neither. You get what --pay buys at the offer's present price, rounded
-down. If that is less than --at-least, or more than is left, nothing moves.
+down, and pay only what that costs. If it is less than --at-least, or more than is left,
+nothing moves.
 
 The link names the treasury. A wallet takes only desks' offers.
 
@@ -36,7 +37,7 @@ in doubt (4: repeat it with the same link and --id). One --id never trades twice
 			return nil
 		},
 	}
-	cmd.Flags().String("pay", "", "the `amount` to pay, of the asset that the offer wants (required)")
+	cmd.Flags().String("pay", "", "the largest `amount` to pay, of the asset that the offer wants (required)")
 	cmd.Flags().String("at-least", "", "the least `amount` to get (default what the link's price gives)")
 	cmd.Flags().String("id", "", "an idempotency `key`: the same one means the same take (default a new one, so each run trades)")
 	command.Require(cmd, "pay")
@@ -61,8 +62,9 @@ in doubt (4: repeat it with the same link and --id). One --id never trades twice
 			newID: func(w *client.Writer) string { return w.NewTakeID(t) },
 			make: func(at deskd.Trader, id string) (report, error) {
 				traded, err := at.Take(cmd.Context(), id, t)
-				text := fmt.Sprintf("traded\tpaid %s, got %s", money(t.Amount, t.Offer.For), money(traded.Got, t.Offer.Asset))
-				return report{traded.Result, deskd.Dealt{Got: traded.Got, Asset: t.Offer.Asset, TradeID: traded.ID}, text}, err
+				text := fmt.Sprintf("traded\tpaid %s, got %s", money(traded.Paid, t.Offer.For), money(traded.Got, t.Offer.Asset))
+				dealt := deskd.Dealt{Paid: traded.Paid, Got: traded.Got, Asset: t.Offer.Asset, TradeID: traded.ID}
+				return report{traded.Result, dealt, text}, err
 			},
 		}.place(s)
 	})

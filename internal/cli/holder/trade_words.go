@@ -13,6 +13,9 @@ func describeTrade(note deskd.Received) string {
 	case deskd.TradeFill:
 		return fmt.Sprintf("traded with %v for %s", note.From, money(t.Gave, t.GaveAsset))
 	case deskd.TradeRelease:
+		if t.Taker {
+			return fmt.Sprintf("change from take %v", note.Ref)
+		}
 		return fmt.Sprintf("released from offer %v: %s", note.Ref, t.Reason)
 	default:
 		return fmt.Sprintf("return of %v, which was not traded", note.Ref) // its memo is the reason

@@ -126,6 +126,9 @@ const (
 	// Why a payout comes back, or cannot be settled.
 	BankReturned
 	NoSuchPayout
+
+	// Why a part of a desk's take comes back.
+	Change
 )
 
 var reasonTexts = map[Reason]string{
@@ -193,6 +196,7 @@ var reasonTexts = map[Reason]string{
 	DepositRepeats:   "it repeats a deposit that was credited",
 	BankReturned:     "the bank has returned the payout",
 	NoSuchPayout:     "no such payout is on record",
+	Change:           "it is the change of a take, and too little to buy one more unit",
 	Paced:            "too many keys that were never paid have sent orders",
 	Unproved:         "it may bring back a payment of an earlier release, and is in suspense until someone settles it",
 }

@@ -52,6 +52,17 @@ func (p Price) Buys(paid uint64) (got uint64, ok bool) {
 	return got, true
 }
 
+// Charge returns what a taker pays of an amount: the least that buys as much as all of it would.
+func (p Price) Charge(most uint64) uint64 {
+	got, ok := p.Buys(most)
+	if !ok || got == 0 {
+		return most
+	}
+	high, low := bits.Mul64(got, p.Want)
+	cost, rest := bits.Div64(high, low, p.Give)
+	return cost + min(rest, 1)
+}
+
 // An Offer has a teller reserve an amount, and sell it to whoever pays the price.
 type Offer struct {
 	Ref    Ref
@@ -101,7 +112,7 @@ type Take struct {
 	Maker    format.Address
 	Offer    Ref
 	Asset    string
-	Amount   uint64
+	Amount   uint64 // the most that it pays
 	For      string // the asset that it gets
 	Least    uint64 // of that
 	Guard    *Guard
@@ -155,5 +166,5 @@ func TradeID(taker format.Address, take Ref) string { return taker.String() + ".
 // Filled reports whether both legs were paid. It is false for nil.
 func (t *Trade) Filled() bool { return t != nil && t.Amount > 0 }
 
-// Releases reports the return of what was left of an offer. It is false for nil.
+// Releases reports the return of what was left of an offer, or of a take. It is false for nil.
 func (t *Trade) Releases() bool { return t != nil && !t.Taker && t.Amount == 0 }

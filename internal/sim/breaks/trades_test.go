@@ -27,6 +27,8 @@ func inPasses(name, symptom, file, old, replacement string) breakage {
 var tradeRules = []breakage{
 	// Price
 	inTrades("a take is rounded up", "false", "takes.go", "got, fits := o.Buys(t.Amount)", "got, fits := o.Buys(t.Amount)\nif got*o.Want < t.Amount*o.Give && got >= t.Least && got < o.Amount && !o.Whole && !isDesk {\ngot++\n}"),
+	inTrades("a take is charged its whole amount", "false", "takes.go", "charged.Amount = o.Charge(t.Amount)", ""),
+	inTrades("a desk gets no change", "money made or lost", "takes.go", "d.giveChange(note.From, t, charged.Amount)", ""),
 	inTrades("a take gets any asset", mustRefuse, "takes.go", "t.Asset != o.For || t.For != o.Asset", "t.Asset != o.For"),
 	inTrades("a take pays any asset", mustRefuse, "takes.go", "t.Asset != o.For || t.For != o.Asset", "t.For != o.Asset"),
 	inTrades("a take gets less than its least", mustRefuse, "takes.go", "got < t.Least", "got == 0"),
@@ -90,6 +92,7 @@ var tradeRules = []breakage{
 	inPasses("a new key owes no list", "a list stays owed", "lists.go", "d.put(OwedListsKey, new(allTellers))", ""),
 
 	// Reconciling
-	inTrades("a rebooked take is filled again", "paid again after a recovery", "takes.go", "d.goneAlready(note.From, t.Ref, t.Amount) > 0", "false"),
+	inTrades("a rebooked take is filled again", "paid again after a recovery", "takes.go",
+		"d.restOfTake(note.From, t)", "t, false"),
 	inTrades("a rebooked fill leaves its offer whole", "wrong rebooking", "rebook_trades.go", "d.takeFromOffer(t.Maker, t.Offer, got)", ""),
 }

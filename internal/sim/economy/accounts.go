@@ -43,6 +43,7 @@ type verdict struct {
 	entry  uint64
 	at     slip.Time
 	got    uint64 // by a take
+	paid   uint64 // for that
 }
 
 type credit struct {

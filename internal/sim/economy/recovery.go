@@ -85,7 +85,8 @@ func canLose(p *party, s step) bool {
 	}
 	switch says.(type) {
 	case *slip.Take: // rebooking ends a wallet's offers, and a real teller's all end before a take could be judged anew
-		legs, isFill := len(survivorsOf(s)), s.verdict.Reason == slip.None
+		legs := len(slices.DeleteFunc(survivorsOf(s), func(s money.Survivor) bool { return !s.Trade.Filled() }))
+		isFill := s.verdict.Reason == slip.None
 		return note.Stamp == nil && (paid || s.verdict.Outcome == money.Refused) || isFill && legs == 2 || !isFill && paid && s.verdict.Reason != slip.PayeeFull
 	case *slip.Offer:
 		return note.Stamp != nil && (s.verdict.Outcome == money.Credited || paid)

@@ -162,6 +162,12 @@ func (j judge) desksDeal(d slip.Deal) {
 		got, bar := j.match(desk, t)
 		j.checkAllowed(made, bar)
 		if made {
+			most := t.Amount
+			t = j.atCost(t)
+			if t.Amount < most {
+				j.owe(desk, j.p, t.Ref, t.Asset, most-t.Amount, slip.Trade{})
+				j.e.counts["a desk gets change"]++
+			}
 			j.filled(desk, t, got)
 			j.owe(desk, j.e.byAddress[t.Maker], t.Ref, t.For, got, slip.Trade{Taker: true, Ref: t.Offer, Asset: t.Asset, Amount: t.Amount})
 		} else {
@@ -214,6 +220,18 @@ func (j judge) match(taker *party, t *slip.Take) (got uint64, bar string) {
 	return got, ""
 }
 
+// atCost returns a take with the least amount that buys as much.
+func (j judge) atCost(t *slip.Take) *slip.Take {
+	cheap := *t
+	if s := j.shareOf(t.Maker, t.Offer); s != nil && j.whyEnded(s, j.facts.Account, j.facts.Now) == "" {
+		want := j.quoteOf(s).Want
+		for got := t.Amount * s.Give / want; got > 0 && (cheap.Amount-1)*s.Give/want == got; {
+			cheap.Amount--
+		}
+	}
+	return &cheap
+}
+
 // filled enters the maker's side of a fill.
 func (j judge) filled(taker *party, t *slip.Take, got uint64) {
 	s, trade := j.shareOf(t.Maker, t.Offer), slip.Trade{Ref: t.Ref, Asset: t.For, Amount: got}
@@ -244,7 +262,9 @@ func (j judge) walletsDeal(a *account, d slip.Deal) {
 	} else if v.got > 0 {
 		event = slip.Traded
 	}
-	if advice := j.told(a, event, v.entry); advice.Reason != v.reason || advice.Repeat != repeat || !advice.Decides(d) || v.got > 0 && advice.Trade.Amount != v.got {
+	advice := j.told(a, event, v.entry)
+	hasOtherLegs := v.got > 0 && (advice.Trade.Amount != v.got || advice.Amount.Lo != v.paid)
+	if advice.Reason != v.reason || advice.Repeat != repeat || !advice.Decides(d) || hasOtherLegs {
 		fail("false verdict", "%v is told %+v, and the verdict is %+v", a.holder, advice, v)
 	}
 }
@@ -253,6 +273,10 @@ func (j judge) newDeal(a *account, d slip.Deal, made bool) verdict {
 	o, bar := d.Order(), ""
 	v := verdict{terms: slip.TermsOf(d), reason: j.verdict.Reason, entry: a.number() + 1, at: j.facts.Now}
 	t, isTake := d.(*slip.Take)
+	if isTake {
+		t = j.atCost(t)
+		o = t.Order()
+	}
 	switch roster := j.facts.Account; {
 	case roster.Index(a.holder.address) >= 0, roster.EverBank(a.holder.address), a.balances()[o.Asset] < int64(o.Amount):
 		bar = "its account"
@@ -280,6 +304,7 @@ func (j judge) newDeal(a *account, d slip.Deal, made bool) verdict {
 	case isTake:
 		enter(o.Asset, -int64(o.Amount))
 		enter(t.For, int64(v.got))
+		v.paid = o.Amount
 		j.filled(a.holder, t, v.got)
 	default:
 		enter(o.Asset, -int64(o.Amount))

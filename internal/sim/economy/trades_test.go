@@ -11,7 +11,8 @@ func withTrades(c *Config) { c.Trades, c.Retail, c.Steps = true, true, 500 }
 
 func TestTradesBreakNoRule(t *testing.T) {
 	reached := []string{
-		"a wallet fills a desk's offer", "a desk fills a desk's offer", "a desk fills a wallet's offer", "a release", "a release is held", "a cancel overtakes its offer",
+		"a wallet fills a desk's offer", "a desk fills a desk's offer", "a desk fills a wallet's offer", "a desk gets change",
+		"a release", "a release is held", "a cancel overtakes its offer",
 		"take read", "take read: " + slip.OtherTerms.String(), "offer read: " + slip.Cancelled.String(), "offer sent back: " + slip.Cancelled.String(),
 		"take sent back: " + slip.Misrouted.String(), "offer refused: " + slip.Frozen.String(), "offer refused: " + slip.OverDailyLimit.String(),
 		"bounced return sent back: " + slip.Filled.String(), "a trade is rebooked", "books closed", "look read",

@@ -68,6 +68,7 @@ const texts = {
   depositRepeats: "it repeats a deposit that was credited",
   bankReturned: "the bank has returned the payout",
   noSuchPayout: "no such payout is on record",
+  change: "it is the change of a take, and too little to buy one more unit",
 };
 
 export const reasons = Object.fromEntries(Object.keys(texts).map((name, number) => [name, number])) as Record<keyof typeof texts, number>;
