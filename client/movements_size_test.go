@@ -28,6 +28,7 @@ func TestTheFullestDraftFitsATransition(t *testing.T) {
 		}
 		facts.Policy = *api.SortedPolicy(&facts.Policy)
 		d := &booking.Draft{Terms: booking.Terms{Net: net, Key: key, Account: account, Earlier: earlier.Migrate(nil, WriterOptions{})}, Facts: facts, Event: new(Event)}
+		d.Room = math.MaxInt // so that only the formats' limits bind
 		d.Draft = money.NewDraft(facts, booking.ReadFunc(func(string) ([]byte, error) { return nil, nil }), nil)
 		for i := range format.MaxConsumed {
 			opened := &money.Note{From: stranger(i), Plain: &seal.Content{Asset: asset(i), Amount: math.MaxUint64}}

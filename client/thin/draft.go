@@ -54,7 +54,8 @@ func (w host) Draft() writer.Draft {
 		d.Binding = w.chain.treasury.Account
 		d.Account = d.Binding.ID(w.pool.Network)
 	}
-	for w.takesNotes() && len(d.Consumed) < w.chain.treasury.maxNotes() && d.consume(in.queue[0]) {
+	most, room := w.chain.treasury.maxNotes(), w.core.HostRoom()
+	for w.takesNotes() && len(d.Consumed) < most && d.Bytes() < room && d.consume(in.queue[0]) {
 		in.weight -= in.queue[0].Size()
 		in.queue = in.queue[1:]
 	}
@@ -103,6 +104,20 @@ func (d *draft) output(to format.Address, g Gist) {
 	d.bytes += g.size()
 }
 
+func (d *draft) Bytes() int {
+	return d.bytes + len(d.Consumed)*(d.changeSize().consumed+len(format.NoteID{}))
+}
+
+func (d *draft) changeSize() changeSize {
+	switch {
+	case d.chain.teller:
+		return tellerChange
+	case d.chain.member:
+		return deskChange
+	}
+	return walletChange
+}
+
 func (d *draft) Pay(p *writer.Payment) (fits bool, _ error) {
 	g := *p.Content.(*Gist)
 	if !d.hasRoom(1, g) {
@@ -119,21 +134,18 @@ func (d *draft) End() (*writer.Transition, error) {
 	if len(d.Consumed)+len(d.Outputs) == 0 && !d.mustBind() {
 		return nil, nil
 	}
-	size := walletChange
+	size := d.changeSize()
 	if d.chain.member {
 		stamps := make([]*format.Stamp, len(d.consumed))
 		for i, n := range d.consumed {
 			stamps[i] = n.Stamp
 		}
-		d.Marks, size = d.chain.treasury.Account.NextMarks(d.Account, d.Marks, stamps), deskChange
+		d.Marks = d.chain.treasury.Account.NextMarks(d.Account, d.Marks, stamps)
 	} else {
 		d.Checkpoint = d.Number
 		for _, n := range d.consumed {
 			size.fixed += GistOf(n).memo
 		}
-	}
-	if d.chain.teller {
-		size = tellerChange
 	}
 	d.Change = noise(min(size.fixed+size.consumed*len(d.Consumed)+size.paid*len(d.Outputs), format.MaxChange))
 	if d.chain.public != nil {

@@ -48,6 +48,7 @@ type Terms struct {
 	AccountID format.Hash
 	Number    uint64   // of the transition
 	Marks     []uint64 // of the transition before
+	Room      int      // bytes of notes and duties, as the writer's line has lately carried
 	Teller    bool
 	Opaque    bool
 	LowDisks  bool
@@ -137,6 +138,9 @@ func (d *Draft) HasJoined(a format.Address) bool {
 
 // Consume books a note. Unless the verdict is Done, nothing has changed.
 func (d *Draft) Consume(note *api.Incoming) money.Verdict {
+	if d.isFull() {
+		return money.Verdict{Outcome: money.NoRoom}
+	}
 	if d.Opaque {
 		return d.consumeOpaque(note)
 	}

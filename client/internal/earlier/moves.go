@@ -141,6 +141,7 @@ func (w *migrator) DraftMoves(d *booking.Draft) {
 func (w *migrator) draftMove(d *booking.Draft, move upgrade.Move, m *moving) (emptied bool) {
 	keys, lapped, left := w.uncommittedKeys(move.Table, d), m.from == "", false
 	m.stalled = false
+	hasRoom := d.Portion()
 	for from, first := m.from, true; ; first = false {
 		if len(keys) == 0 {
 			m.from = from
@@ -149,7 +150,7 @@ func (w *migrator) draftMove(d *booking.Draft, move upgrade.Move, m *moving) (em
 		if len(keys) == 0 {
 			break
 		}
-		if !first && !d.HasRoom() {
+		if !first && (!hasRoom() || !d.HasRoom()) {
 			return false
 		}
 		some := keys[:min(len(keys), move.AtOnce)]

@@ -185,8 +185,9 @@ func handEstate(ctx context.Context, w *partition.Writer, heir format.Address) e
 		}
 		verdict, err := w.CommitStep(ctx, func(d *booking.Draft) money.Verdict {
 			parts := slices.Collect(slices.Chunk(keys, recordsInEstate))
+			hasRoom := d.Portion()
 			first := suspense.HandOver(d.Draft, heir, parts[0])
-			for i := 1; i < len(parts) && first.Outcome == money.Paid && d.HasRoom(); i++ {
+			for i := 1; i < len(parts) && first.Outcome == money.Paid && hasRoom() && d.HasRoom(); i++ {
 				suspense.HandOver(d.Draft, heir, parts[i]) // what has no room stays for the next transition
 			}
 			return first

@@ -79,6 +79,9 @@ func (w host) Draft() writer.Draft {
 	return drafting{w.Writer, d, p, money.ReconciledIn(d.Get(money.ReconciledKey))}
 }
 
+// Bytes implements writer.Draft.
+func (d drafting) Bytes() int { return d.draft.Bytes() }
+
 // Pay implements writer.Draft.
 func (d drafting) Pay(p *writer.Payment) (fits bool, err error) {
 	batch := p.Content.([]api.Outgoing)

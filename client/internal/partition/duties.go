@@ -140,6 +140,7 @@ func (w *Writer) beginDraft(now time.Time, tip *api.Event) *booking.Draft {
 	maps.DeleteFunc(w.duties.fullHomes, isOver)
 	d := &booking.Draft{Terms: booking.Terms{
 		Net: w.Client.Net, Key: w.Key, Account: w.Account(), AccountID: tip.Account, Number: tip.Number + 1, Marks: tip.Marks,
+		Room: w.Core.HostRoom(),
 		Teller: w.IsTeller(), Opaque: w.options.Opaque, LowDisks: now.Before(w.duties.lowDisksUntil), Answers: w.asking.forNow,
 	}}
 	if tip.Number == 0 {

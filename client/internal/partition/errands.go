@@ -53,8 +53,9 @@ func (w *Writer) untilErrand(now time.Time) time.Duration {
 }
 
 func (w *Writer) draftErrands(now time.Time, d *booking.Draft) {
+	hasRoom := d.Portion()
 	for _, e := range w.duties.errands {
-		if e.in != nil || e.done || now.Before(e.notBefore) {
+		if e.in != nil || e.done || now.Before(e.notBefore) || !hasRoom() {
 			continue
 		}
 		if w.Leaving.final && !w.reconciling {

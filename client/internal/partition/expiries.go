@@ -56,9 +56,11 @@ func (w *Writer) draftExpiries(d *booking.Draft) {
 }
 
 func (w *Writer) draftExpired(d *booking.Draft) (done bool) {
+	hasRoom := d.Portion()
+	expire := func(key string) bool { return hasRoom() && d.Step(func() money.Verdict { return d.Expire(key) }).Done() }
 	for key, err := range w.Book.Register.Keys(money.ExpiryTable, w.expiredBefore()) {
 		d.Failure = cmp.Or(d.Failure, err)
-		if err == nil && d.Get(key) != nil && !d.Step(func() money.Verdict { return d.Expire(key) }).Done() {
+		if err == nil && d.Get(key) != nil && !expire(key) {
 			return false
 		}
 	}
@@ -67,7 +69,8 @@ func (w *Writer) draftExpired(d *booking.Draft) (done bool) {
 
 // draftTidying releases the offers of desks that have left, of wallets that have joined, and from before a recovery.
 func (w *Writer) draftTidying(d *booking.Draft) (done bool) {
-	tidy := func(key string) bool { return d.Step(func() money.Verdict { return d.Tidy(key) }).Done() }
+	hasRoom := d.Portion()
+	tidy := func(key string) bool { return hasRoom() && d.Step(func() money.Verdict { return d.Tidy(key) }).Done() }
 	for _, desk := range slices.Concat(d.Account.Roster().Left, d.Account.Roster().Joined) {
 		if !tidy(money.MakerKey(slip.WalletOf(desk))) {
 			return false

@@ -145,7 +145,7 @@ func (w *Writer) releaseHeld(now time.Time, d *booking.Draft) {
 	more := len(w.Core.Pipeline()) > 0                         // which may hold some
 	from, lapIsIdle := pace.turn, pace.turn == money.HeldTable // a lap from the first key that has found nothing is the last
 	passed := map[format.Address]string{}                      // the register keeps a record until its release commits
-	for d.HasRoom() && d.Returns.Sent < d.Returns.Most {
+	for hasRoom := d.Portion(); hasRoom() && d.HasRoom() && d.Returns.Sent < d.Returns.Most; {
 		key, err := w.nextHeld(from)
 		d.Failure = cmp.Or(d.Failure, err)
 		switch {

@@ -35,7 +35,17 @@ func (p *pace) add(now time.Time, bytes int) { *p = pace{p.recent(now) + float64
 
 func (m *Machine) window() int { return min(leastWindow+int(m.route.pace.recent(m.Now)), mostWindow) }
 
-// room is the bytes of payments after which a transition takes no more. An operator cannot split one, and one of megabytes
+// HostRoom is the bytes after which the next transition takes no more of the host's own work, such as notes and what
+// they cause. That has no deadline, so long turns do not shrink it. It leaves half to the payments that wait.
+func (m *Machine) HostRoom() int {
+	room := m.window() / minDepth
+	if len(m.payments.queue) > 0 {
+		return room / 2
+	}
+	return room
+}
+
+// room is the bytes after which a transition takes no more payments. An operator cannot split one, and one of megabytes
 // would hold a slow disk up. Even leastWindow is seconds of work once many desks share that disk, so long turns shrink it.
 func (m *Machine) room() int {
 	room := m.window() / minDepth

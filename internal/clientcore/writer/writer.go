@@ -64,7 +64,7 @@ type Host interface {
 	Due() time.Duration
 	// KnowsTime reports whether the host can date a transition. If not, it finds out the time, and then calls Later.
 	KnowsTime() bool
-	// Draft begins the next transition.
+	// Draft begins the next transition, with as much of that work as HostRoom allows.
 	Draft() Draft
 	// Store starts to sign t, which may be nil, and to make it durable with the refusals. It calls Signed, and then Stored.
 	// Writes must reach the disk in order, and none after one that failed.

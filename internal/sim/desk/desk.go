@@ -47,7 +47,8 @@ type Desk struct {
 	*sim.Process
 	Config
 	Core  *writer.Machine
-	Whims int // transitions to write even with nothing in them
+	Whims int              // transitions to write even with nothing in them
+	Owed  []format.Address // each gets an output that no caller asks for, as from a teller with a backlog
 
 	w        *sim.World
 	signer   sim.Writer
@@ -205,7 +206,7 @@ func (d host) Claimed(_ *writer.CatchUp, unchanged bool) {
 }
 
 func (d host) Due() time.Duration {
-	if d.Whims > 0 || d.Mailbox != nil && d.Mailbox.Waiting() {
+	if d.Whims > 0 || len(d.Owed) > 0 || d.Mailbox != nil && d.Mailbox.Waiting() {
 		return 0
 	}
 	return writer.Never
@@ -215,6 +216,7 @@ type draft struct {
 	*Desk
 	runs []format.Run
 	pay  []format.Address
+	owed []format.Address
 
 	refusals int
 }
@@ -224,8 +226,13 @@ func (d host) Draft() writer.Draft {
 	if d.Mailbox != nil {
 		next.runs = d.Mailbox.Take()
 	}
+	for len(d.Owed) > 0 && next.Bytes() < d.Core.HostRoom() {
+		next.owed, d.Owed = append(next.owed, d.Owed[0]), d.Owed[1:]
+	}
 	return next
 }
+
+func (d *draft) Bytes() int { return len(d.owed) * d.NoteSize }
 
 func (d *draft) Pay(p *writer.Payment) (fits bool, err error) {
 	if order := p.Content.(*oracle.Order); order.SetAside || d.Overdraws != nil && d.Overdraws(order) {
@@ -247,7 +254,7 @@ func (d *draft) Refuse(p *writer.Payment) writer.Place {
 	return writer.Aside
 }
 
-func (d *draft) empty() bool { return len(d.runs)+len(d.pay)+d.refusals+d.Whims == 0 }
+func (d *draft) empty() bool { return len(d.runs)+len(d.pay)+len(d.owed)+d.refusals+d.Whims == 0 }
 
 func (d *draft) End() (*writer.Transition, error) {
 	if d.empty() {
@@ -268,7 +275,7 @@ func (d *draft) End() (*writer.Transition, error) {
 	if d.Keep != nil {
 		d.signer.Keep = d.Keep(d.signer.Last.Number)
 	}
-	return &writer.Transition{Signed: d.signer.Next(d.runs, d.pay...)}, nil
+	return &writer.Transition{Signed: d.signer.Next(d.runs, append(d.pay, d.owed...)...)}, nil
 }
 
 // Store makes the write durable at some moment before it reports, so a kill may or may not lose it.
