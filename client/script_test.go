@@ -20,6 +20,7 @@ import (
 type stage struct {
 	unamended format.Address // the id of an account that has no amendments to read
 	tokenRate uint32
+	upload    time.Duration // that a long frame takes to come in
 
 	t       *testing.T
 	network *format.Network
@@ -79,6 +80,9 @@ func (s *stage) serve(operator int, c *transport.Conn) {
 		}
 		var frame []byte
 		frame, err = c.Read()
+		for end := time.Now().Add(s.upload); len(frame) > 16<<10 && time.Now().Before(end); time.Sleep(700 * ms) {
+			_ = c.Write(codec.Encode(new(wire.Replies)))
+		}
 		if err == nil {
 			err = codec.Decode(frame, &requests)
 		}

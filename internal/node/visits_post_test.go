@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"net/http/httputil"
 	"net/netip"
 	"net/url"
+	"os"
 	"testing"
 	"time"
 
@@ -39,22 +41,25 @@ type poster struct {
 	url   string
 	key   format.Key
 	known door.Known
-	slow  bool
+	piece int // of a trickle, if its line is one
 }
 
-// A trickle is a line of 128 kbit/s.
-type trickle struct{ io.Reader }
+// A trickle is a line that carries four pieces a second.
+type trickle struct {
+	io.Reader
+	piece int
+}
 
 func (t trickle) Read(p []byte) (int, error) {
 	time.Sleep(time.Second / 4)
-	return t.Reader.Read(p[:min(len(p), 4<<10)])
+	return t.Reader.Read(p[:min(len(p), t.piece)])
 }
 
 func (w *poster) post(body []byte, wantStatus int) io.ReadCloser {
 	w.Helper()
 	var line io.Reader = bytes.NewReader(body)
-	if w.slow {
-		line = trickle{line}
+	if w.piece > 0 {
+		line = trickle{line, w.piece}
 	}
 	response := try.Value(http.Post(w.url, "", line))
 	w.Cleanup(func() { _ = response.Body.Close() })
@@ -95,21 +100,85 @@ func TestAVisitComesByPostThroughAProxy(t *testing.T) {
 	}
 }
 
-func TestALargeNoteOnASlowLineOutlastsTheNodesPatience(t *testing.T) {
+// newPoster returns one that has the card of a new node.
+func newPoster(t *testing.T) *poster {
 	try.Long(t)
 	r := newRig(t, oneEach, alone, func(c *node.Config) {
 		listen := netip.MustParseAddrPort(c.Listen)
 		c.Web = netip.AddrPortFrom(listen.Addr(), listen.Port()+1).String()
 	})
-	w := &poster{rig: r, url: "http://" + r.first(1).Web + transport.RelayPath, key: format.GenerateKey(), slow: true}
+	w := &poster{rig: r, url: "http://" + r.first(1).Web + transport.RelayPath, key: format.GenerateKey()}
 	shown := try.Value(door.ReadShown(try.Value(io.ReadAll(w.post([]byte(door.Ask), http.StatusOK)))))
 	w.ok(w.known.See(shown, w.net, 1, w.net.Tenure(1), time.Now()))
-	send := wire.Request{ID: 1, Body: &wire.Send{Notes: []format.Note{w.note(w.key, 200<<10)}}}
+	return w
+}
+
+func (w *poster) largeNotes(count int) (notes []format.Note) {
+	for range count {
+		notes = append(notes, w.note(w.key, 200<<10))
+	}
+	return notes
+}
+
+func TestALargeNoteOnASlowLineOutlastsTheNodesPatience(t *testing.T) {
+	w := newPoster(t)
+	w.piece = 4 << 10
+	send := wire.Request{ID: 1, Body: &wire.Send{Notes: w.largeNotes(1)}}
 	l, _ := w.visit(w.token(math.MaxUint32), send)
 	as[*wire.Welcome](w.rig, l.next())
+	if frame := try.Value(l.conn.Read()); !bytes.Equal(frame, codec.Encode(new(wire.Replies))) {
+		t.Error("the node did not say that the note is coming in")
+	}
 	if reply := l.nextReply(); reply.ID != send.ID {
 		t.Errorf("the note got no answer, but a %T", reply.Body)
 	}
+}
+
+// At this rate the frame would hold its room for over half an hour.
+func TestATrickleLosesTheRoomForItsFrame(t *testing.T) {
+	w := newPoster(t)
+	guest, _, err := w.known.Knock(format.Hash{}, time.Now())
+	w.ok(err)
+	p := &posting{response: http.NoBody}
+	l, challenge := w.lineOver(transport.Knock(p, guest)), format.Challenge{Operator: 1, Nonce: guest.Challenge()}
+	l.write(&door.Hello{Hello: w.hello(w.token(math.MaxUint32), nil), Login: challenge.Answer(w.net, w.key)})
+	l.write(&wire.Requests{{ID: 1, Body: &wire.Send{Notes: w.largeNotes(20)}}})
+	socket := try.Value(net.Dial("tcp", w.first(1).door()))
+	defer func() { _ = socket.Close() }()
+	w.ok(socket.SetDeadline(time.Now().Add(rigPatience)))
+	head := try.Value(io.CopyN(socket, &p.body, 64<<10)) // which has the hello, and the frame's length
+	rest, err := io.Copy(socket, trickle{&p.body, 512})
+	if err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the node still reads after %d bytes: %v", head+rest, err)
+	}
+}
+
+func TestAPostsAnswersWaitForASlowReader(t *testing.T) {
+	w := newPoster(t)
+	sender := w.first(1).open()
+	for range 4 {
+		as[*wire.Receipts](w.rig, sender.send(w.largeNotes(5)...))
+	}
+	var fetches []wire.Request // more than the system's buffers hold
+	for id := range uint64(3) {
+		key := &format.Credential{Address: w.key.Address()}
+		fetches = append(fetches, wire.Request{ID: 1 + id, Key: key, Body: new(wire.Fetch)})
+	}
+	w.await("all fetches have pages", func() bool { // a slow machine may be busy
+		l, _ := w.visit(w.token(math.MaxUint32), fetches...)
+		as[*wire.Welcome](w.rig, l.next())
+		time.Sleep(2 * time.Second) // which is longer than a connection's last words have
+		pages := 0
+		for range fetches {
+			if _, isPage := l.next().(*wire.Page); isPage {
+				pages++
+			}
+		}
+		if _, err := l.conn.Read(); err != io.EOF {
+			t.Errorf("it ended with %v", err)
+		}
+		return pages == len(fetches)
+	})
 }
 
 func (w *poster) makeVisits() {

@@ -24,6 +24,7 @@ type Process struct {
 	Doors Doors         // unless that is nil, it makes sealed visits
 	// Misdates is added to the time that a door shows, which nothing proves.
 	Misdates time.Duration
+	Uplink   Uplink
 
 	MostSockets int // that it has held at once
 
@@ -104,6 +105,7 @@ type socket struct {
 	life    uint64     // of the node's process
 	granted wire.Grant // last
 	visit   *Visit     // nil over TLS
+	unsent  []*upload
 	open    bool
 	dead    bool
 }
@@ -209,11 +211,13 @@ func (s *socket) exchange(answered func()) {
 
 // Write implements pool.Socket.
 func (s *socket) Write(id uint64, _ *format.Key, body codec.Value) {
-	if s.visit != nil {
-		s.visit.send(id, body)
-	} else {
-		s.request(id, body)
-	}
+	s.upload(wire.SizeOf(body), func() {
+		if s.visit != nil {
+			s.visit.send(id, body)
+		} else {
+			s.request(id, body)
+		}
+	})
 }
 
 func (s *socket) request(id uint64, body codec.Value) {

@@ -107,7 +107,7 @@ type Machine struct {
 	confirmedAt moment    // no other writer had claimed the chain by then
 	checkedFor  uint64    // the last recovery after which the host has Read
 	disksFull   time.Time // when the operators last said so
-	progress    time.Time // of the last commit, or step of a catch-up
+	progress    time.Time // of the last commit, or step of a catch-up or of a slow upload
 	closing     time.Time // when Close was called
 }
 
@@ -192,7 +192,7 @@ func (m *Machine) Finished() bool {
 	return m.Closing() && len(m.writes) == 0 && m.payments.waiters == 0 && !flying
 }
 
-// Progress returns when the writer last committed or claimed. A catch-up counts for as long as it lasts,
+// Progress returns when the writer last committed, claimed or got a part of a transition through. A catch-up counts for as long as it lasts,
 // however slow the line is, since each of its reads fails by itself once nothing comes.
 func (m *Machine) Progress() time.Time {
 	if m.claim.phase == reading || m.claim.phase == caughtUp {

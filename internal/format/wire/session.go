@@ -3,12 +3,14 @@
 //
 // A connection opens with a Hello. A node answers a client's with a Replies
 // frame holding a Welcome or a Problem. The client sends Requests frames, for which
-// it need not wait, and the node sends Replies frames. A peer sends only Envelopes,
+// it need not wait, and the node sends Replies frames. One with no replies says that a long frame of
+// the client's is still coming in, since a ping would wait behind that. A peer sends only Envelopes,
 // and is answered only with heartbeats, of one byte: how many loops the node runs.
 package wire
 
 import (
 	"errors"
+	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -198,6 +200,10 @@ func (r *Reply) Code(c *codec.Coder) {
 	codec.Uint(c, &r.ID)
 	replyBodies.Code(c, &r.Body)
 }
+
+// TellProgressEvery is how often a node sends a frame with no replies, while more of a long frame comes.
+// It is well within the least that a client waits for a sign of life.
+const TellProgressEvery = 20 * time.Millisecond
 
 // Replies is a frame from a node.
 type Replies []Reply

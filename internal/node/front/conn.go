@@ -1,6 +1,7 @@
 package front
 
 import (
+	"bytes"
 	"time"
 
 	"noterelay.example/noterelay/internal/format/codec"
@@ -39,14 +40,18 @@ type Conn struct {
 	unproven bool // its token is bound, and it has yet to show the key
 	unpaid   int  // what it has cost meanwhile
 	received int  // and since
+	written  int  // to it
 	answered bool // by its session
+	saidAll  bool // its last frame was empty, so it ends once it has its answers
+	draining bool // those are made, and it is still reading them
 	deaf     bool // it takes no more frames
 	finished bool // and has been sent its last
 	ended    bool
 	unread   int64 // bytes of its replies, as last tallied
 
-	place    place       // in the room for large frames
-	deadline *time.Timer // for its holder's key, for the large frame that it sends, or for reading its replies
+	place    place         // in the room for large frames
+	told     time.Duration // when it was given that, or last heard that its frame comes in
+	deadline *time.Timer   // for its holder's key, for the large frame that it sends, or for reading its replies
 }
 
 // Adopt has the counter call open, and pass the client's frames to that session until the connection ends. It reports whether it will.
@@ -82,7 +87,12 @@ func (c *Conn) End() {
 }
 
 // Drained implements transport.Handler.
-func (c *Conn) Drained() { c.tally(0) }
+func (c *Conn) Drained() {
+	c.tally(0)
+	if c.draining {
+		c.Finish()
+	}
+}
 
 // Refuse implements transport.Handler.
 func (c *Conn) Refuse(tooLarge error) { c.expel(wire.Problemf(wire.Invalid, "%v", tooLarge)) }
@@ -107,6 +117,7 @@ func (c *Conn) Take(frame []byte) {
 		c.unproven = false
 		c.conn.SetReadLimit(wire.MaxFrame)
 	}
+	c.saidAll = bytes.Equal(frame, emptyFrame)
 	c.session.Take(frame)
 }
 
@@ -124,7 +135,7 @@ func (c *Conn) Write(frame []byte) bool {
 	if c.ended {
 		return false
 	}
-	c.answered = true
+	c.answered, c.written = true, c.written+len(frame)
 	if c.conn.Unsent() > transport.MaxUnsent || c.send(frame) != nil {
 		c.ended = true
 		c.Close()
@@ -135,6 +146,11 @@ func (c *Conn) Write(frame []byte) bool {
 
 // Finish follows the session's last frame, and closes the connection once the client has had time to read that.
 func (c *Conn) Finish() {
+	c.draining = c.saidAll && !c.deaf && !c.ended && c.conn.Unsent() > 0
+	if c.draining {
+		c.awaitProgress(c.conn.Unsent())
+		return
+	}
 	c.stopReading()
 	if !c.finished && !c.ended {
 		c.finished = true

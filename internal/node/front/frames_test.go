@@ -26,7 +26,7 @@ func TestStalledFramesHoldOnlyTheirTokensRoom(t *testing.T) {
 	frames := func(token format.Token) (count int) {
 		for share := s.shares.Of(&token); count <= frameRoom/wire.MaxFrame; count++ {
 			c := &Conn{front: s, counter: st, share: share, place: place{tenant: &share.tenant}, deadline: new(time.Timer)}
-			if !c.acquireRoom(wire.MaxFrame) {
+			if !c.beginFrame(wire.MaxFrame, wire.MaxFrame) {
 				break
 			}
 		}

@@ -39,6 +39,9 @@ func (c *Conn) Charge(cost int) {
 	}
 	c.received += cost
 	c.Spend(cost)
+	if cost > 0 {
+		c.tellProgress()
+	}
 	c.tally(int64(c.conn.Unsent()))
 }
 

@@ -3,6 +3,7 @@ package front
 import (
 	"time"
 
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/transport"
 )
@@ -10,6 +11,8 @@ import (
 const (
 	frameRoom  = 8 * wire.MaxFrame // for the large frames being read
 	smallFrame = 16 << 10          // needs no share of that
+
+	mostRenewals = 64 // of the Patience with one transfer
 )
 
 // Room implements transport.Handler. It buffers a large frame only within the token's and the front's room for them, and only for a while.
@@ -25,7 +28,7 @@ func (c *Conn) Room(bytes int, whole bool) bool {
 	case !c.session.HasRoom():
 		return false
 	case c.behind():
-		c.setDeadline()
+		c.awaitProgress(c.conn.Unsent())
 		return false
 	case c.share.reading.delays(c.counter.Clock(), size):
 		return false
@@ -34,32 +37,54 @@ func (c *Conn) Room(bytes int, whole bool) bool {
 	case !c.answered: // its token may be revoked
 		return false
 	case !whole: // to wait for more while holding some could deadlock
-		return c.acquireRoom(wire.MaxFrame)
+		return c.beginFrame(bytes, wire.MaxFrame)
 	default:
-		return c.acquireRoom(size)
+		return c.beginFrame(bytes, size)
 	}
 }
 
-func (c *Conn) acquireRoom(bytes int64) bool {
-	if !c.front.frames.acquire(&c.place, bytes, c.counter.Clock()) {
+// beginFrame takes room for a large frame, of which so many bytes are announced.
+func (c *Conn) beginFrame(announced int, room int64) bool {
+	if !c.front.frames.acquire(&c.place, room, c.counter.Clock()) {
 		return false
 	}
-	if c.deadline == nil {
-		c.awaitProgress()
-	}
+	c.told = c.counter.Clock()
+	c.awaitProgress(announced)
 	return true
 }
 
-// awaitProgress closes the connection once its large frame has stalled. A slow line may need minutes for one.
-func (c *Conn) awaitProgress() {
+// emptyFrame has no replies, or no requests.
+var emptyFrame = codec.Encode(new(wire.Replies))
+
+// tellProgress follows a read. A client that heard nothing during a slow upload would begin it again at another operator.
+func (c *Conn) tellProgress() {
+	if c.place.bytes == 0 || c.conn.Unsent() > 0 {
+		return
+	}
+	if now := c.counter.Clock(); now-c.told >= wire.TellProgressEvery {
+		c.told = now
+		c.Write(emptyFrame)
+	}
+}
+
+// moved is about the bytes that have crossed the connection, either way.
+func (c *Conn) moved() int { return c.received + c.written - c.conn.Unsent() }
+
+// awaitProgress closes the connection once a transfer of so many bytes has stalled, unless it has a deadline already.
+// A slow line may need minutes for one, but a trickle must not hold its room for hours.
+func (c *Conn) awaitProgress(bytes int) {
+	if c.deadline != nil {
+		return
+	}
 	var timer *time.Timer
-	before := c.received
+	enough := c.moved() + max(transport.LeastProgress, bytes/mostRenewals)
 	timer = time.AfterFunc(Patience, func() {
 		c.counter.Post(func() {
 			switch {
 			case c.deadline != timer:
-			case c.received-before >= transport.LeastProgress:
-				c.awaitProgress()
+			case c.moved() >= enough:
+				c.deadline = nil
+				c.awaitProgress(bytes)
 			default:
 				c.Close()
 			}
