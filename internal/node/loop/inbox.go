@@ -2,9 +2,11 @@ package loop
 
 import (
 	"context"
+	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/turn"
+	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/protocol"
 )
 
@@ -36,6 +38,17 @@ func (l *Loop) Do(ctx context.Context, do func(*protocol.Core)) bool {
 	case <-ctx.Done():
 		return false
 	}
+}
+
+// Repeat has the loop call do at intervals until ctx ends. None waits behind another, or takes much of the loop's time.
+func (l *Loop) Repeat(ctx context.Context, every time.Duration, do func(*protocol.Core)) {
+	pause.Sparingly(ctx, every, func() time.Duration {
+		return Get(ctx, l, func(core *protocol.Core) time.Duration {
+			began := time.Now()
+			do(core)
+			return time.Since(began)
+		})
+	})
 }
 
 // Get has the loop work out a value, which is zero if ctx ends first.

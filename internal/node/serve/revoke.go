@@ -50,29 +50,20 @@ func (s *Server) Guard(ctx context.Context) error {
 	if !started {
 		return nil
 	}
-	var hopeless [wire.MaxLoops]atomic.Bool
-	look, neighbours := time.NewTicker(lookEvery), time.NewTimer(0)
-	defer look.Stop()
+	looking, stopLooking := context.WithCancel(ctx)
+	defer stopLooking()
+	s.followLearning(looking, learnings)
+	neighbours := time.NewTimer(0)
 	for awaited := learnt; ; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-grown:
 			s.Log.Info("revoked tokens", "known", s.Loops.Revocations(), "connections_closed", s.expel())
-		case <-look.C:
-			s.Loops.Post(func(core *protocol.Core) {
-				k := wire.LoopOf(core.Self().Index)
-				hopeless[k].Store(!learnings[k].Hopeful() && core.Writable().Len() == 0)
-				hopeful := false
-				for k := range s.Loops {
-					hopeful = hopeful || !hopeless[k].Load()
-				}
-				s.explain(hopeful)
-			})
 		case <-awaited:
 			s.expel() // first, since the last list may have revoked a token that is connected
 			s.unsure.Store(nil)
-			look.Stop()
+			stopLooking()
 			awaited = nil
 		case <-neighbours.C:
 			for k, l := range s.Loops {
@@ -81,6 +72,21 @@ func (s *Server) Guard(ctx context.Context) error {
 			}
 			neighbours.Reset(neighboursEvery)
 		}
+	}
+}
+
+// followLearning keeps the reason of a node that is unsure up to date, until ctx ends.
+func (s *Server) followLearning(ctx context.Context, learnings []access.Learning) {
+	var hopeless [wire.MaxLoops]atomic.Bool
+	for k, l := range s.Loops {
+		go l.Repeat(ctx, lookEvery, func(core *protocol.Core) {
+			hopeless[k].Store(!learnings[k].Hopeful() && core.Writable().Len() == 0)
+			hopeful := false
+			for k := range s.Loops {
+				hopeful = hopeful || !hopeless[k].Load()
+			}
+			s.explain(hopeful)
+		})
 	}
 }
 
