@@ -12,6 +12,8 @@ func (willingHost) Checked(*Payment) bool { return true }
 
 type willingDraft struct{ Draft }
 
+func (willingDraft) Bytes() int { return 0 }
+
 func (willingDraft) Pay(*Payment) (bool, error) { return true, nil }
 
 func TestADeskWhoseTurnsAreLongSignsPaymentsThatCanStillBeSaved(t *testing.T) {
