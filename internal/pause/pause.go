@@ -29,7 +29,7 @@ func Until(ctx context.Context, every time.Duration, done func() (bool, error)) 
 	}
 }
 
-// Sparingly repeats some work until ctx ends. It pauses for longer after work that took long, which so has a tenth of the time.
+// Sparingly repeats some work until ctx ends. Its pauses leave the work a tenth of the time at most.
 func Sparingly(ctx context.Context, every time.Duration, work func() (took time.Duration)) {
 	for rest := every; For(ctx, rest); {
 		rest = max(every, 9*work())

@@ -20,7 +20,7 @@ func (d *Draft) Bytes() int {
 // isFull reports whether further notes must wait for the next transition. The first never does.
 func (d *Draft) isFull() bool { return len(d.Event.Received) > 0 && d.Bytes() >= d.Room }
 
-// Portion is for a duty of many steps, which begins now. It returns a function that reports whether that may take another.
+// Portion is for a duty of many steps, which begins now. Its result reports whether that may take another.
 // A duty leaves half of the Room to the notes, and gets a little even if they have filled it.
 func (d *Draft) Portion() (hasRoom func() bool) {
 	end := max(d.Room/2, d.Bytes()+d.Room/8)

@@ -140,13 +140,12 @@ func (w *Writer) beginDraft(now time.Time, tip *api.Event) *booking.Draft {
 	maps.DeleteFunc(w.duties.fullHomes, isOver)
 	d := &booking.Draft{Terms: booking.Terms{
 		Net: w.Client.Net, Key: w.Key, Account: w.Account(), AccountID: tip.Account, Number: tip.Number + 1, Marks: tip.Marks,
-		Room: w.Core.HostRoom(),
 		Teller: w.IsTeller(), Opaque: w.options.Opaque, LowDisks: now.Before(w.duties.lowDisksUntil), Answers: w.asking.forNow,
 	}}
 	if tip.Number == 0 {
 		d.AccountID = api.AccountID(d.Net, d.Account)
 	}
-	d.Facts, d.Earlier = w.facts(d), w.Migrations
+	d.Facts, d.Earlier, d.Room = w.facts(d), w.Migrations, w.Core.HostRoom()
 	d.Draft = money.NewDraft(d.Facts, booking.ReadFunc(func(key string) ([]byte, error) {
 		if value, edited := w.edited(key); edited {
 			return value, nil

@@ -57,7 +57,9 @@ func (w *Writer) draftExpiries(d *booking.Draft) {
 
 func (w *Writer) draftExpired(d *booking.Draft) (done bool) {
 	hasRoom := d.Portion()
-	expire := func(key string) bool { return hasRoom() && d.Step(func() money.Verdict { return d.Expire(key) }).Done() }
+	expire := func(key string) bool {
+		return hasRoom() && d.Step(func() money.Verdict { return d.Expire(key) }).Done()
+	}
 	for key, err := range w.Book.Register.Keys(money.ExpiryTable, w.expiredBefore()) {
 		d.Failure = cmp.Or(d.Failure, err)
 		if err == nil && d.Get(key) != nil && !expire(key) {

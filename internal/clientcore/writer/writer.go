@@ -192,8 +192,8 @@ func (m *Machine) Finished() bool {
 	return m.Closing() && len(m.writes) == 0 && m.payments.waiters == 0 && !flying
 }
 
-// Progress returns when the writer last committed, claimed or got a part of a transition through. A catch-up counts for as long as it lasts,
-// however slow the line is, since each of its reads fails by itself once nothing comes.
+// Progress returns when the writer last committed, claimed or got a part of a transition through.
+// A catch-up counts for as long as it lasts, since each of its reads fails by itself once nothing comes.
 func (m *Machine) Progress() time.Time {
 	if m.claim.phase == reading || m.claim.phase == caughtUp {
 		return m.Now

@@ -56,7 +56,7 @@ func (c *Conn) beginFrame(announced int, room int64) bool {
 // emptyFrame has no replies, or no requests.
 var emptyFrame = codec.Encode(new(wire.Replies))
 
-// tellProgress follows a read. A client that heard nothing during a slow upload would begin it again at another operator.
+// tellProgress follows a read. A client that heard nothing during a slow upload would begin it again elsewhere.
 func (c *Conn) tellProgress() {
 	if c.place.bytes == 0 || c.conn.Unsent() > 0 {
 		return

@@ -3,8 +3,8 @@ package breaks
 import "slices"
 
 var breaks = slices.Concat(clients, visits, notes, ahead, kept, stored, chains, resumed, spares, archived, announced, outputs, roots,
-	disks, reboots, gathering, named, moves, takeovers, loops, overload, sizes, credit, room, custody, members, seats, revocations, recoveries, tiers, skips, moneyRules, closing, standbys,
-	givenUpCopies, lateRows)
+	disks, reboots, gathering, named, moves, takeovers, loops, overload, credit, room, custody, members, seats, revocations, recoveries, tiers, skips, moneyRules, closing, standbys,
+	sizes, givenUpCopies, lateRows)
 
 var notes = []breakage{
 	broken("a quorum of two", "TestTwoCopiesEarnNoReceipt", "note lost",

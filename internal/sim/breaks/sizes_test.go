@@ -7,7 +7,7 @@ var sizes = []breakage{
 	broken("a teller's transitions stay small", "TestABacklogOnAFastLineSoonGoesInLargeTransitions", "few transitions",
 		edit{"clientcore/writer/window.go", "room := m.window() / minDepth\n\tif len(", "room := 64 << 10\n\tif len("}),
 	broken("an upload is no sign of life", "TestWhatWasSignedForAFastLineCrossesASlowOneOnce", "it advances",
-		edit{"clientcore/pool/conn.go", "func (c *Conn) Uploading() {", "func (c *Conn) Uploading() {}\nfunc (c *Conn) _() {"}),
-	broken("a silent operator gets a second copy", "TestAWriterSendsNoCopyToAnOperatorThatWasOnlySilent", "was sent once",
+		edit{"clientcore/pool/conn.go", ") Uploading() {", ") Uploading() {}\nfunc (c *Conn) _() {"}),
+	broken("a silent operator gets a copy", "TestAWriterSendsNoCopyToAnOperatorThatWasOnlySilent", "was sent once",
 		edit{"clientcore/writer/pipeline.go", "case oldest.Unheard():", "case false:"}),
 }

@@ -1,7 +1,6 @@
 package traps
 
 import (
-	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -51,13 +50,15 @@ func TestTellersWithABacklogLeaveNarrowLinksToOthers(t *testing.T) {
 	for _, d := range tellers {
 		owe(d, 1000)
 	}
-	for i := range 20 {
+	for range 20 {
 		s.Run(250 * time.Millisecond)
 		began := s.Now
 		saved := s.post(s.process(s.NewKey(), 5*time.Second)).Err == nil
-		s.want(saved && s.Now-began < 2*time.Second, fmt.Sprintf("a stranger's note is saved in 2 s, unlike number %d", i))
+		s.want(saved && s.Now-began < 2*time.Second, "a stranger's note is saved in 2 s")
 	}
-	s.Until("the backlog is paid", func() bool { return !slices.ContainsFunc(tellers, func(d *desk.Desk) bool { return !paidAll(d) }) })
+	for _, d := range tellers {
+		s.Until("the backlog is paid", func() bool { return paidAll(d) })
+	}
 }
 
 // largest returns the most outputs in one of a writer's transitions.
@@ -74,7 +75,6 @@ func TestABacklogOnAFastLineSoonGoesInLargeTransitions(t *testing.T) {
 	owe(d, 8000)
 	s.Run(time.Millisecond)
 	s.Until("the backlog is paid", func() bool { return paidAll(d) })
-	t.Log(s.largest(d), d.Head().Number)
 	s.want(s.largest(d)*wageSize >= 2<<20 && d.Head().Number < 60, "few transitions hold it, and some have megabytes")
 }
 
@@ -91,7 +91,6 @@ func TestWhatWasSignedForAFastLineCrossesASlowOneOnce(t *testing.T) {
 	d := s.teller()
 	owe(d, 8000)
 	s.Until("the transitions are large", func() bool { return s.largest(d)*wageSize >= 1<<20 })
-	s.Run(0)
 	d.Uplink.Rate = 256 << 10
 	s.Until("the line is full", func() bool { return d.Uplink.Carried > 256<<10 })
 	d.Owed = nil
