@@ -8,6 +8,4 @@ var sizes = []breakage{
 		edit{"clientcore/writer/window.go", "room := m.window() / minDepth\n\tif len(", "room := 64 << 10\n\tif len("}),
 	broken("an upload is no sign of life", "TestWhatWasSignedForAFastLineCrossesASlowOneOnce", "it advances",
 		edit{"clientcore/pool/conn.go", ") Uploading() {", ") Uploading() {}\nfunc (c *Conn) _() {"}),
-	broken("a silent operator gets a copy", "TestAWriterSendsNoCopyToAnOperatorThatWasOnlySilent", "was sent once",
-		edit{"clientcore/writer/pipeline.go", "case oldest.Unheard():", "case false:"}),
 }

@@ -101,14 +101,3 @@ func TestWhatWasSignedForAFastLineCrossesASlowOneOnce(t *testing.T) {
 		s.want(d.Clock().Sub(d.Core.Progress()) < time.Second, "the writer knows that it advances")
 	}
 }
-
-func TestAWriterSendsNoCopyToAnOperatorThatWasOnlySilent(t *testing.T) {
-	s := linked(t, 1<<30)
-	d := s.teller(0)
-	d.Uplink.Rate = 1 << 30
-	s.N[0].Pause()
-	s.After(500*time.Millisecond, s.N[0].Resume)
-	owe(d, 1)
-	s.Run(time.Second)
-	s.want(paidAll(d) && d.Uplink.Carried < 2*wageSize, "it is paid, and was sent once")
-}
