@@ -127,6 +127,7 @@ The rest are for looking up, by subject.
 - [admission](admission.md): A node's queue of requests
 - [credits](credits.md): Flow control between nodes
 - [windows](windows.md): Flow control between clients and nodes
+- [sizes](sizes.md): Transitions and uploads on a narrow line
 - [laggards](laggards.md): A majority that needs a slow peer, and loads that did not recover
 - [client-core](client-core.md): The client's state machines and retries
 - [hedging](hedging.md): When a client turns to another operator
@@ -381,6 +382,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [killed-collect-loses-its-news](bugs/killed-collect-loses-its-news.md): A killed `Collect` never gave its payments
 - [labels-and-inodes-silence-alerts](bugs/labels-and-inodes-silence-alerts.md): A label, or a disk without inodes, silenced alerts
 - [large-note-stops-a-slow-wallet-page](bugs/large-note-stops-a-slow-wallet-page.md): One large waiting note still failed a wallet page's payments on a slow line
+- [large-transitions-are-copied-again](bugs/large-transitions-are-copied-again.md): Large transitions timed out, and were copied again
 - [late-boot-and-one-restore-lose-notes](bugs/late-boot-and-one-restore-lose-notes.md): Late boots and restored disks lost saved notes
 - [late-commit-falls-between-two-statements](bugs/late-commit-falls-between-two-statements.md): A payment that was saved late was in neither day's statement
 - [later-auditor-calls-sound-books-wrong](bugs/later-auditor-calls-sound-books-wrong.md): An auditor that joined after a desk left called sound books wrong
@@ -584,6 +586,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [slow-handshakes-are-dropped-and-dialled-again](bugs/slow-handshakes-are-dropped-and-dialled-again.md): Slow handshakes were dropped and dialled again
 - [slow-line-starves-a-wallet](bugs/slow-line-starves-a-wallet.md): On a line of 1 Mbit/s a TypeScript wallet could not collect, and its page could not pay
 - [slow-operators-kept-a-dead-tellers-host](bugs/slow-operators-kept-a-dead-tellers-host.md): Slow operators kept a standby from replacing a dead host
+- [slow-reader-loses-a-posts-answer](bugs/slow-reader-loses-a-posts-answer.md): A slow reader lost the answer to its POST
 - [slow-readers-fill-memory](bugs/slow-readers-fill-memory.md): Clients that did not read took a node past its memory
 - [small-faults-of-leaving-and-recovery](bugs/small-faults-of-leaving-and-recovery.md): Three small faults of leaving and recovery
 - [small-quota-hides-a-verdict](bugs/small-quota-hides-a-verdict.md): With a small quota, a full wallet never learnt that it had paid
@@ -600,6 +603,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [standby-lacks-what-receive-consumed](bugs/standby-lacks-what-receive-consumed.md): A standby lacked an order that `receive` had consumed
 - [standby-teller-never-answers-a-close](bugs/standby-teller-never-answers-a-close.md): A standby teller never answered a close
 - [start-on-a-full-disk](bugs/start-on-a-full-disk.md): A node that started on a full disk exited once there was room
+- [starved-nodes-never-start-serving](bugs/starved-nodes-never-start-serving.md): Starved nodes with many shards never began to serve
 - [statement-across-an-outage-omits-advices](bugs/statement-across-an-outage-omits-advices.md): A statement that outlasted an outage left out a wallet's payments
 - [status-misses-lists-in-doubt](bugs/status-misses-lists-in-doubt.md): Status found a majority while lists in doubt stopped every write
 - [stolen-key-empties-a-frozen-account](bugs/stolen-key-empties-a-frozen-account.md): A stolen key emptied a frozen account
