@@ -3,10 +3,12 @@ package client_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/protocol/placement"
 	"noterelay.example/noterelay/internal/teller"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
@@ -138,4 +140,58 @@ func TestATellersFolderRestatesWhatKeptThievesOut(t *testing.T) {
 			expect(t, a.payOnce(replaced, "tea", usd(desk, 1)), client.Saved)
 		})
 	}
+}
+
+func TestALateHostLoosensNothing(t *testing.T) {
+	a, ctx, state := newHalvedAudited(t, 2, spared, spared, restored), t.Context(), t.TempDir()
+	home, bank, wallet := a.tellers[0], a.bank.Address(), a.keyOn(spared).Address()
+	set := func(limits ...client.Limit) {
+		allowance, controls := try.Value(a.client.Allowance(ctx, home, bank)), try.Value(a.client.Controls(ctx, home, wallet))
+		allowance.Limits, controls.Limits = limits, limits
+		try.OK(t, a.client.SetAllowance(ctx, home, bank, allowance), a.client.SetLimits(ctx, home, wallet, controls))
+	}
+	try.OK(t, a.tellerWriters[0].Close())
+	stop := a.host(home, state)
+	a.losing(func() {
+		set(client.Limit{Asset: "USD", Payment: 100, Day: 900})
+		set(client.Limit{Asset: "USD", Payment: 400, Day: 500}, client.Limit{Asset: "EUR", Payment: 1, Day: 1})
+		stop()
+	})
+	a.reconcileAll(home)
+	set(client.Limit{Asset: "USD", Payment: 1, Day: 900})
+	try.Value(a.client.Reconcile(ctx, home, client.ReconcileOptions{RestateOnly: true, State: state}))
+	want := []client.Limit{{Asset: "USD", Payment: 1, Day: 500}}
+	allowance, controls := try.Value(a.client.Allowance(ctx, home, bank)), try.Value(a.client.Controls(ctx, home, wallet))
+	if !slices.Equal(allowance.Limits, want) || !slices.Equal(controls.Limits, want) {
+		t.Errorf("the bank may deposit %+v, and the wallet may pay %+v", allowance, controls)
+	}
+}
+
+func TestNoMemberGetsThePlaceOfOneWhoseChangeIsLost(t *testing.T) {
+	w, ctx := newHalvedWorld(t), t.Context()
+	var desks []client.Key
+	for node := uint32(spared); node != restored; { // so that the account's own chain is lost
+		desks = []client.Key{w.keyOn(spared), w.keyOn(spared)}
+		account := client.Account{Name: "treasury", Partitions: []client.Address{desks[0].Address(), desks[1].Address()}}
+		node = placement.First(w.Network.Shards, 2)[w.Network.ShardOf(client.Address(account.ID(w.Network)))].Node
+	}
+	tr, lost, other := foundWith(w, 2, desks...), w.keyOn(spared), client.GenerateKey()
+	add := func(desk client.Key) (*client.Account, error) {
+		p := try.Value(w.client.Latest(ctx, desks[0], tr.account)).Propose()
+		p.Roster.Threshold, p.Roster.Joined = 2, append(p.Roster.Joined, desk.Address())
+		return w.client.Amend(ctx, desks[0], p, tr.approve(p, desks...))
+	}
+	var amended *client.Account
+	w.losing(func() {
+		amended = try.Value(add(lost))
+		w.receiveWith(lost, client.WriterOptions{Account: amended, Accept: client.AcceptAll}, 0)
+	})
+	w.eventually("the lost desk's leaf", func() bool {
+		return len(try.Value(w.client.Root(ctx, desks[0], amended)).Leaves) == 3
+	})
+	if _, err := add(other); !errors.Is(err, client.ErrInvalid) {
+		t.Fatalf("adding another desk ends with %v", err)
+	}
+	try.Value(add(lost))
+	try.Value(w.client.Audit(ctx, desks[0], try.Value(add(other)), nil, nil))
 }

@@ -1,6 +1,7 @@
 package money
 
 import (
+	"slices"
 	"strings"
 
 	"noterelay.example/noterelay/internal/format"
@@ -58,7 +59,7 @@ func (s *Safeguard) IsLost(net *format.Network, chain Register) (bool, error) {
 	return d.restate(s), d.Err()
 }
 
-// Restate is Credited if it has written a safeguard that the chain lacked. It thaws nothing, and tells nobody: while a
+// Restate is Credited if it has written a safeguard that the chain lacked. It loosens nothing, and tells nobody: while a
 // chain is being reconciled, a note could get a lost one's stamp.
 func (d *Draft) Restate(s *Safeguard) Verdict {
 	return d.step(noteRoom, func() Verdict {
@@ -80,26 +81,49 @@ func (d *Draft) restate(s *Safeguard) (changed bool) {
 		return d.restateControls(d.account(w), s.controls)
 	}
 	allowed, _ := load[Allowance](d, s.key)
-	if s.controls.Version <= allowed.Version {
-		return false
+	changed = tighten(&allowed.Controls, s.controls, commonLimits(allowed.Limits, s.controls.Limits))
+	if changed {
+		d.put(s.key, &allowed)
 	}
-	allowed.Controls = s.controls
-	d.put(s.key, &allowed)
-	return true
+	return changed
 }
 
 func (d *Draft) restateControls(a *account, lost slip.Controls) (changed bool) {
-	switch now := a.Controls; {
-	case lost.Version > now.Version:
-		a.Controls, a.Controls.Frozen = lost, lost.Frozen || now.Frozen
-	case lost.Version == now.Version && lost.Frozen && !now.Frozen: // as in setControls
-		a.Controls.Frozen = true
-		a.Controls.Version++
-	default:
+	limits := commonLimits(a.Controls.Limits, lost.Limits)
+	switch { // a wallet with no limits may pay anything
+	case len(a.Controls.Limits) == 0:
+		limits = lost.Limits
+	case len(lost.Limits) == 0:
+		limits = a.Controls.Limits
+	case len(limits) == 0:
+		limits = []slip.Limit{{Asset: lost.Limits[0].Asset}}
+	}
+	changed = tighten(&a.Controls, lost, limits)
+	if changed {
+		d.put(AccountKey(a.wallet), &a.Account)
+	}
+	return changed
+}
+
+// tighten adds a lost freeze, and sets limits. The chain uses lost versions again, so one that is no higher may still be
+// the later. Nothing is therefore loosened.
+func tighten(now *slip.Controls, lost slip.Controls, limits []slip.Limit) (changed bool) {
+	if lost.Version < now.Version || (now.Frozen || !lost.Frozen) && slices.Equal(limits, now.Limits) {
 		return false
 	}
-	d.put(AccountKey(a.wallet), &a.Account)
+	*now = slip.Controls{Version: max(lost.Version, now.Version+1), Frozen: now.Frozen || lost.Frozen, Limits: limits}
 	return true
+}
+
+// commonLimits returns what both lists allow.
+func commonLimits(ours, theirs []slip.Limit) (common []slip.Limit) {
+	for _, l := range ours {
+		if i := slices.IndexFunc(theirs, func(other slip.Limit) bool { return other.Asset == l.Asset }); i >= 0 {
+			l.Payment, l.Day = min(l.Payment, theirs[i].Payment), min(l.Day, theirs[i].Day)
+			common = append(common, l)
+		}
+	}
+	return common
 }
 
 func (d *Draft) restateCustody(a *account, s *Safeguard) (changed bool) {

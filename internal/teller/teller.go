@@ -35,6 +35,8 @@ type Host struct {
 	OnActive func(*client.Writer)
 	// OnStandby, if set, is told when it follows the chain: at the start with nil, and then with what ended its turn.
 	OnStandby func(cause error)
+	// OnRestated, if set, is told what this host has written again, since a recovery had lost it.
+	OnRestated func(client.Restated)
 
 	mu      sync.Mutex
 	status  Status
@@ -160,7 +162,10 @@ func (h *Host) restate(ctx context.Context) error {
 	o := &h.Options
 	options := client.ReconcileOptions{RestateOnly: true, State: o.State, Account: o.Account, Recovery: o.Recovery}
 	return pause.Until(ctx, checkEvery, func() (bool, error) {
-		_, err := h.Client.Reconcile(ctx, h.Key, options)
+		done, err := h.Client.Reconcile(ctx, h.Key, options)
+		if h.OnRestated != nil && done.Restated != (client.Restated{}) {
+			h.OnRestated(done.Restated)
+		}
 		if Lasts(err) {
 			return false, err
 		}

@@ -22,8 +22,13 @@ A lost freeze let a thief empty a wallet. No command and no step of the runbook 
 | --- | --- |
 | Send the lost freeze again as a note | The thief's order may be ahead of it in the mailbox. |
 | Restate a thaw too | A host that comes late would undo a freeze made since. A lost thaw is repeated by hand. |
+| Take a folder's controls if their version is higher | The first version did. A tester found that two lost changes outrank one made since, so a late host let a bank back in. It now takes the stricter of the two, and logs that. |
 | `Recover` outbids within the generation | That hands out a key which somebody already holds, and it may be the thief. |
 | `Recover` takes the next generation after a recovery | Each generation has one key, so it would hand out the lost one, which may be stolen too. It now passes over seven. |
+
+**A lost change of members.** The same tester lost a bank's removal, which nothing named, and the change that added a desk. The next change then gave that desk's place in the root to another, and no root matched the account again.
+No folder or chain has a change's signatures, so it cannot be restated. The commands and the runbook say to apply it again, and `account apply` refuses to give the place away.
+That sees only a place which the root already has. If two changes are lost and one other is made, the operators could still take up the later lost one from a member's chain.
 
 **What no program can do.** After the recovery the operators hold just what they held before the replacement, so they cannot tell the thief from the owner until the owner speaks.
 Likewise a second recovery that loses a replacement made since the first has `Recover` give that key again. Restating it first avoids that.

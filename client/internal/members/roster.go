@@ -29,11 +29,40 @@ func CheckAmend(ctx context.Context, c *remote.Conn, key format.Key, p *format.P
 		}
 		return false, api.Invalid(errors.New("a change must be applied with a key that stays in the account, or by the one desk that leaves"))
 	}
+	if err := checkPlaces(ctx, c, key, p); err != nil {
+		return false, err
+	}
 	if err := CheckLeavers(ctx, c, key, p); err != nil || len(leavers) == 0 {
 		return false, err
 	}
 	latest, err := c.Latest(ctx, key, &p.Account)
 	return err == nil && latest.Version() < p.Roster.Version, err // otherwise it can only close chains
+}
+
+// checkPlaces refuses to give a new member another's place in the root. A recovery can lose the change that added a
+// member, and keep its chain. Roots never go back, so none would match the account again.
+func checkPlaces(ctx context.Context, c *remote.Conn, key format.Key, p *format.Proposal) error {
+	known, next := len(p.Account.Partitions), p.Account.With(p.Roster, format.Stretch{}).Partitions
+	if len(next) == known {
+		return nil
+	}
+	if mark, err := c.LastRecovery(ctx, format.Address(p.Account.ID(c.Net))); err != nil || mark == 0 {
+		return err
+	}
+	if latest, err := c.Latest(ctx, key, &p.Account); err != nil || latest.Version() >= p.Roster.Version {
+		return err // it is a repeat, or is superseded
+	}
+	root, err := c.Root(ctx, key, &p.Account)
+	if err != nil {
+		return err
+	}
+	for i := known; i < min(len(root.Leaves), len(next)); i++ {
+		if lost := root.Leaves[i].Partition; lost != next[i] {
+			return api.Invalid(fmt.Errorf("a recovery has lost the change that added %v, which keeps its place: "+
+				"apply that again, or add that member first", lost))
+		}
+	}
+	return nil
 }
 
 // CheckSigners finds an approval that the operators would refuse, before a leaving desk stands still for it.

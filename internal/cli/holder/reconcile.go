@@ -16,6 +16,7 @@ import (
 	"noterelay.example/noterelay/internal/cli/command"
 	"noterelay.example/noterelay/internal/cli/session"
 	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 func ReconcileCommand() *cobra.Command {
@@ -138,6 +139,9 @@ func reconcile(s *session.Session, options client.ReconcileOptions) (err error) 
 			_ = command.Emit(s.Cmd, done, "") // the error says it too
 		}
 		return command.ExitWith(command.StatusInDoubt, fmt.Errorf("%w:%s", err, whomToAsk(s.Key.Address(), &done)))
+	case isDenied(err):
+		return fmt.Errorf("%w\nIf this key has joined lately, the recovery may have lost that: "+
+			"have a member repeat its 'account apply'", err)
 	case err != nil:
 		return err
 	}
@@ -145,6 +149,11 @@ func reconcile(s *session.Session, options client.ReconcileOptions) (err error) 
 		command.Progress(s.Cmd, "%s", whatToRepeat(done.Teller))
 	}
 	return command.Emit(s.Cmd, done, describeReconciled(&done, options.DryRun))
+}
+
+func isDenied(err error) bool {
+	problem, is := errors.AsType[*client.Problem](err)
+	return is && problem.Reason == wire.Denied
 }
 
 func describeRestated(r client.Restated) (lines []string) {
@@ -166,10 +175,12 @@ func whatToRepeat(isTeller bool) string {
 	if isTeller {
 		return "A lost freeze comes back only from a state folder that had it. If the last active host's is gone, " +
 			"repeat the latest 'teller control' and 'teller allow', and tell wallets to repeat 'wallet protect' " +
-			"and 'wallet recover'. A lost thaw must always be repeated."
+			"and 'wallet recover'. " +
+			"A lost thaw, or a limit that was raised, must always be repeated."
 	}
 	return "If this key was replaced lately, run this with the new key too. Repeat any late change of its limits, " +
-		"or of whom it credits."
+		"or of whom it credits. The recovery may have lost the last change of members too, such as a bank's removal: " +
+		"repeat its 'account apply' before any other."
 }
 
 const heldOffers = "A teller that lacks a desk's rows keeps the money of all desks' offers from before the recovery, " +

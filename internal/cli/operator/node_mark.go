@@ -16,7 +16,7 @@ import (
 // afterRecovery is what people must do once confirmed writes may have been lost.
 const afterRecovery = "Every operator must repeat its latest 'token revoke' and 'gateway revoke' commands, since the lost writes may include those. " +
 	"Freezes and replaced keys can be lost too, so members must run 'noterelay reconcile' at once, with their " +
-	"newest keys and their state folders. " +
+	"newest keys and their state folders, and repeat their last 'account apply'. " +
 	"Have each account's auditor run 'noterelay audit'."
 
 const nothingToRecover = "This command merged nothing and marked nothing. If three or more operators have gone on from old disks " +

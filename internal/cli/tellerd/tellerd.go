@@ -40,6 +40,9 @@ func Run(ctx context.Context, config Config) error {
 			counts.takeovers.Inc()
 			log.Info("active", "transition", w.State().Number)
 		}
+		host.OnRestated = func(r client.Restated) {
+			log.Warn("restated what a recovery had lost", "key", r.Key, "controls", r.Controls, "words", r.Words)
+		}
 		host.OnStandby = func(cause error) {
 			switch {
 			case cause == nil:
