@@ -59,8 +59,8 @@ func (s *Safeguard) IsLost(net *format.Network, chain Register) (bool, error) {
 	return d.restate(s), d.Err()
 }
 
-// Restate is Credited if it has written a safeguard that the chain lacked. It loosens nothing, and tells nobody: while a
-// chain is being reconciled, a note could get a lost one's stamp.
+// Restate is Credited if it has written a safeguard that the chain lacked. It loosens nothing, and tells nobody: while
+// a chain is being reconciled, a note could get a lost one's stamp.
 func (d *Draft) Restate(s *Safeguard) Verdict {
 	return d.step(noteRoom, func() Verdict {
 		if !d.restate(s) {
@@ -105,8 +105,8 @@ func (d *Draft) restateControls(a *account, lost slip.Controls) (changed bool) {
 	return changed
 }
 
-// tighten adds a lost freeze, and sets limits. The chain uses lost versions again, so one that is no higher may still be
-// the later. Nothing is therefore loosened.
+// tighten adds a lost freeze, and sets limits. The chain uses lost versions again, so one that is no higher may still
+// be the later. Nothing is therefore loosened.
 func tighten(now *slip.Controls, lost slip.Controls, limits []slip.Limit) (changed bool) {
 	if lost.Version < now.Version || (now.Frozen || !lost.Frozen) && slices.Equal(limits, now.Limits) {
 		return false
