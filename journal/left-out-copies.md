@@ -26,11 +26,12 @@ With four operators, two voters are enough to catch up from, and too few to comp
 | Compare the copy's contents with the voters' | A node that died at a peak has unconfirmed notes in most shards, and a payer's chain is in another shard than its notes. |
 | A left-out copy turns bad | Built first. With marks in every seed, 10 of 620 stalled: two left-out copies and one lost disk needed `node recover`. |
 | It turns unproven, and is merged if all five answer but fewer than three vote | A power cut of the others would let it in. |
+| A vote on the word of a durable counter is dated too | Built. Three of about 900 seeds with durable counters then had three operators up and no writes, since one was left out. A counter that matches is evidence. |
 | It turns unproven, and answers as an empty disk while the others can do without it | Chosen. |
 
 ## What is left, and why
 
-**No resumption was noticed.** Three operators are put back together with their write counters, and with no reboot, so they start as current. Operator 0 is down, with disk D, and the others mark the recovery.
+**No resumption was noticed.** Three operators are put back together with their write counters, or one with its durable counter, so they pass for current. Operator 0 is down, with disk D, and the others mark the recovery.
 In another history nobody was restored, the mark was a precaution, and D's last writes never left it. Until D's contents are read, every disk and message is the same in both.
 Only the first option above treats them alike, and it costs the second history a voter that [promise 5](../docs/promises.md) counts on. A close exposes the money, as before.
 

@@ -8,4 +8,4 @@
 
 **Fix.** [A disk that missed a resumption and the mark after it is left out](../left-out-copies.md).
 
-**Tests.** Nine scenarios in `traps/leftout_test.go` with eight breaks, and `TestADiskThatMissedARestoreAndItsMarkBringsBackNoPayment` on real processes.
+**Tests.** Ten scenarios in `traps/leftout_test.go` with nine breaks, and `TestADiskThatMissedARestoreAndItsMarkBringsBackNoPayment` on real processes.

@@ -38,7 +38,9 @@ func (u *CatchUp) tellDoubts(r *shard) {
 	if r.doubted == 0 {
 		return
 	}
-	u.dateResumption(r)
+	if u.meetsEveryMajority(r.doubted) { // durable counters promise that any majority resumes, so they leave nobody out
+		u.dateResumption(r)
+	}
 	news := &wire.Unvouched{Shard: r.ID, Operators: r.doubted}
 	r.doubted = 0
 	u.onUnvouched(news)

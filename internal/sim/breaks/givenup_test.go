@@ -54,6 +54,8 @@ var givenUpCopies = []breakage{
 		edit{givenUp, "u.canDoWithout(r)", "true"}),
 	broken("a left-out disk goes before others have compared", "TestALeftOutDiskIsKeptUntilThreeOthersHaveCompared",
 		"nothing is erased", edit{leftOut, "voters.Len() >= u.h.Net.Majority()", "false"}),
+	broken("durable counters leave a disk out", "TestDurableCountersLeaveNobodyOut", "any three vote",
+		edit{"protocol/catchup/unvouched.go", "u.meetsEveryMajority(r.doubted)", "true"}),
 	broken("no voter follows the mark", "TestABackupFromAfterTheLastRecoveryIsUsed", "no copy is erased",
 		edit{"protocol/catchup/follow.go", "u.followMark(u.of(s))", ""}),
 }

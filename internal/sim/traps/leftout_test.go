@@ -221,3 +221,18 @@ func TestALeftOutDiskWaitsForNoComparisonThatItsVoteIsNeededFor(t *testing.T) {
 	n[0].Start()
 	s.Until("it votes again", func() bool { return gaveUp(n[0]) && votes(n[0]) })
 }
+
+func TestDurableCountersLeaveNobodyOut(t *testing.T) {
+	s, n := durable(t)
+	s.Run(2 * time.Second)
+	each(powerCut, n...)
+	each(start, n[2:]...)
+	s.untilVoting(n[2:]...)
+	s.markRecovery(n[2])
+	s.Run(ages)
+	n[4].Crash()
+	n[0].Start()
+	s.Run(ages)
+	s.want(votes(n[0]), "any three vote")
+	s.Save(n[0], s.Writer().Address)
+}
