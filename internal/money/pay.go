@@ -39,6 +39,18 @@ func (d *Draft) Pay(batch ...Payment) Verdict {
 	})
 }
 
+// Notify sends a message that nobody could send again. So it is held while its mailbox is full.
+func (d *Draft) Notify(p Payment) {
+	if !d.facts.Full(p.To) {
+		d.Pay(p)
+		return
+	}
+	var cause format.NoteID
+	copy(cause[:], p.Ref[:])
+	message := slip.Payment{Payer: d.facts.Self, Payee: p.To, Ref: p.Ref, Asset: p.Asset}
+	d.hold(p.To, cause, &slip.Transfer{Payment: message, Memo: p.Memo})
+}
+
 // whole is a step that pays, or is refused with no trace.
 func (d *Draft) whole(pay func() slip.Reason) Verdict {
 	return d.step(paymentRoom, func() Verdict {

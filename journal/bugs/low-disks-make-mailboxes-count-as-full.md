@@ -9,6 +9,9 @@ The rules read that as a full mailbox, which gets final verdicts. And only a tel
 Every writer asks for room. What a transition in the pipeline holds is tried soon after that commits, and what is held is tried as soon as its block ends.
 Both could wait 30 s before, which is why held advices came late.
 
+Two more of the kind came from reading. An order whose memo was too long for low disks was refused for good, and is now dropped, so it stays in doubt.
+A settlement's message to a full mailbox was left out, and is now held. `internal/money/obstacles_test.go` has both.
+
 **Cost.** While disks are low, an expired offer's money stays reserved. No order could spend it then.
 
 **Test.** `TestLowDisksMakeNoMailboxCountAsFull`.

@@ -158,8 +158,8 @@ func draftSettlement(w *partition.Writer, d *booking.Draft, key, id string, s su
 	if err != nil {
 		return refused, err
 	}
-	if s.Confirms(e) && !d.Facts.Full(e.Party) {
-		d.Pay(money.Payment{To: e.Party, Ref: ref, Asset: s.Asset, Memo: money.CarryMemo(s.Amount)})
+	if s.Confirms(e) {
+		d.Notify(money.Payment{To: e.Party, Ref: ref, Asset: s.Asset, Memo: money.CarryMemo(s.Amount)})
 	}
 	suspense.Settle(d, key, e, s)
 	return money.Verdict{}, nil
