@@ -1,8 +1,10 @@
 package client
 
 import (
+	"context"
 	"time"
 
+	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/partition"
 )
 
@@ -20,4 +22,10 @@ func (w *Writer) BlockForAnHour(mailbox Address) {
 func (w *Writer) KnowsOfLowDisks() (knows bool) {
 	w.writer.InLoop(func() { knows = !w.writer.LowDisksUntil().IsZero() })
 	return knows
+}
+
+// HasInMailbox reports whether a note is known to wait in a mailbox.
+func (c *Client) HasInMailbox(ctx context.Context, mailbox Address, note NoteID) bool {
+	fate, _ := c.conn.Search(ctx, mailbox, note, api.Payer{})
+	return fate == api.Waiting
 }

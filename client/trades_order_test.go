@@ -32,7 +32,7 @@ func (w *world) awaitMail(key client.Key, count int) {
 // awaitEmptied waits until none does.
 func (w *world) awaitEmptied(key client.Key) {
 	w.t.Helper()
-	w.eventually("an empty mailbox", func() bool { return len(try.All(w.client.Inbox(w.t.Context(), key))) == 0 })
+	w.eventually("an empty mailbox", func() bool { return !try.Value(w.client.HasReadyMail(w.t.Context(), key)) })
 }
 
 // The notes arrive as an operator that has caught up would serve them: the orders first.
@@ -58,32 +58,32 @@ func TestATellerBooksPricesAndWagesBeforeTheOrdersThatWaitWithThem(t *testing.T)
 }
 
 func TestOrdersTooManyToHoldWaitForTheEndOfTheirPassAndKeepTheirOrder(t *testing.T) {
-	const enclosure = 16 << 10
-	const count = 3 * booking.IntakeWeight / enclosure
+	const rounds, bulk = 20, booking.IntakeWeight / 8 / slip.MaxEnclosure
 	tr := found(newWorld(t), 1, 1)
 	desk, teller, earner := tr.desks[0], tr.tellers[0], client.GenerateKey()
 	try.OK(t, tr.tellerWriters[0].Close())
-	sealer := seal.NewSealer(tr.Network, earner)
-	for i := range count {
-		now, amount := time.Now(), uint64(1)
-		if i == count-1 { // which has the money only if it passes the others
-			amount = count
+	stranger := seal.NewSealer(tr.Network, client.GenerateKey())
+	for range rounds {
+		tr.order(earner, usd(desk, 1))
+		notes := make([]client.Note, bulk)
+		for i := range notes {
+			notes[i] = format.NewNote(teller.Address(), time.Now(), nil)
+			try.OK(t, stranger.Direct(&notes[i], &slip.Order{
+				Ref: keyed.NewSource(client.Hash{}, time.Now()).Ref, Payee: desk.Address(), Asset: "USD", Amount: 1,
+				Enclosure: make([]byte, slip.MaxEnclosure),
+			}))
 		}
-		note := format.NewNote(teller.Address(), now, nil)
-		try.OK(t, sealer.Direct(&note, &slip.Order{
-			Ref: keyed.NewSource(client.Hash{}, now).Ref, Deadline: slip.At(now.Add(time.Hour)),
-			Payee: desk.Address(), Asset: "USD", Amount: amount, Enclosure: make([]byte, enclosure),
-		}))
-		expect(t, tr.client.SendNotes(t.Context(), note)[0], client.Saved)
+		for _, sent := range tr.client.SendNotes(t.Context(), notes...) {
+			expect(t, sent, client.Saved)
+		}
 	}
-	tr.sendFrom(tr.bank, usd(desk, count))
-	tr.receive(desk, 1)
-	tr.pay(desk, usd(earner, count))
-	tr.awaitMail(teller, count+1)
+	tr.order(earner, usd(desk, 100)) // which has the money only if it passes the others
+	wages := tr.pay(desk, usd(earner, 100))
+	tr.eventually("the wages", func() bool { return tr.client.HasInMailbox(t.Context(), teller.Address(), wages) })
 
 	tr.runTeller(teller, client.WriterOptions{})
 	tr.awaitEmptied(teller)
-	tr.awaitUSD(earner, 1)
+	tr.awaitUSD(earner, 100-rounds)
 }
 
 // jammedMarket has a dealer with an offer, and a teller that is down and whose mailbox is full.

@@ -40,7 +40,7 @@ func (u *Usher) Admit(a *Arrivals) (now *Arrivals, again *wire.Cursor) {
 		u.again = new(a.From)
 	}
 	if u.again == nil {
-		u.weight += weigh(a.Opened)
+		u.weight += NoteWeight*len(a.Opened) + a.Bytes()
 		u.held = u.held.Then(a)
 	} else {
 		u.Intake.forget(u.Pass, a.Sealed)
