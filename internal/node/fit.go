@@ -5,14 +5,13 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"math"
-	"runtime/debug"
 	"syscall"
 	"time"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/time/rate"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/memory"
 	"noterelay.example/noterelay/internal/node/admin"
 	"noterelay.example/noterelay/internal/store"
 	"noterelay.example/noterelay/internal/transport"
@@ -35,19 +34,13 @@ type Limits struct {
 	Files  int   // open at once
 }
 
-// ProcessLimits returns this process's limit of open files, and the least of
-// its GOMEMLIMIT, its container's memory and its machine's. Call it before TakeMemory.
+// ProcessLimits returns this process's limits on open files and on memory. Call it before TakeMemory.
 func ProcessLimits() (Limits, error) {
 	var files syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
 		return Limits{}, err
 	}
-	l := Limits{Memory: debug.SetMemoryLimit(-1), Files: int(min(files.Cur, math.MaxInt32))}
-	for _, provider := range []memlimit.Provider{memlimit.FromCgroup, memlimit.FromSystem} {
-		if bytes, err := provider(); err == nil { // otherwise there is no such limit
-			l.Memory = min(l.Memory, int64(min(bytes, math.MaxInt64)))
-		}
-	}
+	l := Limits{Memory: memory.Limit(), Files: int(min(files.Cur, math.MaxInt32))}
 	switch {
 	case l.Memory < leastMemory:
 		return l, fmt.Errorf("a node needs %d MiB of memory, and GOMEMLIMIT or its container allows %d MiB", leastMemory>>20, l.Memory>>20)
@@ -101,11 +94,11 @@ func (cfg Config) warnOfShutOutPeers() func(ed25519.PublicKey) {
 }
 
 // portRoom returns each port's part of the sockets and the memory that clients may have.
-func portRoom(sockets int, web bool, mostClients, peers int, memory int64) transport.Room {
+func portRoom(sockets int, web bool, mostClients, peers int, bytes int64) transport.Room {
 	if web {
 		sockets /= 2
 	}
-	affordable := int(memory / connectionBytes)
+	affordable := int(bytes / connectionBytes)
 	clients := min(mostClients, sockets*4/5, affordable)
 	return transport.Room{Clients: clients, Peers: peers, Handshakes: min(sockets/5, clients+peers, affordable/2)}
 }

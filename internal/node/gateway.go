@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/memory"
 	"noterelay.example/noterelay/internal/node/admin"
 	"noterelay.example/noterelay/internal/node/gateway"
 	"noterelay.example/noterelay/internal/node/heap"
@@ -72,7 +73,7 @@ func (cfg GatewayConfig) Check() (setting string, err error) {
 
 // TakeMemory sizes the heap of a process that runs this one gateway, until ctx ends.
 func (cfg GatewayConfig) TakeMemory(ctx context.Context) {
-	ceiling := cmp.Or(cfg.Memory, math.MaxInt64) / 4 * 3
+	ceiling := memory.ForHeap(cmp.Or(cfg.Memory, math.MaxInt64))
 	debug.SetMemoryLimit(ceiling)
 	size := min(gatewayHeap, ceiling/2)
 	plan := heap.Plan{Size: size, Budget: size * 3 / 2, Ceiling: ceiling}

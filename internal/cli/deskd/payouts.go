@@ -15,6 +15,7 @@ import (
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/cli/command"
 	"noterelay.example/noterelay/internal/cli/payfile"
+	"noterelay.example/noterelay/internal/memory"
 )
 
 const progressEvery = 200 * time.Millisecond
@@ -55,7 +56,7 @@ func PayFile(ctx context.Context, writer *client.Writer, file io.Reader, run Pay
 	if err != nil {
 		return Payout{}, invalid(fmt.Errorf("the expected total: %w", err))
 	}
-	rows, err := payfile.Read(file, run.ID)
+	rows, err := payfile.Read(file, run.ID, memory.Limit())
 	if err != nil {
 		return Payout{}, invalid(err)
 	}

@@ -31,13 +31,37 @@ const (
 // ErrTooLarge refuses a file past those.
 var ErrTooLarge = fmt.Errorf("a file has at most %d MiB and %d rows: split it", MaxBytes>>20, MaxRows)
 
+// fullMemory is what a process needs for a file at both limits: it holds the text, the rows and their memos at once.
+const fullMemory = 2 << 30
+
+// A room is how large a file a process can hold.
+type room struct {
+	bytes, rows int64
+	tooLarge    error
+}
+
+var fullRoom = room{MaxBytes, MaxRows, ErrTooLarge}
+
+// roomIn lowers the limits in proportion for a process with less memory, which would be killed at every try.
+func roomIn(memory int64) room {
+	if memory >= fullMemory {
+		return fullRoom
+	}
+	r := room{bytes: MaxBytes * memory / fullMemory, rows: MaxRows * memory / fullMemory}
+	r.tooLarge = fmt.Errorf("with %d MiB of memory, a file has at most %d MiB and %d rows: split it, or give the desk %d MiB",
+		memory>>20, r.bytes>>20, r.rows, fullMemory>>20)
+	return r
+}
+
 // Read returns a file's rows. One that cannot be read has only its Line and a Flaw.
 // The run's name begins each id. Without a column of ids it is required, and the payee and the asset name the row.
-func Read(file io.Reader, run string) ([]client.Row, error) {
+// It refuses a file that a process with so many bytes of memory cannot hold.
+func Read(file io.Reader, run string, memory int64) ([]client.Row, error) {
 	if err := keyed.CheckSpelling(run); err != nil {
 		return nil, fmt.Errorf("the run's id %w", err)
 	}
-	text, err := decode(file)
+	room := roomIn(memory)
+	text, err := decode(file, room)
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +72,7 @@ func Read(file io.Reader, run string) ([]client.Row, error) {
 	if !slices.Contains(t.names, "id") && run == "" {
 		return nil, errors.New(`the file has no column "id": add one, or name this run with an id of its own, such as wages-2027-01`)
 	}
-	rows := make([]client.Row, 0, min(bytes.Count(text, []byte("\n")), MaxRows))
+	rows := make([]client.Row, 0, min(int64(bytes.Count(text, []byte("\n"))+1), room.rows))
 	for {
 		switch cells, err := t.next(); {
 		case errors.Is(err, io.EOF) && len(rows) == 0:
@@ -57,8 +81,8 @@ func Read(file io.Reader, run string) ([]client.Row, error) {
 			return rows, nil
 		case err != nil:
 			return nil, fmt.Errorf("the file is not valid CSV: %w", err)
-		case len(rows) == MaxRows:
-			return nil, ErrTooLarge
+		case int64(len(rows)) == room.rows:
+			return nil, room.tooLarge
 		default:
 			row, flaw := t.row(cells, run)
 			row.Line, _ = t.FieldPos(0)
@@ -74,13 +98,14 @@ func NamedByPayee(row *client.Row, run string) bool {
 }
 
 // decode returns a file's text with no byte order mark, and with LF line ends.
-func decode(file io.Reader) ([]byte, error) {
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), MaxBytes+1))
+func decode(file io.Reader, room room) ([]byte, error) {
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), room.bytes+1))
 	switch {
 	case err != nil:
 		return nil, err
-	case len(text) > MaxBytes:
-		return nil, ErrTooLarge
+	case int64(len(text)) > room.bytes:
+		_, _ = io.CopyN(io.Discard, file, MaxBytes-room.bytes) // or a sender that is cut off would not hear why
+		return nil, room.tooLarge
 	case bytes.IndexByte(text, 0) >= 0:
 		return nil, errors.New(`the file is a workbook, or text in an unknown encoding: save it as "CSV UTF-8"`)
 	case bytes.IndexByte(text, '\r') >= 0:

@@ -15,7 +15,7 @@ var payee = client.KeyFromSeed([32]byte{1}).Address().String()
 
 // read says what a file comes to. An @ stands for the payee.
 func read(text, run string) string {
-	rows, err := Read(strings.NewReader(strings.ReplaceAll(text, "@", payee)), run)
+	rows, err := Read(strings.NewReader(strings.ReplaceAll(text, "@", payee)), run, fullMemory)
 	if err != nil {
 		return err.Error()
 	}
@@ -84,6 +84,23 @@ func TestARowsIDNeverDependsOnItsPlace(t *testing.T) {
 	} {
 		if got := read(text, "may"); got != want {
 			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
+func TestAFileThatWouldNotFitTheMemoryIsRefused(t *testing.T) {
+	const memory = fullMemory >> 11 // for 256 KiB and 1,220 rows
+	head, row := "id,to,amount,asset,memo\n", "x1,"+payee+",5,USD,"
+	for text, fits := range map[string]bool{
+		strings.Repeat(row+"\n", 1220):     true,
+		strings.Repeat(row+"\n", 1221):     false,
+		row + strings.Repeat("m", 255<<10): true,
+		row + strings.Repeat("m", 300<<10): false,
+	} {
+		file := strings.NewReader(head + text)
+		_, err := Read(file, "", memory)
+		if fits != (err == nil) || !fits && !strings.Contains(err.Error(), "with 1 MiB of memory") || file.Len() > 0 {
+			t.Errorf("a file of %d bytes gives %v, with %d unread", file.Size(), err, file.Len())
 		}
 	}
 }

@@ -16,7 +16,7 @@ type Cells func(column string) string
 // ReadSheet reads any table that a spreadsheet may have saved. It must have these columns, and others are passed over.
 // An error of each is returned with its row's line, together with those of the next few rows.
 func ReadSheet(file io.Reader, columns []string, each func(line int, cell Cells) error) error {
-	text, err := decode(file)
+	text, err := decode(file, fullRoom)
 	if err != nil {
 		return err
 	}
