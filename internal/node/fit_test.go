@@ -34,6 +34,26 @@ func TestAStartNeedsFilesForEveryOperatorsLink(t *testing.T) {
 	}
 }
 
+func TestAStartNeedsMemoryForEveryLoop(t *testing.T) {
+	const mib = 1 << 20
+	for _, c := range []struct {
+		cfg  Config
+		fits bool
+	}{
+		{Config{OwnMemory: 128 * mib}, true},
+		{Config{OwnMemory: 127 * mib}, false},
+		{Config{Loops: 4, OwnMemory: 128 * mib}, true},
+		{Config{Loops: 5, OwnMemory: 128 * mib}, false},
+		{Config{Loops: 8, Limits: Limits{Memory: 256 * mib}}, true},
+		{Config{Loops: 8, OwnMemory: 1024 * mib, Limits: Limits{Memory: 255 * mib}}, false},
+	} {
+		c.cfg.Data = t.TempDir()
+		if _, err := c.cfg.Check(); c.fits != (err == nil) || !c.fits && !strings.Contains(err.Error(), "MiB of memory") {
+			t.Errorf("%d loops with %d of %d MiB got %v", c.cfg.Loops, c.cfg.OwnMemory/mib, c.cfg.Memory/mib, err)
+		}
+	}
+}
+
 func TestTheHeapKeepsWithinTheMemoryLimit(t *testing.T) {
 	small := Limits{Memory: 150 << 20}
 	if got := small.heapCeiling() + store.CacheBytes(small.Memory); got > small.Memory {

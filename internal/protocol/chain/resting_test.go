@@ -10,7 +10,7 @@ import (
 
 func TestTheRestingRecordsFitTheNodesOwnMemory(t *testing.T) {
 	const machine = 128 << 30
-	for _, own := range []int{128 << 20, 1 << 30} {
+	for _, own := range []int{host.LeastMemory, 128 << 20, 1 << 30} {
 		h := &host.Host{Memory: machine, OwnMemory: own}
 		records := newResting(h, newAtHand(h))
 		var wallet format.Address

@@ -8,19 +8,20 @@ func (h *Host) Fit(bytes int) int {
 	return min(bytes, h.Memory/10)
 }
 
-// The caches are sized for plenty of memory, and shrink no further than to suit the least that a node starts with.
+// The caches are sized for plenty of memory, and shrink no further than to suit the least that a working loop has.
+// With less, what a loop needs however small its caches are would be most of its share.
 const (
 	plentyOfMemory = 1 << 30
-	leastMemory    = 128 << 20
+	LeastMemory    = 32 << 20
 )
 
-// Scale returns the size of a cache, lowered in proportion if the node plans with less than plenty.
+// Scale returns the size of a cache, lowered in proportion if the loop plans with less than plenty.
 // A queue goes by Fit instead, since it is empty except in an overload.
 func (h *Host) Scale(size int) int {
 	if h.OwnMemory == 0 || h.OwnMemory >= plentyOfMemory {
 		return size
 	}
-	return size * max(h.OwnMemory, leastMemory) / plentyOfMemory
+	return size * max(h.OwnMemory, LeastMemory) / plentyOfMemory
 }
 
 // MajorityHasRoom reports whether a note could get a receipt, as far as the operators' disks go.
