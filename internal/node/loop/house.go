@@ -31,6 +31,15 @@ func (h House) Post(do func(*protocol.Core)) {
 	}
 }
 
+// shareDebit has the other loops charge a token too, so that its allowance is the node's.
+func (l *Loop) shareDebit(token format.TokenID, bytes int) {
+	for _, mate := range l.house {
+		if mate != l {
+			mate.Post(func(core *protocol.Core) { core.Debit(token, bytes) })
+		}
+	}
+}
+
 // GetAll has every loop work out a value, all at once. It reports whether they did before ctx ended.
 func GetAll[T any](ctx context.Context, h House, get func(*protocol.Core) T) ([]T, bool) {
 	values, ran := make([]T, len(h)), make([]bool, len(h))

@@ -10,6 +10,7 @@ import (
 
 // A header is stored with its change, so a call of a few bytes can make the loop copy megabytes
 // that no reply holds. A token's rate pays for a little of that in each call. For the rest it has an allowance.
+// That is the node's: each of its loops is told what the token has used at the others.
 const (
 	freeCopy   = 64 << 10 // bytes, in one call
 	copyRate   = 64 << 20 // bytes a second
@@ -17,6 +18,8 @@ const (
 )
 
 type copying struct {
+	OnDebit func(token format.TokenID, bytes int) // hears of the charges that this loop makes
+
 	copied  int                              // bytes of stored transitions; only differences count
 	paidOff map[format.TokenID]time.Duration // when each token will have its whole allowance again
 }
@@ -96,6 +99,14 @@ func (cs *Chains) charge(token format.TokenID, work func()) {
 	if bytes <= 0 {
 		return
 	}
+	cs.Debit(token, bytes)
+	if cs.OnDebit != nil {
+		cs.OnDebit(token, bytes)
+	}
+}
+
+// Debit takes some bytes off a token's allowance.
+func (cs *Chains) Debit(token format.TokenID, bytes int) {
 	paidOff, owes := cs.paidOff[token]
 	if cs.paidOff == nil {
 		cs.paidOff = map[format.TokenID]time.Duration{}
