@@ -174,7 +174,7 @@ func TestALayersSizeIsAboutItsMemory(t *testing.T) {
 }
 
 func TestAReusedFrameKeepsNothingOfItsLastRound(t *testing.T) {
-	used, unused := &roundLog{drafts: make(chan *draft, 1)}, new(roundLog)
+	used, unused := &roundLog{drafts: make(chan *draft, 1), kept: keptFrameSize}, new(roundLog)
 	d := used.newDraft()
 	d.add(kindPut, []byte("key"), bytes.Repeat([]byte("secret"), blockSize))
 	d.lend([]byte("lent"), lentValue{func(b []byte) []byte { return append(b, "secret"...) }, 6})
@@ -232,6 +232,18 @@ func TestASpareChunkFitsEverySizeOfItsClass(t *testing.T) {
 		class, rounded := sizeClass(size)
 		if again, same := sizeClass(rounded); rounded < size || rounded > size*9/8 || again != class || same != rounded {
 			t.Fatalf("%d bytes take %d in class %d, which take %d in class %d", size, rounded, class, same, again)
+		}
+	}
+}
+
+func TestASmallStoreKeepsNoLargeRoundsBuffers(t *testing.T) {
+	for memory, keeps := range map[int64]bool{128 << 20: false, 1 << 30: true} {
+		log := &roundLog{drafts: make(chan *draft, 1), kept: fit(Budget{Memory: memory}, 0).keptBytes}
+		d := log.newDraft()
+		d.add(kindPut, []byte("key"), make([]byte, 4<<20))
+		log.encode(1, d)
+		if (len(log.drafts) > 0) != keeps || (log.frame != nil) != keeps {
+			t.Errorf("with %d MiB it keeps %d drafts and a frame of %d bytes", memory>>20, len(log.drafts), cap(log.frame))
 		}
 	}
 }

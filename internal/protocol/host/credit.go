@@ -19,6 +19,10 @@ const (
 	leastCredit = 96 << 10
 	mostCredit  = 16 << 20
 
+	// All grants are one part in so many of the memory. Until a write is durable, it is held in four places:
+	// its frame, the store's layer, the round's draft and the log's frame.
+	grantedShare = 24
+
 	// Overdraft is how many times the credit may be used by work that cannot be held back.
 	Overdraft = 2
 )
@@ -103,13 +107,30 @@ func (h *Host) watchDebts() {
 
 // grant returns the credit for a round's envelope, which leaves only once all that it counts is finished.
 func (h *Host) grant(p *peer) wire.Credit {
-	return wire.Credit{Spent: p.spent, Finished: p.received, Grant: uint64(p.finished.sum(h.Now))}
+	return wire.Credit{Spent: p.spent, Finished: p.received, Grant: uint64(h.afford(p.finished.sum(h.Now)))}
+}
+
+// afford lowers a grant so that all peers' together fit the memory, however quick the disk is. Each keeps its share of
+// the work, or an equal share if that is more, so that one peer's pages do not crowd out another's writes.
+// The leastCredit that a sender adds is outside this account. So votes and their answers always have room.
+func (h *Host) afford(grant int) int {
+	room, all := h.Memory/grantedShare, h.flow.finished.sum(h.Now)
+	if room == 0 || all <= room {
+		return grant
+	}
+	peers := 0
+	for _, nodes := range h.peers {
+		peers += len(nodes)
+	}
+	return min(grant, room, max(int(float64(room)*float64(grant)/float64(all)), room/peers))
 }
 
 // hearSpent counts the work that a peer has sent.
 func (h *Host) hearSpent(p *peer, spent uint64) {
 	if spent > p.received {
-		p.finished.add(h.Now, int(min(spent-p.received, mostCredit)))
+		work := int(min(spent-p.received, mostCredit))
+		p.finished.add(h.Now, work)
+		h.flow.finished.add(h.Now, work)
 		p.received = spent
 	}
 }

@@ -17,6 +17,7 @@ type flow struct {
 	offeredAt  time.Duration // its last write
 	shortUntil time.Duration // writes have lately waited for a laggard
 	watching   bool          // for overdue answers
+	finished   recent        // of all peers' work
 
 	gapped   bool // this node holds runs past a gap, and cannot sign for those
 	inDebt   bool // it has missed much, and is not level yet. A slow disk may go seconds without finding more.
