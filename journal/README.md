@@ -170,6 +170,7 @@ The rest are for looking up, by subject.
 - [calls-of-a-visit](calls-of-a-visit.md): The calls of a wallet's visit
 - [less-as-it-ages](less-as-it-ages.md): What a payment costs an aged store
 - [many-loops](many-loops.md): Many loops in one node
+- [memory-limits](memory-limits.md): Keeping nodes and desks within their memory
 - [full-loops](full-loops.md): What binds a node with many loops
 - [sealed-visits](sealed-visits.md): HPKE to a key in memory, against a pass inside TLS
 - [always-ask](always-ask.md): Why no write leaves before the door has answered, and what a wallet does about silence

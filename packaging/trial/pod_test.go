@@ -103,7 +103,11 @@ func (p *pod) spec(c core.Container, args ...string) *specs.Spec {
 	s.Linux.Resources.Memory = &specs.LinuxMemory{Limit: new(c.Resources.Limits.Memory().Value())}
 	var variables []string
 	for _, v := range c.Env {
-		if v.ValueFrom != nil && v.ValueFrom.FieldRef.FieldPath == "metadata.name" {
+		switch from := v.ValueFrom; {
+		case from == nil:
+		case from.ResourceFieldRef != nil && from.ResourceFieldRef.Resource == "limits.memory":
+			v.Value = fmt.Sprint(*s.Linux.Resources.Memory.Limit)
+		case from.FieldRef.FieldPath == "metadata.name":
 			v.Value = p.name
 		}
 		s.Process.Env, variables = append(s.Process.Env, v.Name+"="+v.Value), append(variables, "$("+v.Name+")", v.Value)
