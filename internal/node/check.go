@@ -22,7 +22,7 @@ func (cfg Config) Check() (setting string, err error) {
 		return "index", fmt.Errorf("index %d stands for %s: give the node's own number, and its whole data folder", cfg.Index, wire.LoopName(cfg.Index))
 	}
 	if cfg.OwnMemory != 0 && cfg.OwnMemory < leastMemory {
-		return "memory_mib", fmt.Errorf("a node needs %d MiB of memory: raise memory_mib, or set it to 0", leastMemory>>20)
+		return "memory_mib", fmt.Errorf("a node needs %d MiB of memory: raise memory_mib", leastMemory>>20)
 	}
 	if err := cfg.checkLoops(); err != nil {
 		return "loops", err

@@ -29,7 +29,8 @@ func TestAStartNeedsFilesForEveryOperatorsLink(t *testing.T) {
 	if err := cmp.Or(fit(5, leastFiles), fit(format.MaxOperators, 512), fit(format.MaxOperators, 0)); err != nil {
 		t.Error(err)
 	}
-	if err := fit(format.MaxOperators, leastFiles); err == nil || !strings.Contains(err.Error(), "needs 512 open files") {
+	err := fit(format.MaxOperators, leastFiles)
+	if err == nil || !strings.Contains(err.Error(), "needs 512 open files") {
 		t.Errorf("a node that must shut out operators got %v", err)
 	}
 }
@@ -48,7 +49,8 @@ func TestAStartNeedsMemoryForEveryLoop(t *testing.T) {
 		{Config{Loops: 8, OwnMemory: 1024 * mib, Limits: Limits{Memory: 255 * mib}}, false},
 	} {
 		c.cfg.Data = t.TempDir()
-		if _, err := c.cfg.Check(); c.fits != (err == nil) || !c.fits && !strings.Contains(err.Error(), "MiB of memory") {
+		_, err := c.cfg.Check()
+		if c.fits != (err == nil) || !c.fits && !strings.Contains(err.Error(), "MiB of memory") {
 			t.Errorf("%d loops with %d of %d MiB got %v", c.cfg.Loops, c.cfg.OwnMemory/mib, c.cfg.Memory/mib, err)
 		}
 	}

@@ -46,7 +46,7 @@ func (cfg Config) checkLoops() error {
 	case cfg.Files != 0 && cfg.Files < cfg.Loops*leastFiles:
 		return fmt.Errorf("%d loops need %d open files, and the node may have %d: lower loops, or raise ulimit -n or LimitNOFILE", cfg.Loops, cfg.Loops*leastFiles, cfg.Files)
 	case cfg.Loops > 1 && cfg.ownMemory() < int64(cfg.Loops)*host.LeastMemory:
-		return fmt.Errorf("%d loops need %d MiB of memory, and the node has %d: lower loops, or raise memory_mib or its limit",
+		return fmt.Errorf("%d loops need %d MiB of memory, and the node has %d: lower loops, or give it more",
 			cfg.Loops, cfg.Loops*host.LeastMemory>>20, cfg.ownMemory()>>20)
 	case cfg.Loops > 1 && cfg.Index > wire.MaxSplitNode:
 		return fmt.Errorf("a node whose index is above %d has one loop: for more, add a new node and retire this one", wire.MaxSplitNode)

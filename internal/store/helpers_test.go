@@ -19,11 +19,12 @@ const testDir = "node/store"
 
 var (
 	// busy limits make a checkpoint every few rounds.
-	busy = limits{layerBytes: 16 << 10, logBytes: 32 << 10, age: 20 * time.Millisecond, cooling: 2 * time.Millisecond, tick: time.Millisecond, tableBytes: 8 << 20, segmentBytes: 16 << 10, queuedBytes: 1 << 20,
-		keptBytes: keptFrameSize}
+	busy = limits{layerBytes: 16 << 10, logBytes: 32 << 10, age: 20 * time.Millisecond,
+		cooling: 2 * time.Millisecond, tick: time.Millisecond,
+		tableBytes: 8 << 20, segmentBytes: 16 << 10, queuedBytes: 1 << 20, keptBytes: keptFrameSize}
 	// still limits leave every round in the log.
-	still = limits{layerBytes: 1 << 28, logBytes: 1 << 28, age: time.Hour, cooling: time.Hour, tick: time.Hour, tableBytes: 8 << 20, segmentBytes: 16 << 10, queuedBytes: 1 << 20,
-		keptBytes: keptFrameSize}
+	still = limits{layerBytes: 1 << 28, logBytes: 1 << 28, age: time.Hour, cooling: time.Hour, tick: time.Hour,
+		tableBytes: 8 << 20, segmentBytes: 16 << 10, queuedBytes: 1 << 20, keptBytes: keptFrameSize}
 )
 
 type failer interface {

@@ -243,7 +243,7 @@ func TestASmallStoreKeepsNoLargeRoundsBuffers(t *testing.T) {
 		d.add(kindPut, []byte("key"), make([]byte, 4<<20))
 		log.encode(1, d)
 		if (len(log.drafts) > 0) != keeps || (log.frame != nil) != keeps {
-			t.Errorf("with %d MiB it keeps %d drafts and a frame of %d bytes", memory>>20, len(log.drafts), cap(log.frame))
+			t.Errorf("with %d MiB it keeps %d drafts and %d bytes", memory>>20, len(log.drafts), cap(log.frame))
 		}
 	}
 }

@@ -48,8 +48,8 @@ func roomIn(memory int64) room {
 		return fullRoom
 	}
 	r := room{bytes: MaxBytes * memory / fullMemory, rows: MaxRows * memory / fullMemory}
-	r.tooLarge = fmt.Errorf("with %d MiB of memory, a file has at most %d MiB and %d rows: split it, or give the desk %d MiB",
-		memory>>20, r.bytes>>20, r.rows, fullMemory>>20)
+	r.tooLarge = fmt.Errorf("with %d MiB of memory, a file has at most %d MiB and %d rows: "+
+		"split it, or give the desk %d MiB", memory>>20, r.bytes>>20, r.rows, fullMemory>>20)
 	return r
 }
 
