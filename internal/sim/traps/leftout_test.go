@@ -77,9 +77,11 @@ func TestADiskIsLeftOutThoughItsSuccessorOnlyClaimed(t *testing.T) {
 	}
 }
 
-// The other four go back to images of one clean stop, and resume while the first is down. No other disk speaks for it.
-func TestADiskIsLeftOutThoughItHadNoSuccessor(t *testing.T) {
-	s, n := five(t)
+// restoreFour puts the other four back to images of one clean stop. They resume and mark that while the first is down.
+// No other disk speaks for it. Meanwhile is part of the history that is given up.
+func (s stage) restoreFour(meanwhile func()) hoard {
+	s.t.Helper()
+	n := s.N
 	s.Run(2 * time.Second)
 	s.stopWithMarks(n)
 	var images []*disk.Image
@@ -88,6 +90,7 @@ func TestADiskIsLeftOutThoughItHadNoSuccessor(t *testing.T) {
 	}
 	each(start, n...)
 	s.untilVoting(n...)
+	meanwhile()
 	h := s.hoardOnThree()
 	each(crash, n...)
 	s.lose(h)
@@ -97,6 +100,27 @@ func TestADiskIsLeftOutThoughItHadNoSuccessor(t *testing.T) {
 	}
 	s.untilVoting(n[1:]...)
 	s.goOnWithout(h)
+	return h
+}
+
+// Two such disks and the left-out one are more than the shard can do without, so it is then merged.
+func TestKnownALeftOutDiskOutranksPeersWithTheirAbandonedLives(t *testing.T) {
+	s, n := five(t)
+	s.restoreFour(func() {
+		for _, node := range n[1:3] {
+			boot(node)
+			s.untilVoting(node)
+		}
+	})
+	n[0].Start()
+	s.Until("two healthy replicas turn bad", func() bool {
+		return n[1].Replica(0).Kind() == wire.Bad && n[2].Replica(0).Kind() == wire.Bad
+	})
+}
+
+func TestADiskIsLeftOutThoughItHadNoSuccessor(t *testing.T) {
+	s, n := five(t)
+	h := s.restoreFour(func() {})
 	for _, node := range n[1:] { // which lifts their epochs above those that the first disk knows
 		boot(node)
 		s.untilVoting(node)
