@@ -98,6 +98,7 @@ func (s stage) restoreFour(meanwhile func()) hoard {
 	for i, image := range images {
 		replay(n[1+i], image)
 	}
+	s.Oracle.ForgetLives() // those that the replays have just lost
 	s.untilVoting(n[1:]...)
 	s.goOnWithout(h)
 	return h
