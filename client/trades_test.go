@@ -104,7 +104,7 @@ func TestAWalletBuysFromADeskThatIsOffline(t *testing.T) {
 	expect(t, result(phone.Pay(ctx, "t1", usd(desk, 101))), client.Refused, client.ErrKeyReused)
 	expect(t, result(phone.Recall(ctx, "t1")), client.Refused, client.ErrInvalid)
 	a.awaitFate(wallet, "t1", client.FateTraded)
-	a.awaitHoldings(wallet, phone, 160, 98)
+	a.awaitHoldings(wallet, phone, 160, 100) // 80 EUR cost 100, and the rest stays
 
 	maker = a.device(desk)
 	expect(t, made(maker.Offer(ctx, "q1", euros)), client.Saved)
@@ -114,7 +114,7 @@ func TestAWalletBuysFromADeskThatIsOffline(t *testing.T) {
 			t.Errorf("the cancel comes to %+v", done)
 		}
 	}
-	a.awaitHoldings(desk, nil, 840, 700+202)
+	a.awaitHoldings(desk, nil, 840, 700+200)
 	var fills []string
 	for _, e := range try.All(maker.Events(maker.Trimmed())) {
 		for _, n := range e.Received {
@@ -126,7 +126,7 @@ func TestAWalletBuysFromADeskThatIsOffline(t *testing.T) {
 	if len(fills) != 2 || !slices.Contains(fills, first.ID) {
 		t.Errorf("the desk's events have the fills %v", fills)
 	}
-	if got := fmt.Sprint(a.tradesOf(wallet)[first.ID], a.tradesOf(desk)[first.ID]); got != "[-101 USD 80 EUR] [101 USD]" {
+	if got := fmt.Sprint(a.tradesOf(wallet)[first.ID], a.tradesOf(desk)[first.ID]); got != "[-100 USD 80 EUR] [100 USD]" {
 		t.Errorf("the statements have %s", got)
 	}
 	for _, teller := range a.tellers {

@@ -90,7 +90,7 @@ func TestTheWalletPageBuysAtADesksPrice(t *testing.T) {
 	equal(t, "the desk's statement has the id", strings.Contains(n.client("statement", "--key", n.desk(0)).exits(0).stdout, ids[0]), true)
 	n.holds(n.wallet, 9000)
 
-	n.client("take", link.String(), "--key", n.wallet, "--pay", "9001").exits(3, "balance")
+	n.client("take", link.String(), "--key", n.wallet, "--pay", "9002").exits(3, "balance")
 	n.restoredAt(0, n.wallet).shows("#activity .party", "Trade with ")
 }
 
