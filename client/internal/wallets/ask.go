@@ -56,7 +56,7 @@ func PostRequest(c *remote.Conn, r *Request, done func(format.NoteID, pool.Verdi
 		}
 		done(notes[0].ID, v)
 	}
-	if r.Kind == api.KindOrder { // only an order has a deadline, and a freeze or a cancel is never turned away
+	if r.Kind == api.KindOrder { // only an order has a deadline, and a freeze or a cancel has room of its own
 		return c.Pool.PostOrder(notes, guessed, report)
 	}
 	return c.Pool.Post(notes, false, report)

@@ -38,6 +38,7 @@ type Send struct {
 	Guessed bool
 	// Awaited says that the sender waits for the recipient's answer, as a wallet does for an order's.
 	// They are declined as Behind while the recipient is running, and has more than it can soon finish.
+	// Other notes are only if that is a teller, and their token has sent it many.
 	Awaited bool
 }
 

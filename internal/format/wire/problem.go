@@ -29,7 +29,7 @@ const (
 	RecipientFull Reason = 14 // Notes are outputs for recipients that too many already wait for
 	Closed        Reason = 15 // Notes are for a desk that has left its account
 	WrongTime     Reason = 16 // Notes are dated by a guess that this operator cannot confirm
-	Behind        Reason = 17 // Notes are awaited, and their recipient is too far behind to answer soon
+	Behind        Reason = 17 // Notes are for a teller that is too far behind to answer soon
 )
 
 // Revoked is the detail of the Denied that a revoked token gets.

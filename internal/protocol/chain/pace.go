@@ -30,8 +30,8 @@ type pace struct {
 	ahead   []landing
 	waiting int // notes in those, but for the ones that were there when the pacing began
 
-	finished   float64 // notes consumed, each fading over lateAfter
-	finishedAt time.Duration
+	finished fading // notes consumed
+	shares   shares
 
 	wrote     time.Duration // when the owner last did
 	runsUntil time.Duration // it counts as running
@@ -48,10 +48,10 @@ type landing struct {
 	at      time.Duration
 }
 
-// KeepsUp reports whether a mailbox may take an awaited note.
-func (cs *Chains) KeepsUp(name format.Address) bool {
+// KeepsUp reports whether a mailbox may take a direct note. One that nobody awaits is paced only where orders are.
+func (cs *Chains) KeepsUp(name format.Address, from Sender) bool {
 	c := cs.loaded[name]
-	if c == nil {
+	if c == nil || !from.Awaits && (c.pace == nil || !c.isTellers()) {
 		return true
 	}
 	if c.pace == nil {
@@ -63,12 +63,20 @@ func (cs *Chains) KeepsUp(name format.Address) bool {
 	}
 	p.looked = now
 	// A node that is cut off has a better reason to decline.
-	if !p.pacing(now) || cs.h.CutOff(c.shard) || p.waiting < leastWaiting+int(p.finishedLately(now)) {
+	if !p.pacing(now) || cs.h.CutOff(c.shard) {
+		return true
+	}
+	finished := p.finished.lately(now)
+	hasRoom := p.waiting < leastWaiting+int(finished)
+	if hasRoom || p.shares.allow(from, finished/float64(len(cs.h.Net.Operators)), now) {
+		p.shares.count(from, now)
 		return true
 	}
 	p.declined = true
 	return false
 }
+
+func (c *chain) isTellers() bool { return c.shard.Current() && c.binding().IsTeller(c.name) }
 
 // SawWrite reports whether a mailbox's owner has just written. If not, this replica's own strain may be hiding its commits.
 func (cs *Chains) SawWrite(name format.Address) bool {
@@ -104,7 +112,7 @@ func (c *chain) keepPace(e *entry) {
 	for len(p.ahead) > 0 && p.ahead[0].arrival <= newest.Arrival {
 		p.waiting, p.ahead = p.waiting-p.ahead[0].notes, p.ahead[1:]
 	}
-	p.finished, p.finishedAt = p.finishedLately(now)+float64(len(e.Consumed)), now
+	p.finished = p.finished.plus(len(e.Consumed), now)
 	p.ownerRuns(now)
 	switch {
 	case p.declined: // an owner may keep up only because of the pacing
@@ -157,7 +165,16 @@ func (p *pace) forgive() {
 	p.waiting = 0
 }
 
-// finishedLately is about how many notes the owner consumes in lateAfter.
-func (p *pace) finishedLately(now time.Duration) float64 {
-	return p.finished * math.Exp(-float64(now-p.finishedAt)/float64(lateAfter))
+// A fading counts notes, each of which fades over lateAfter. So it is about how many come in that time.
+type fading struct {
+	notes float64
+	at    time.Duration
+}
+
+func (f fading) lately(now time.Duration) float64 {
+	return f.notes * math.Exp(-float64(now-f.at)/float64(lateAfter))
+}
+
+func (f fading) plus(notes int, now time.Duration) fading {
+	return fading{f.lately(now) + float64(notes), now}
 }

@@ -188,3 +188,63 @@ func TestATellerThatAnOutageHoldsUpIsPacedUntilItHasHadTimeToWrite(t *testing.T)
 		t.Errorf("%d runs were declined for a teller that is offline", declined)
 	}
 }
+
+// newTellersCounter is newCounter for a teller that its treasury names as one.
+func newTellersCounter(t *testing.T) *counter {
+	s := scene.New(t, sim.Config{})
+	s.Trace = nil
+	c := &counter{Scene: s, teller: s.Desks(2)[1], wallets: s.NewClient(s.NewKey())}
+	c.teller.Account.Tellers.Addresses = []format.Address{c.teller.Address}
+	s.Claim(s.N[0], c.teller)
+	s.Commit(s.N[0], c.teller, c.teller.Next(nil))
+	return c
+}
+
+// takes reports whether one note is saved.
+func (c *counter) takes(from *sim.Client, awaited bool) bool {
+	c.turn++
+	send := &wire.Send{Awaited: awaited, Notes: []format.Note{c.NewNote(c.teller.Address, 0)}}
+	_, saved := c.Await(from.Call(c.N[c.turn%len(c.N)], send)).(*wire.Receipts)
+	return saved
+}
+
+// flood offers more than the teller finishes, and calls meanwhile each time just after. It returns the runs left.
+func (c *counter) flood(awaited bool, meanwhile func()) (left int) {
+	for range 30 {
+		c.offer(8, awaited)
+		meanwhile()
+		c.Run(100 * time.Millisecond)
+		left = c.finish(5)
+	}
+	return left
+}
+
+func TestOneTokensFloodKeepsNoOtherTokensOrdersFromATeller(t *testing.T) {
+	for _, claimsToWait := range []bool{false, true} {
+		c := newTellersCounter(t)
+		customer := c.NewClient(c.NewKey())
+		order := func() {
+			if !c.takes(customer, true) {
+				t.Fatal("a customer's order was declined")
+			}
+		}
+		c.flood(claimsToWait, order)
+		if before, after := c.flood(claimsToWait, order), c.flood(claimsToWait, order); after > before+15 {
+			t.Errorf("the backlog grew from %d runs to %d", before, after)
+		}
+	}
+}
+
+func TestAFreezeGetsInUnderTheTokenWhoseOrdersFloodItsTeller(t *testing.T) {
+	c := newTellersCounter(t)
+	for range 2 {
+		c.flood(true, func() {
+			if !c.takes(c.wallets, false) {
+				t.Fatal("a freeze was declined")
+			}
+		})
+	}
+	if c.offer(20, true) == 0 {
+		t.Error("the teller is not behind")
+	}
+}
