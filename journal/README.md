@@ -446,6 +446,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [one-operators-full-counts-for-all](bugs/one-operators-full-counts-for-all.md): One operator's "full" was taken for the word of all
 - [one-slow-disk-blocks-reads-elsewhere](bugs/one-slow-disk-blocks-reads-elsewhere.md): One slow disk stopped a wallet's reads at the four healthy operators
 - [one-tab-sends-what-another-left](bugs/one-tab-sends-what-another-left.md): One tab sent a note that its user had told another to leave
+- [one-token-makes-a-teller-busy](bugs/one-token-makes-a-teller-busy.md): One token's notes made a teller's orders busy
 - [one-tokens-reads-hold-up-the-others](bugs/one-tokens-reads-hold-up-the-others.md): One token's reads held up everybody's
 - [only-a-check-calls-a-copy-whole](bugs/only-a-check-calls-a-copy-whole.md): A copy was called whole that nobody had checked
 - [operators-that-kept-their-disks-deny-a-recovery](bugs/operators-that-kept-their-disks-deny-a-recovery.md): Operators that kept their disks did not tell of a recovery

@@ -41,3 +41,14 @@ The last was "never" in release 0.7. Nodes had since learnt to wait for a frame 
 - If commits take over 0.7 s for other reasons, such as very slow disks, a teller's transitions stay small. By the formula, one finishes about 200 orders a second at 1 s. That was not measured.
 - An operator that freezes just after it has told of an upload is left after 1 s, and not 0.1 s. That takes a frame that needs over 20 ms.
 - A frame of 4 MiB needs 52 kbit/s, where any trickle of 2 KiB in 10 s did before.
+
+The benchmark could not settle the cost on a fast line. It had three cores for nodes and load together, on a host whose other work grew from a load of 100 to 190.
+These are pairs in turn, of 12 s each, as payments settled a second. Both builds fell by far more than they differ. Repeat `pay-run` and `one-teller` whole on a quiet machine.
+
+| load | before | after |
+| --- | --- | --- |
+| `one-teller`, cut to 1,000 a second at two tellers | 972 | 758 |
+| The same at 2,500, which overloads those cores | 1,667; 862 | 2,283; 182 |
+| `pay-run`, cut to a burst of 6,000 a second | 1,080; 577; 107 | 794; 766; 449 |
+
+The second 182 may be the small transitions of a teller whose commits take seconds. Its run had less CPU than its pair, 1.9 cores against 2.3, so that is open.
