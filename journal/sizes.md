@@ -48,7 +48,7 @@ These are pairs in turn, of 12 s each, as payments settled a second. Both builds
 | load | before | after |
 | --- | --- | --- |
 | `one-teller`, cut to 1,000 a second at two tellers | 972 | 758 |
-| The same at 2,500, which overloads those cores | 1,667; 862 | 2,283; 182 |
+| The same at 2,500, which overloads those cores | 1,667; 862; 17 | 2,283; 182; 1,281 |
 | `pay-run`, cut to a burst of 6,000 a second | 1,080; 577; 107 | 794; 766; 449 |
 
-The second 182 may be the small transitions of a teller whose commits take seconds. Its run had less CPU than its pair, 1.9 cores against 2.3, so that is open.
+The 182 may be the small transitions of a teller whose commits take seconds. Its run had less CPU than its pair, 1.9 cores against 2.3, so that is open.
