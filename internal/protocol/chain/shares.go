@@ -10,7 +10,7 @@ import (
 
 // The room of a teller that is behind goes to whoever asks most often, which may be a stranger with junk. So each token
 // also has a share that it may use while the room is full. Only the operator that admits a note knows its token,
-// so each hands out an equal part. The shares are less than the teller finishes, and its queue grows no longer for them.
+// so each hands out an equal part. The shares are less than the teller finishes, so they do not lengthen its queue.
 const (
 	// ordersShare is of what the teller finishes, for all tokens' orders together.
 	ordersShare = 0.5
