@@ -35,8 +35,11 @@ func (w *world) losing(writes func()) {
 		n.Runtime += ".rebooted"
 	}
 	w.Restart(all...)
-	if len(w.Nodes[0]) > 1 { // only each first node is restored, and the others can tell
+	if len(w.Nodes[0]) > 1 { // only each first node is restored, and the others can mostly tell
 		w.agreeToRecover()
+		if !w.client.HearsOfRecovery(w.t.Context()) { // they had saved no stamp since the backup
+			w.markRecovery()
+		}
 	}
 	w.AwaitVoting()
 }

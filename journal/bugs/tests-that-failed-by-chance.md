@@ -18,5 +18,8 @@ The first was forced with a build whose clearing waits 0.4 s and whose pages end
 A scratch build delivered each transition's notes 0.2 s late, gave a census 0.1 ms, and held the browser's requests for up to 40 ms, and 4% of them for up to 0.7 s. All 427 tests of `e2e` ran once on it.
 One failed: `TestReceiveDoesNotTellOfARepeatAsASecondPayment` received before the teller had answered the repeat. It now waits for that answer.
 
+`client.TestAMemberWhoseWholeChainIsLostHearsItsBank` failed 2 of 33 plain runs, four at a time. Its harness restores each operator's first node, and took for granted that the second nodes notice.
+They save a peer's stamp only with writes of their own, so sometimes they cannot, as the runbook says. The harness of all such tests now marks the recovery then, which is the runbook's step.
+
 Two tests of `e2e/reboots_test.go` [stage a joint stop again](../replaced/browser-4.md) if a node was over 0.3 s late. In 72 runs, six at a time on three cores, neither had to, so that hides no frequent fault.
 It stays. The runbook promises nothing for a later node, no test can keep a process from being held up, and to widen the window would change which operators must return. The simulator tests these stops with no second try.

@@ -13,3 +13,5 @@
 | `e2e.TestCopiesOfVisitsPayNothingTwiceAndNothingThatWasRefused` | Its eavesdropper passes the ask on, and holds the knock. | The same test |
 | promisecheck's "outages refuse" | It no longer excuses a regular, unless the check has kept its packet back. | A doctored record, "a visit in doubt" |
 | `e2e.TestReceiveDoesNotTellOfARepeatAsASecondPayment` | It waits for the repeat's answer before it receives. | The same checks |
+| `losing`, in `client/astray_test.go` | If the nodes have not noticed a restore, it marks the recovery. | The same tests. `recoverFromThreeLostDisks` still demands that nodes which recover tell of it unasked. |
+| `client.TestAWalletBuysFromADeskThatIsOffline`, `e2e.TestTheWalletPageBuysAtADesksPrice` | Their amounts follow the rule that a taker pays only for whole units. | The same checks |
