@@ -45,6 +45,26 @@ func TestAPayoutThatABankHasConsumedIsPaidOnce(t *testing.T) {
 	}
 }
 
+func TestABankThatHasOnlyDepositedListsInFullAndHearsWithoutATakeOver(t *testing.T) {
+	tr, bank, ctx := newTreasury(newWorld(t), 2), client.GenerateKey(), t.Context()
+	desk := tr.desks[0]
+	tr.nameBank(bank)
+	banker := tr.banker(bank, "")
+	try.Value(banker.Deposit(ctx, "credit", usd(desk, 70)))
+	try.OK(t, banker.Close())
+	tr.pay(desk, usd(bank, 5))
+	tr.awaitWaiting(bank, 1)
+	tr.markRecovery()
+	tr.reconcile(desk)
+	try.Value(tr.client.Reconcile(ctx, bank, client.ReconcileOptions{
+		Listings:      []client.Listing{*try.Value(tr.client.ListSurvivors(ctx, desk, bank.Address(), 0))},
+		BeforeFencing: func() error { return errors.New("it runs") },
+	}))
+	if !try.Value(tr.client.Reconciliation(ctx, bank)).Fresh {
+		t.Error("a bank that was fenced would not start again")
+	}
+}
+
 func TestAMemberWhoseWholeChainIsLostHearsItsBank(t *testing.T) {
 	w, ctx := newHalvedWorld(t), t.Context()
 	desk, bank := w.keyOn(restored), w.keyOn(spared)

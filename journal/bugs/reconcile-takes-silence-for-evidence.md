@@ -29,6 +29,8 @@ A bank that received before it reconciled kept a payout that it had returned, an
 | A bank's hold ends when its chain has the mark | A bank with no balance gets the mark with its first new money, from no rows. So each payer has a record of its own. |
 | Every new member of a recovered network gets the banks' rows | It would catch a chain that was lost with its mailbox. But a roster has no time, so this would stop each new member for ever. |
 
+**A tester then found two faults of this fix.** A bank's listing took its own deposit for a note with no stamp, and said `partial`. And a running bank with no balance barred the `reconcile` that its payouts waited for.
+
 **Cost.** After each mark every member needs each used bank's rows, and a bank needs those of all its payers: 136 listings for 60 desks, 8 tellers and one bank.
 A lone key needs those of its payees. A TypeScript key's record of a payment grows by about 3 bytes.
 

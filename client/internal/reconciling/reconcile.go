@@ -173,6 +173,8 @@ func reconcile(ctx context.Context, w *partition.Writer, o *ReconcileOptions, do
 		return nil
 	case !done.Needed:
 		return nil
+	case len(s.heardPayers) > 0: // a bank that runs has waited for this, and goes on once its chain says so
+		s.opens = true
 	case !s.due() && o.BeforeFencing != nil:
 		if err := o.BeforeFencing(); err != nil {
 			return err

@@ -132,7 +132,7 @@ func (l *lister) addConsumed(m *movement.Movement, atTeller bool) {
 	if sender == (format.Address{}) {
 		sender = m.Party
 	}
-	onlyTells := m.Kind == movement.Settled || m.Kind == movement.Declined
+	onlyTells := m.Kind == movement.Settled || m.Kind == movement.Declined || m.Kind == movement.Deposited
 	if sender != l.Of || m.Kind.Sign() < 0 || onlyTells || m.Direct || m.Treasury != (format.Hash{}) {
 		return
 	}
