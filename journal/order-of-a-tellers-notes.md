@@ -26,7 +26,7 @@ A barrier that repairs for over 100 ms is repeated while each takes under half o
 | Search the teller's mailbox for the list | That reads the whole backlog. The desk's own shard knows which outputs are left, and one call covers a transition. |
 | Have the teller ask for the maker's key at each take | A barrier for each take. It is the only way to end a stolen key's offers while disks take no note. |
 
-**Cost.**
+**Cost.** It is reasoned, and not timed: on three shared cores, `trades-two-lost` and `wallets-two-lost` did not get past their wages in two minutes, with or without the change.
 - In steady use a pass is one page. Nothing waits, and the page is only sorted in two.
 - A teller that is several pages behind books a pass's orders after its credits. Past 8 MiB of orders it opens the rest twice.
 - An offer or a repricing takes the delivery of its notes, and one or more calls.

@@ -8,3 +8,4 @@
 A call that leaves one owed, or on its way, ends in doubt. A repeated hand-over sends its lists again. The cancel's own loop and the new key's second try are gone.
 
 **Tests.** `TestAStolenKeysOfferEndsOnceTheDisksHaveRoom`, `TestAHandOverThatIsRepeatedAfterLowDisksEndsTheOffers`, `TestAPriceThatItsTellerHasNoRoomForIsInDoubtAndIsSentLater`.
+The second passes once [low disks block no mailbox](low-disks-make-mailboxes-count-as-full.md), which was its trigger.
