@@ -109,7 +109,7 @@ var tellerRules = []breakage{
 	inEconomy("a bounced return is dropped", "money made or lost", "returns.go", "return d.sendToHeir(note, s)", "return Verdict{}"),
 	inEconomy("money with no heir is dropped", "money made or lost", "returns.go", "case d.facts.Account != nil && r.Treasury == d.facts.Treasury:", "case false:"),
 	inEconomy("an heir does not wait for an estate", "return dropped", "returns.go", "if desk != d.facts.Self {", "if false {"),
-	inEconomy("an estate lacks the payouts", "wrong rebooking", "estate.go", "sum := d.sum(key); !sum.IsZero()", "sum := d.sum(key); false"),
+	inEconomy("an estate lacks the payouts", "money made or lost", "estate.go", "sum := d.sum(key); !sum.IsZero()", "sum := d.sum(key); false"),
 	inEconomy("a stranger leaves an estate", "money made or lost", "estate.go", "if !d.facts.isColleague(stamp) {", "if false {"),
 	inEconomy("a thief's record stops a member", "draft spoilt", "draft.go", "if !d.facts.Recovered {", "if true {"),
 

@@ -36,7 +36,7 @@ var wordsRules = []breakage{
 	inWords("advices go to the thief", "not told", "teller.go", "mailbox := a.mailbox(*to);", "mailbox := *to;"),
 	inWords("a held advice goes to the thief", "false advice", "returns.go", "held.To = a.mailbox(held.To)",
 		"held.To = format.Address([]byte(key[1:]))"),
-	inWords("a thief's full mailbox stops the owner's income", "changed untold", "teller.go", "payee.mailbox(t.Payee)",
+	inWords("a thief's full mailbox stops the owner's income", "wrong verdict", "teller.go", "payee.mailbox(t.Payee)",
 		"t.Payee"),
 
 	// Staff
