@@ -113,7 +113,7 @@ func TestATellerThatCannotReadTheRosterCreditsNoNewBankAsAWallet(t *testing.T) {
 	expect(t, result(phone.Pay(ctx, "", usd(w.keyOn(working), 1))), client.Saved)
 	try.OK(t, tr.tellerWriters[0].Close())
 	host := w.open(w.connect(client.Options{Timeout: 5 * time.Second}), teller, client.WriterOptions{})
-	try.OK(t, host.Receive(ctx)) // so that it has the old roster
+	tr.eventually("the old roster", func() bool { return host.Receive(ctx) == nil })
 
 	tr.nameBank(bank)
 	for operator := range 3 {

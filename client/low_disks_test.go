@@ -31,11 +31,14 @@ func (w *world) makeRoom(disks *testnet.FillingDisks) {
 func TestLowDisksMakeNoMailboxCountAsFull(t *testing.T) {
 	tr, disks := lowMarket(t, 1)
 	desk, wallet, ctx := tr.desks[0], tr.paidWallet(100), t.Context()
-	brief := client.Offer{Asset: "USD", Amount: 100, For: "EUR", Want: 100, Life: 3 * time.Second}
+	brief := client.Offer{Asset: "USD", Amount: 100, For: "EUR", Want: 100, Life: 30 * time.Minute}
 	try.Value(tr.device(wallet).Offer(ctx, "q1", brief))
 	try.OK(t, tr.tellerWriters[0].Close())
 	disks.Fill(ctx, tr.client)
-	teller := tr.runTeller(tr.tellers[0], client.WriterOptions{})
+	later := patient
+	later.Now = func() time.Time { return time.Now().Add(time.Hour) }
+	teller := tr.open(tr.connect(later), tr.tellers[0], client.WriterOptions{})
+	go func() { _ = teller.Follow(ctx) }() // a teller that stops fails whatever waits for it
 	tr.eventually("the refusal of the release", teller.KnowsOfLowDisks)
 
 	tr.makeRoom(disks)

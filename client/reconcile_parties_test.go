@@ -118,7 +118,7 @@ func TestATellerPaysNoEarlierOrderAgainToAPartyThatItGaveUpOn(t *testing.T) {
 			a.awaitUSD(wallet, 100)
 			try.OK(t, a.tellerWriters[0].Close()) // so that the order outlasts the recovery, and comes again
 			impatient := a.open(a.connect(hasty), wallet, client.WriterOptions{})
-			expect(t, result(impatient.Pay(ctx, "tea", usd(payee, 40))), client.InDoubt)
+			a.awaitSilentTeller(func() client.Result { return result(impatient.Pay(ctx, "tea", usd(payee, 40))) })
 			a.losingWithoutTellers(func() {
 				a.startTellers()
 				a.receive(payee, 1)
@@ -178,10 +178,10 @@ func TestEachLostPaymentOfOneRequestIsRebookedForItsOwnPayer(t *testing.T) {
 			}
 			request := a.request(a.client, "lamp")
 			allPay := func() {
-				for _, wallet := range wallets {
+				for i, wallet := range wallets {
 					expect(t, a.payRequest(wallet, request), client.Saved)
+					a.awaitWaiting(shop, i+1)
 				}
-				a.awaitWaiting(shop, 3)
 			}
 			sell := func() {
 				a.receive(shop, 3)

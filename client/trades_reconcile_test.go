@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"context"
 	"strings"
 	"sync"
@@ -24,7 +25,7 @@ func TestATellerThatHasLostItsFillsPaysEachLegOnce(t *testing.T) {
 			take := client.Take{Offer: a.quoted(phone, desk, 1000), Amount: 100}
 			// The desk's take must outlast the recovery, so it is sent while the teller is away.
 			try.OK(t, a.tellerWriters[0].Close())
-			expect(t, taken(a.open(a.connect(hasty), colleague, client.WriterOptions{}).Take(ctx, "t1", take)), client.InDoubt)
+			a.leavesTake(colleague, take)
 			a.losingWithoutTellers(func() {
 				a.startTellers()
 				try.Value(phone.Take(ctx, "t1", take))
@@ -102,7 +103,7 @@ func TestATellerThatHasLostASaleOfAWalletsOfferBooksIt(t *testing.T) {
 	link := try.Value(a.device(wallet).Offer(ctx, "o1", client.Offer{Asset: "USD", Amount: 100, For: "EUR", Want: 80, Life: time.Hour})).Link
 	try.OK(t, a.dealer(desk).Close())
 	try.OK(t, a.tellerWriters[0].Close())
-	expect(t, taken(a.open(a.connect(hasty), desk, client.WriterOptions{}).Take(ctx, "t1", client.Take{Offer: link, Amount: 20})), client.InDoubt)
+	a.leavesTake(desk, client.Take{Offer: link, Amount: 20})
 	a.losingWithoutTellers(func() {
 		a.startTellers()
 		a.awaitWaiting(desk, 1)
@@ -195,7 +196,7 @@ func TestATakersLateRowsGiveALostTradeItsOtherLeg(t *testing.T) {
 	try.Value(a.dealer(maker).Offer(ctx, "q1", euros))
 	take := client.Take{Offer: a.quoted(a.device(taker), maker, 1000), Amount: 100}
 	try.OK(t, a.tellerWriters[0].Close()) // so that the take outlasts the recovery, and comes again
-	expect(t, taken(a.open(a.connect(hasty), taker, client.WriterOptions{}).Take(ctx, "t1", take)), client.InDoubt)
+	a.leavesTake(taker, take)
 	a.losingWithoutTellers(func() {
 		a.startTellers()
 		a.awaitWaiting(taker, 1)
@@ -295,4 +296,22 @@ func TestACloseAccusesNobodyWhileADeskWaitsForRows(t *testing.T) {
 	a.closeWaitsFor(payer, "start again")
 	a.try(client.CloseOptions{NewRoot: true})
 	a.closesWith(2*deposit, 0)
+}
+
+// leavesTake has a desk's take wait for a teller that is away.
+func (a *audited) leavesTake(desk client.Key, take client.Take) {
+	a.t.Helper()
+	taker := a.open(a.connect(impatient), desk, client.WriterOptions{})
+	a.eventually("the take to be sent", func() bool {
+		return expect(a.t, taken(taker.Take(a.t.Context(), "t1", take)), client.InDoubt).Number > 0
+	})
+	a.awaitMail(a.tellers[0], 1)
+}
+
+// awaitSilentTeller repeats an order in doubt until a try of it is saved.
+func (w *world) awaitSilentTeller(order func() client.Result) {
+	w.t.Helper()
+	w.eventually("a try that is saved", func() bool {
+		return errors.Is(expect(w.t, order(), client.InDoubt).Err, client.ErrTellerSilent)
+	})
 }

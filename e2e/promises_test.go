@@ -290,3 +290,15 @@ func TestWipedOperatorDoesNotMakeAMajority(t *testing.T) {
 	n.awaitVoters(0, 1, 2, 3, 4)
 	sameNotes(t, n.inbox(n.desk(0), "--via", "2"), id)
 }
+
+func TestAWalletsPaymentWithADrawnIDIsRefusedWithoutAMajority(t *testing.T) {
+	n := newNetwork(t)
+	n.payWallet(0, 9)
+	n.kill(0, 2, 4)
+	n.awaitVoters(1, 3)
+	n.startTransfer("pay", n.wallet, n.desk(1), 2, "--timeout", "5s").wait().exits(3)
+	n.restart(0, 2, 4)
+	n.awaitVoters(0, 1, 2, 3, 4)
+	n.receive(n.desk(1), n.transfer("pay", n.wallet, n.desk(1), 1))
+	n.awaitBalance(n.wallet, 8)
+}

@@ -190,7 +190,6 @@ func TestABanksEarlierDebtWaitsForAPerson(t *testing.T) {
 	}
 }
 
-// Keys are free, so a teller bounds what it holds for them. That is why no client lets a lone key pay a teller.
 func TestAFloodedTellerDropsNobodysMoney(t *testing.T) {
 	c, payer := newChain(teller), addressOf(7)
 	c.Full, c.records[CourtesyTable] = func(format.Address) bool { return true }, codec.Encode(&ledger.Sum{Lo: maxCourtesies})

@@ -158,6 +158,7 @@ type phone struct {
 
 	mu    sync.Mutex
 	dials []*firstWrite
+	spare int // of the last errand's dials, those that ended after their ask
 }
 
 type firstWrite struct {
@@ -217,7 +218,7 @@ func (p *phone) use(options client.Options, errand func(*client.Client)) string 
 			kinds = append(kinds, dial.kind)
 		}
 	}
-	p.dials = nil
+	p.dials, p.spare = nil, len(p.dials)-len(kinds)
 	return strings.Join(kinds, " ")
 }
 
@@ -234,7 +235,7 @@ func (p *phone) expectPass(earlier, usual string, use func() string) {
 			p.expect(got, "pass")
 		}
 		earlier = ""
-		return got == "pass"
+		return got == "pass" && p.spare == 0
 	})
 }
 
