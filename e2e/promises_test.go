@@ -299,6 +299,6 @@ func TestAWalletsPaymentWithADrawnIDIsRefusedWithoutAMajority(t *testing.T) {
 	n.startTransfer("pay", n.wallet, n.desk(1), 2, "--timeout", "5s").wait().exits(3)
 	n.restart(0, 2, 4)
 	n.awaitVoters(0, 1, 2, 3, 4)
-	n.receive(n.desk(1), n.transfer("pay", n.wallet, n.desk(1), 1))
-	n.awaitBalance(n.wallet, 8)
+	n.transfer("pay", n.wallet, n.desk(1), 1)
+	n.holds(n.wallet, 8)
 }

@@ -21,7 +21,7 @@ var retailRules = []breakage{
 	inRetail("a day never ends", "controls broken", "controls.go", "today > s.day", "s.day == 0"),
 	inRetail("a slow clock begins a day again", "controls broken", "controls.go", "today > s.day", "today != s.day"),
 	inRetail("anybody can set controls", "controls broken", "controls.go", "hmac.Equal(c.Tag[:], tag[:])", "len(tag) > 0"),
-	inRetail("a late control undoes a newer one", "thief let in", "controls.go", "c.Version == now.Version+1", "c.Version > 0"),
+	inRetail("a late control undoes a newer one", "controls broken", "controls.go", "c.Version == now.Version+1", "c.Version > 0"),
 	inRetail("a thaw beats its rival, a freeze", "controls broken", "controls.go", "c.Freezes() && !now.Frozen", "false"),
 	inRetail("a desk's day is not recorded", "controls broken", "controls.go", "d.put(spendingKey, &spent)", ""),
 }
