@@ -40,3 +40,13 @@ func TestAPaymentWithNoGuardStopsAGuardThatHasNotSeenIt(t *testing.T) {
 	home.book(t, Refused, guardedPurchase(2, 1, 1))
 	home.book(t, Paid, guardedPurchase(3, 1, 2))
 }
+
+// A device's guard leaves out what is dated before a recovery, and the teller still counts it.
+func TestKnownTheFirstGuardedPaymentAfterARecoveryIsRefused(t *testing.T) {
+	home := newChain(teller)
+	home.book(t, Credited, wages(alice, "USD", 100))
+	home.book(t, Paid, purchase(alice, 1, shop, "USD", 10))
+	home.record(t, ReconciledKey, &Reconciled{Mark: 5000})
+	home.book(t, Refused, guardedPurchase(6000, 1, 0))
+	home.book(t, Paid, guardedPurchase(6001, 1, 3))
+}

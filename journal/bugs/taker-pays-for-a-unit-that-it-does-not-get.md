@@ -16,3 +16,5 @@ After a recovery, a fill and its change may survive apart. So each is counted un
 **Tests.** `TestATakerPaysOnlyWhatItsWholeUnitsCost`, `TestTheWalletPageKeepsTheChangeOfATake`, and two deliberate breaks. The simulator's oracle and the benchmark's checker now demand the exact cost, where they demanded the whole amount.
 
 **Cost.** The teller reads the offer and its list twice for a take. A desk's take with change makes one more note.
+
+A later tester found that the page gave the whole amount as paid, for a take that had been in doubt. It now takes that from the statement too, which `ts/test/trade_rows.test.ts` checks.

@@ -27,7 +27,7 @@ export function asStated(deal: Deal, entries: StatementEntry[]): Deal {
   const { outcome, entry } = decisionOn(entries, deal.treasury, deal.ref) ?? {};
   if (!entry || entry.beforeRecovery) return deal;
   if (outcome === "refused") return { ...deal, ...refusalFor(entry.reason ?? 0) };
-  return { ...deal, outcome: "saved", ...(entry.trade && { got: entry.trade.amount }) };
+  return { ...deal, outcome: "saved", ...(entry.trade && { paid: entry.amount, got: entry.trade.amount }) };
 }
 
 /** Says why an offer or a take was refused. */
