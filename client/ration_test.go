@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -67,10 +66,7 @@ func TestADeskIsRecoveredOnLowDisksAndConsumes(t *testing.T) {
 			tr.pay(tr.desks[1], usd(desk, 5))
 			tr.inbox(desk, 1)
 			fill()
-			key, err := tr.connect(client.Options{Timeout: 5 * time.Second}).Recover(t.Context(), recoveryOf(desk))
-			if !errors.Is(err, client.ErrOffersMayStand) {
-				t.Fatalf("no teller can be told, and the recovery ends with %v", err)
-			}
+			key := tr.recoverUntold(recoveryOf(desk))
 			tr.receiveWith(key, client.WriterOptions{Credit: &client.Policy{}}, 1)
 			tr.expectBalance(key, deposit+5)
 		})

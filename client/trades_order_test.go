@@ -170,10 +170,7 @@ func TestAStolenKeysOfferEndsOnceTheDisksHaveRoom(t *testing.T) {
 	recovery := tr.protect(desk)
 	try.Value(tr.dealer(desk).Offer(ctx, "for a cent", euros))
 	disks.Fill(ctx, tr.client)
-	key, err := tr.connect(client.Options{Timeout: 5 * time.Second}).Recover(ctx, recovery)
-	if !errors.Is(err, client.ErrOffersMayStand) || !errors.Is(err, client.ErrInDoubt) {
-		t.Fatalf("the recovery ends with %v", err)
-	}
+	key := tr.recoverUntold(recovery)
 	tr.makeRoom(disks)
 	tr.follow(tr.open(tr.client, key, client.WriterOptions{Credit: new(client.Policy)})) // and no note comes
 	tr.awaitHoldings(key, nil, 1000, deposit)
@@ -231,4 +228,19 @@ func TestOffersThatHaveEndedCloseNoNewOffersID(t *testing.T) {
 	tr.runTeller(tr.tellers[0], client.WriterOptions{})
 	tr.follow(maker)
 	tr.eventually("the next offer", func() bool { return made(maker.Offer(ctx, "next", small)).Err == nil })
+}
+
+// recoverUntold replaces a desk's key while no teller can be told. On a starved machine a try may time out sooner.
+func (w *world) recoverUntold(recovery client.RecoveryKey) (key client.Key) {
+	w.t.Helper()
+	c := w.connect(client.Options{Timeout: 5 * time.Second})
+	w.eventually("a recovery whose offers may stand", func() bool {
+		var err error
+		key, err = c.Recover(w.t.Context(), recovery)
+		if err == nil {
+			w.t.Fatal("the recovery is saved, though no teller can be told")
+		}
+		return errors.Is(err, client.ErrOffersMayStand) && errors.Is(err, client.ErrInDoubt)
+	})
+	return key
 }

@@ -192,6 +192,8 @@ The rest are for looking up, by subject.
 
 ## Measurements and checks
 
+- [first-tier-costs](first-tier-costs.md): What the fixes of outcomes and trades cost
+- [first-tier-leads](first-tier-leads.md): What their testers saw hold, and what nobody has traced
 - [baseline](baseline.md): The first working version's figures
 - [earlier-runs](earlier-runs.md): Figures that were published for earlier commits
 - [measurements](measurements.md): Single measurements of features

@@ -23,3 +23,10 @@ That is before the [sizes of transitions](sizes.md) changed.
 | New | All | 97 | 279 | 207 | 456 | 387 | 27 |
 
 A note's CPU is the same. The times vary more between runs than between programs. The new program's window of 1.2 s has no known cause.
+
+## The simulator's pinned scenes
+
+The figures of `one-slow-node` and `two-ailing` moved, and were pinned anew. The commit that did so blames the ask before a visit, which is wrong: no scene makes sealed visits.
+Bisecting `one-slow-node/7` finds 1e6afba9, with which a follower's pass no longer ends in the middle of a repair. That seed met its goal before, and now has a p99 of 62.5 ms against a limit of 30.8.
+
+That is a new draw, and no trend: of seeds 1 to 48, nine missed the goal before that commit, and ten do now. Eight are the same seeds. The worst `two-ailing` figure rose from 978 to 1,159 ms, and of the other five that moved, three rose and two fell.

@@ -42,3 +42,5 @@ Two still need each step of a `Recover` to take under 5 s: `TestADeskIsRecovered
 
 The promises lost one exception. The size of a file of payments is narrower, and a larger one is refused whole.
 One new limit was a bug, and is now a known issue: a desk that has left cannot settle a late take.
+
+Afterwards the lead traced the pinned scenes [to their commit](../first-tier-costs.md#the-simulators-pinned-scenes), and gave the two calls of `Recover` a wait. Nobody else has read that wait.
