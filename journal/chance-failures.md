@@ -35,3 +35,15 @@ One full run shared its cores with other tests, and failed three steps. The next
 
 `TestTwoTreasuriesKeepTheirBooksWhileTheirDesksChange` failed once on quiet cores, with an order in doubt since its mailbox had no room for the verdict. That answer is right.
 The test had the wallet collect once before it paid. By the code, the notes that waited at a desk could then fill the mailbox again. It now collects until none waits, so a clog can end sooner. Its checks are unchanged. A second reader later reproduced it, with a wait of 3 s before each such payment: the old test then failed 1 of 6 seeds with that very answer, and the new one none.
+
+## The soak beside the fixes of outcomes and recoveries
+
+| What | Runs | Failures |
+| --- | --- | --- |
+| All of `e2e`, seven times as the code changed, three of them with pauses | 2,952 | 3. One broke a rule of style, and two expected a take's old price. None was by chance. |
+| All of `client` and `internal/node`, twice under the race detector | 1,670 | 0 |
+| The 39 new or changed tests of `e2e`, at 24ebb93c | 1,170 | 0 |
+| The 87 of `client` and `internal/node`, likewise, under the race detector | 1,155 | 1 |
+
+That one was `TestAPackThatSeveralLoopsListCountsOnce`, which failed 5 of 64 runs alone. Each time the folder was larger than the figure.
+The test stopped its node after the first pack, which can leave one that is stored and not listed. It now waits until every chain is archived, and the figure is exact, before it stops, and passed 128 of 128. Nobody else has read that change.

@@ -24,6 +24,19 @@ That is before the [sizes of transitions](sizes.md) changed.
 
 A note's CPU is the same. The times vary more between runs than between programs. The new program's window of 1.2 s has no known cause.
 
+## trades-two-lost, at 24ebb93c
+
+One more run of each program was cut off at 230 s, with no result. The others took 163 to 202 s.
+
+| Run | Acknowledged | Window, ms | Trade p50 | Trade p99 | µs a note | Waited, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.7 | All | 76 | 66 | 194 | 504 | 177 |
+| New | All | 60 | 73 | 154 | 511 | 106 |
+| 0.7 | All | 61 | 64 | 146 | 491 | 30 |
+| New | All | 72 | 71 | 174 | 499 | 98 |
+
+The typical trade takes 7 ms longer, and a note about 1.5% more CPU.
+
 ## The simulator's pinned scenes
 
 The figures of `one-slow-node` and `two-ailing` moved, and were pinned anew. The commit that did so blames the ask before a visit, which is wrong: no scene makes sealed visits.
