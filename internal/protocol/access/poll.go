@@ -20,9 +20,10 @@ type poll struct {
 	wants   func(format.Shard) bool
 	enough  func() bool
 	done    func()
-	tallies []tally       // by shard
-	accord  accord        // of all its answers
-	paged   time.Duration // when it began, or last got part of a long list
+	tallies []tally                       // by shard
+	accord  accord                        // of all its answers
+	asked   map[wire.NodeID]time.Duration // when each was last
+	paged   time.Duration                 // when it began, or last got part of a long list
 }
 
 // A tally is the answers of one shard's voters.
@@ -50,6 +51,7 @@ func (a *Access) poll(number uint64) *poll {
 func (a *Access) start(p *poll) {
 	a.questions++
 	p.Poll, p.paged, p.tallies = a.questions, a.h.Now, make([]tally, a.h.Net.Shards)
+	p.asked = map[wire.NodeID]time.Duration{}
 	a.polls = append(a.polls, p)
 	a.askHomes(p)
 	a.h.Repeat(askAgain, func() bool { return a.askHomes(p) })
@@ -60,21 +62,29 @@ func (a *Access) askHomes(p *poll) bool {
 	if a.poll(p.Poll) == nil {
 		return false
 	}
-	asked := map[wire.NodeID]bool{}
+	var seen wire.OperatorSet
+	var last [format.MaxOperators]uint32 // of each that is seen: most shards have the same homes as the one before
 	for shard := range format.Shard(len(p.tallies)) {
 		if !p.wants(shard) {
 			continue
 		}
 		for operator := range (wire.AllOperators(a.h.Net) &^ p.tallies[shard].voters()).All {
-			if home := a.h.Home(operator, shard); !asked[home] {
-				asked[home] = true
-				if a.h.Reach(home) {
-					a.ask(home, p.question)
-				}
+			if home := a.h.Home(operator, shard); !seen.Has(operator) || last[operator] != home.Index {
+				seen, last[operator] = seen.With(operator), home.Index
+				a.askHome(p, home)
 			}
 		}
 	}
 	return true
+}
+
+// askHome asks a node again only once it has dealt with the last question, since each answer lists all its shards.
+func (a *Access) askHome(p *poll, home wire.NodeID) {
+	at, asked := p.asked[home]
+	if (!asked || at < a.h.Now && a.h.Received(home, at)) && a.h.Reach(home) {
+		p.asked[home] = a.h.Now
+		a.ask(home, p.question)
+	}
 }
 
 func (a *Access) count(p *poll, from wire.NodeID, votes []vote) {

@@ -37,11 +37,9 @@ func (a *Access) SetNeighbours(nodes []wire.NodeID) {
 // WithPartners adds to some nodes the other operators' holders of the shards that this one votes in.
 // A node saves no note without a majority of those, so it is then told even if it hears nobody else.
 func (a *Access) WithPartners(nodes []wire.NodeID) []wire.NodeID {
-	for s := range a.h.Shards {
-		for operator := range a.h.Operators() {
-			if partner := a.h.Home(operator, s.ID); s.Current() && a.h.Others(operator) && !slices.Contains(nodes, partner) {
-				nodes = append(nodes, partner)
-			}
+	for partner := range a.h.Partners {
+		if !slices.Contains(nodes, partner) {
+			nodes = append(nodes, partner)
 		}
 	}
 	return nodes

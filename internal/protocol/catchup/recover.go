@@ -48,17 +48,21 @@ func (u *CatchUp) Wake() {
 		return
 	}
 	u.ticking = true
+	pass, turns := 0, u.h.Turns(len(u.orders))
 	u.h.Repeat(checkEvery, func() bool {
 		u.ticking, u.recovering = false, false
-		for id, order := range u.orders {
-			if id := format.Shard(id); order.Hold && !u.h.Shard(id).Current() {
+		left := 0
+		for i, order := range u.orders {
+			if id := format.Shard(i); order.Hold && !u.h.Shard(id).Current() {
 				u.ticking = true
 				u.recovering = u.recovering || order.From == nil
-				if s := u.h.AddShard(id); s != nil {
+				left++
+				if s := u.h.AddShard(id); s != nil && (i+pass)%turns == 0 {
 					u.recover(u.of(s), order)
 				}
 			}
 		}
+		pass, turns = pass+1, u.h.Turns(left)
 		return u.ticking
 	})
 }

@@ -86,6 +86,9 @@ func (u *CatchUp) describeTakeover(id format.Shard, siblings []uint32) *Wait {
 	return w
 }
 
+// These are shared, and never changed.
+var votingPeer, unprovenPeer = peerState{kind: wire.Current}, peerState{kind: wire.Unproven}
+
 // outlook returns what a peer has answered, or is about to. It is nil if the peer is silent.
 func (u *CatchUp) outlook(r *shard, operator uint8) *peerState {
 	home := u.h.Home(operator, r.ID)
@@ -93,10 +96,10 @@ func (u *CatchUp) outlook(r *shard, operator uint8) *peerState {
 	case u.h.Silent(home):
 		return nil
 	case u.h.Votes(home, r.ID):
-		return &peerState{kind: wire.Current}
+		return &votingPeer
 	}
 	vouched, _ := r.vouched.Get(r.Replica, operator)
-	return cmp.Or(vouched, r.record(operator), &peerState{kind: wire.Unproven})
+	return cmp.Or(vouched, r.record(operator), &unprovenPeer)
 }
 
 func (u *CatchUp) describe(r *shard) *Wait {

@@ -67,6 +67,7 @@ func (f *Feeds) TouchChain(s *host.Replica, summary wire.Summary, at *uint64) {
 }
 
 func (f *Feeds) touch(s *host.Replica, e *entry, at *uint64) {
+	f.h.Stir(s)
 	fd := f.of(s)
 	old := fd.at(*at)
 	if *at > fd.served { // every peer has yet to come to it

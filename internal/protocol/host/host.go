@@ -65,6 +65,8 @@ type Host struct {
 	ahead           bool  // that record is durable, and says so
 	leaves          meter // of lanes, by this process
 	shards          []*Replica
+	layout          layout
+	astirUntil      []time.Duration    // by shard
 	homes           [][]uint32         // by operator and shard; nil puts all on node 0
 	peers           [][]*peer          // by operator, in the order of their indexes
 	met             map[uint8][]uint32 // what Met has read
@@ -97,6 +99,7 @@ func New(net *format.Network, key format.Key, self wire.NodeID, disk kv.Map, ran
 		Net: net, Self: self, Disk: &Disk{m: disk}, Rand: random, key: key,
 		Session: random.Uint64() | 1, nonce: random.Uint64() >> 32,
 		shards:     make([]*Replica, net.Shards),
+		astirUntil: make([]time.Duration, net.Shards),
 		homes:      make([][]uint32, len(net.Operators)),
 		clocks:     make([]heardClock, len(net.Operators)),
 		met:        map[uint8][]uint32{},
@@ -135,13 +138,20 @@ func (h *Host) Home(operator uint8, shard format.Shard) wire.NodeID {
 }
 
 // SetHomes replaces the view of an operator's placement. A wrong view costs only time.
-func (h *Host) SetHomes(operator uint8, homes []uint32) { h.homes[operator] = slices.Clone(homes) }
+func (h *Host) SetHomes(operator uint8, homes []uint32) {
+	if !slices.Equal(homes, h.homes[operator]) {
+		h.homes[operator] = slices.Clone(homes)
+		h.layout.partnersKnown = h.layout.partnersKnown && !h.Others(operator)
+	}
+}
 
 // LearnHome notes that a node has spoken for its operator's replica of a shard, in its newest epoch.
 func (h *Host) LearnHome(node wire.NodeID, shard format.Shard) {
 	if h.homes[node.Operator] == nil {
 		h.homes[node.Operator] = make([]uint32, h.Net.Shards)
 	}
-	h.homes[node.Operator][shard] = node.Index
+	if home := &h.homes[node.Operator][shard]; *home != node.Index {
+		*home, h.layout.partnersKnown = node.Index, false
+	}
 	h.noteReturn(node.Operator, shard)
 }

@@ -9,12 +9,6 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-const (
-	busyGossip   = 4  // times as rare, at over 100 rounds a second: the traffic itself then shows what is missing
-	gossipSlices = 10 // a second's gossip is spread over this many ticks
-	gossipAtOnce = 64 // shards, up to which it is not
-)
-
 // A peer is what is known of another node.
 type peer struct {
 	index     uint32
@@ -135,33 +129,3 @@ func (h *Host) Votes(id wire.NodeID, shard format.Shard) bool {
 
 // Stops reports whether a node has said that it has begun a clean stop.
 func (h *Host) Stops(id wire.NodeID) bool { return h.peer(id).stopping }
-
-// AntiEntropy calls visit about once a second for each current replica and each other operator.
-func (h *Host) AntiEntropy(visit func(s *Replica, home wire.NodeID)) {
-	slice := 0
-	var tick func()
-	tick = func() {
-		held, step := 0, 1
-		for range h.Shards {
-			held++
-		}
-		if held <= gossipAtOnce { // they share one wake-up, and one envelope for each peer
-			step = gossipSlices
-		}
-		for s := range h.Shards {
-			for operator := range h.Operators() {
-				if (step > 1 || int(s.ID)%gossipSlices == slice) && s.Current() && h.Others(operator) {
-					home := h.Home(operator, s.ID)
-					h.keepInTouch(home)
-					visit(s, home)
-				}
-			}
-		}
-		if h.rounds.until > h.Now+time.Second {
-			step *= busyGossip
-		}
-		slice = (slice + 1) % gossipSlices
-		h.After(time.Duration(step)*time.Second/gossipSlices, tick)
-	}
-	h.After(time.Second/gossipSlices, tick)
-}

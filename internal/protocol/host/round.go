@@ -70,8 +70,6 @@ type round struct {
 	own, closed  []wire.Message // to this node: of this round, and of the one being synced
 	leaves       []format.Hash
 	attestations []*format.Attestation
-	unready      wire.ShardSet
-	unreadyKnown bool
 	sighted      []wire.NodeID // the peers whose stamps are due to be saved
 
 	afterSync, afterClosed []func() // wait for this round, and for the one being synced
@@ -219,18 +217,4 @@ func (h *Host) Synced() []wire.Message {
 	closed := h.round.closed
 	h.round.closed = nil
 	return closed
-}
-
-// unready returns the shards that this node cannot vote in. Those that it lacks
-// are among them: a peer may still take it for their home.
-func (h *Host) unready() wire.ShardSet {
-	if r := &h.round; !r.unreadyKnown {
-		r.unready, r.unreadyKnown = nil, true
-		for id := range format.Shard(len(h.shards)) {
-			if !h.Shard(id).Current() {
-				r.unready.Add(id)
-			}
-		}
-	}
-	return h.round.unready
 }

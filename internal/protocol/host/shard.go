@@ -14,7 +14,7 @@ func (h *Host) holder() *replica.Node {
 		Operator: h.Self.Operator, Rand: h.Rand, AfterSync: h.AfterSync,
 		Save: func(s *Replica) {
 			h.Disk.Save(tableShard.Key(s.ID), s)
-			h.round.unreadyKnown = false
+			h.layout.noteSaved(s)
 		},
 		OnEpoch: func(s *Replica, operator uint8) {
 			for _, hook := range h.OnEpoch {

@@ -24,29 +24,24 @@ func (h *Host) keepInTouch(to wire.NodeID) {
 // It also probes the peers, so that a second look knows of one that fell silent just before the first.
 func (h *Host) Stance() *wire.Stance {
 	stance := &wire.Stance{Support: make([]wire.Support, h.Operators())}
-	hung := h.syncing && h.Now-h.closed > wire.DoubtAfter
-	for s := range h.Shards {
-		if !s.Current() {
-			continue
+	voting := h.unready().Others(h.Net)
+	if h.syncing && h.Now-h.closed > wire.DoubtAfter {
+		stance.Hung = voting
+		return stance
+	}
+	support := func(operator uint8, shards wire.ShardSet, full bool) {
+		s := &stance.Support[operator]
+		s.Votes = s.Votes.Union(shards)
+		if !full {
+			s.Stores = s.Stores.Union(shards)
 		}
-		if hung {
-			stance.Hung.Add(s.ID)
-			continue
+	}
+	support(h.Self.Operator, voting, h.Full)
+	for _, partner := range h.partners() {
+		if p := h.peer(partner.id); h.inTouch(p) {
+			support(partner.id.Operator, partner.shards.Without(p.unready), p.full)
 		}
-		for operator := range h.Operators() {
-			votes, full := true, h.Full
-			if h.Others(operator) {
-				p := h.peer(h.Home(operator, s.ID))
-				votes, full = h.inTouch(p) && !p.unready.Has(s.ID), p.full
-			}
-			if votes {
-				stance.Support[operator].Votes.Add(s.ID)
-			}
-			if votes && !full {
-				stance.Support[operator].Stores.Add(s.ID)
-			}
-		}
-		h.ProbeAll(s)
+		h.Probe(partner.id)
 	}
 	return stance
 }

@@ -41,6 +41,7 @@ func (l *Lanes) grow(ln *lane, length uint64) {
 	ln.length = length
 	if !ln.dirty {
 		ln.dirty = true
+		l.h.Stir(ln.shard.Replica)
 		l.dirty = append(l.dirty, ln)
 	}
 }

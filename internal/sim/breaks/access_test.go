@@ -12,7 +12,7 @@ var revocations = []breakage{
 	broken("a revocation is confirmed before its fsync", "TestAHungDiskHoldsUpNoRevocationAndConfirmsNone", "only what is durable",
 		edit{"protocol/access/exchange.go", "a.h.SendNode(from,", "a.h.SendUnsynced(from,"}),
 	broken("a shard's holders tell each other nothing", "TestANodeThatIsNobodysContactHearsFromItsPartners", "a node that can save notes",
-		edit{"protocol/access/spread.go", "s.Current() && a.h.Others(operator)", "false"}),
+		edit{"protocol/access/spread.go", "!slices.Contains(nodes, partner)", "false && !slices.Contains(nodes, partner)"}),
 	broken("an answer counts before its sender's revocations", "TestANodeThatWasCutOffAdmitsNoWriteOfARevokedToken", "the revoked token's write is declined",
 		edit{"protocol/host/majority.go", " && !p.knowsMore", ""}),
 	broken("a write that has waited outlives its token", "TestANodeThatWasCutOffAdmitsNoWriteOfARevokedToken", "the revoked token's write is declined",

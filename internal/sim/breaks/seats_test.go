@@ -16,7 +16,7 @@ var seats = []breakage{
 	broken("a root is made of two generations", "TestNoRootMixesGenerations", "at the same time",
 		edit{"protocol/fold/proposer.go", "&& !as.h.Coherent(", "&& false && !as.h.Coherent("}),
 	broken("a new holder waits to be spoken to", "TestANewHolderWithNothingToSayMakesItselfKnown", "the new holder has the chain",
-		edit{"protocol/host/peers.go", "h.keepInTouch(home)", ""}),
+		edit{"protocol/host/gossip.go", "h.keepInTouch(home)", ""}),
 	broken("a proof by an unknown key is invalid", "TestANodeThatHasNotHeardDoesNotCallANewProofInvalid", "gave reason 8",
 		edit{"format/wire/handovers.go", "return Problemf(NotReady,", "return Problemf(Invalid,"}),
 	broken("a minority hands a seat over", "TestOnlyAMajorityOfTheOthersHandsASeatOver", "too few",
