@@ -29,6 +29,7 @@ type Datagrams struct {
 	id    datagram.ID
 	began time.Time
 	in    [datagram.MaxSize + 1]byte // the reader's
+	usual time.Duration
 
 	mu      sync.Mutex
 	room    sync.Cond
@@ -79,6 +80,7 @@ func (d *Datagrams) Shown() (*door.Shown, error) {
 		d.mu.Lock()
 		d.cookie, d.stream = p.Cookie, datagram.NewStream(d.now(), d.now())
 		d.mu.Unlock()
+		d.usual = time.Duration(p.Usual) * time.Millisecond
 		shown, err := door.ReadShown(p.Body)
 		if shown == nil && err == nil {
 			err = door.ErrMalformed
@@ -86,6 +88,9 @@ func (d *Datagrams) Shown() (*door.Shown, error) {
 		return shown, err
 	}
 }
+
+// Usual returns how long the node's requests have lately taken, by its answer to Ask. Nothing proves that.
+func (d *Datagrams) Usual() time.Duration { return d.usual }
 
 // receive waits for a datagram of this visit.
 func (d *Datagrams) receive() (datagram.Packet, error) {

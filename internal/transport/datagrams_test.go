@@ -33,6 +33,9 @@ func (s *doorstep) ask(socket net.Conn) *Datagrams {
 		shown, _ := d.Shown()
 		return shown != nil
 	})
+	if d.Usual() != time.Second {
+		s.Errorf("the door told of %v", d.Usual())
+	}
 	return d
 }
 

@@ -3,6 +3,7 @@
 package transport
 
 import (
+	"math"
 	"net"
 	"time"
 
@@ -104,9 +105,13 @@ func (h *hatch) answerAsk(ask *datagram.Packet, size int, by *route) {
 	default:
 		h.answer, shown = u.door.AppendCardOf(h.answer[:0], door.ID(ask.Body), u.door.Now())
 	}
-	if shown && datagram.HeadSize+len(h.answer) <= datagram.MaxGain*size {
-		cookie := u.port.cookies.For(ask.ID, by.from(), h.now())
-		h.send(&datagram.Packet{Kind: datagram.Ask, ID: ask.ID, Cookie: cookie, Body: h.answer}, by)
+	answer := datagram.Packet{Kind: datagram.Ask, ID: ask.ID, Body: h.answer}
+	if u.Usual != nil {
+		answer.Usual = uint16(min(u.Usual().Milliseconds(), math.MaxUint16))
+	}
+	if shown && datagram.AnswerHeadSize+len(h.answer) <= datagram.MaxGain*size {
+		answer.Cookie = u.port.cookies.For(ask.ID, by.from(), h.now())
+		h.send(&answer, by)
 	}
 }
 

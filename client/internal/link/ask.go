@@ -49,6 +49,7 @@ func (c *conn) reachDoor(ctx context.Context, v *visit, first way) (net.Conn, *d
 	case shown != nil:
 		v.datagrams = asked
 		p.doors.withPaths(func(k *paths) { k.begun = true })
+		p.With(func(*pool.Pool) { c.state.Told(asked.Usual()) })
 	case err == nil:
 		p.doors.withPaths(func(k *paths) { k.lostToTCP(operator, plan) })
 		p.With(func(*pool.Pool) { c.state.BeganAgain(time.Since(dialled)) })

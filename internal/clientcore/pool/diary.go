@@ -21,8 +21,8 @@ type Diary interface {
 	Timed(took time.Duration)
 }
 
-// Expect tells a new pool how long such a wait usually is. On a long line, or while the nodes are
-// busy, it then dials no second operator for what is only usual.
+// Expect tells a new pool how long such a wait usually is. On a long line,
+// it then dials no second operator for what is only usual.
 func (p *Pool) Expect(usual time.Duration) { p.usualWait = usual }
 
 // headStart is how long a newcomer waits for either step, given the round trip of the first if that is known.
@@ -30,9 +30,11 @@ func (p *Pool) headStart(roundTrip time.Duration) time.Duration {
 	return max(newcomerGrace, 3*roundTrip, min(2*p.usualWait, longestHeadStart))
 }
 
+// reportFirstSign tells the Diary only what the line may have caused. A busy process or a lagging node
+// would have a later visit, perhaps days later, wait as long for an operator that is lost.
 func (c *Conn) reportFirstSign() {
-	if p := c.pool; p.Diary != nil {
-		p.Diary.Timed(max(c.roundTrip, p.since(c.began)-c.roundTrip))
+	if p := c.pool; p.Diary != nil && c.usual < ailing {
+		p.Diary.Timed(c.seenWait)
 	}
 }
 

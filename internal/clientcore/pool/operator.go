@@ -9,6 +9,9 @@ import (
 )
 
 const (
+	// longestToldPatience bounds what a door can ask for, since its operator may be the only slow one.
+	longestToldPatience = 800 * time.Millisecond
+
 	bulkPatience = 600 * time.Millisecond
 	busyPatience = 300 * time.Millisecond // for a ping, at an operator that has said it is busy
 	busyMemory   = time.Second            // after its wait has ended
@@ -62,7 +65,7 @@ func (o *operator) patience() time.Duration {
 	if !o.pace.Known() { // what a slow operator has taught must not slow the search for the next
 		patience = min(cmp.Or(p.quickest(), retry.FirstPatience), retry.FirstPatience)
 		if o.conn != nil {
-			patience = max(patience, 3*o.conn.roundTrip)
+			patience = max(patience, 3*o.conn.roundTrip, min(3*o.conn.usual, longestToldPatience))
 		}
 	}
 	if o.servesAVisit() { // it has timed too little to know better than the operator

@@ -68,7 +68,14 @@ func (c *Conn) cutOff() bool {
 	return p.searching() && o.conn == c && o.isUnable() && c.idle() && slices.ContainsFunc(p.operators, another)
 }
 
-func (c *Conn) hangs() bool { return c.owner.dialing == c && c.waited() >= c.grace() }
+func (c *Conn) hangs() bool {
+	if c.owner.dialing != c {
+		return false
+	}
+	waited := c.waited()
+	c.seenWait = max(c.seenWait, waited-c.roundTrip)
+	return waited >= c.grace()
+}
 
 // hangsInVain reports a dial that another could do better than. Once dials have reached more operators than may be down,
 // one of them is most likely only slow. To close any might waste its place in that node's queue, and the node's work.

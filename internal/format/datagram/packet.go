@@ -11,6 +11,8 @@ const (
 	MaxSize = 1232
 	// HeadSize is what every datagram begins with.
 	HeadSize = 1 + len(ID{}) + len(Cookie{})
+	// AnswerHeadSize is what comes before the body of a node's answer to an Ask.
+	AnswerHeadSize = HeadSize + 2
 	// MaxPiece is the most of the stream that one datagram carries.
 	MaxPiece = MaxSize - HeadSize - 4
 	// AskSize is the least that an Ask is padded to, so that its answer is not much larger.
@@ -54,6 +56,7 @@ type Packet struct {
 	ID       ID
 	Cookie   Cookie // that the wallet holds, or that the node gives
 
+	Usual  uint16 // of a node's answer to an Ask: the milliseconds that its requests have lately taken
 	Next   uint16 // the first piece that its sender has not read
 	Held   uint32 // of an Ack: bit i says that piece Next+i has come
 	Number uint16 // of the piece
@@ -71,6 +74,10 @@ func (p *Packet) Append(out []byte) []byte {
 	}
 	out = append(append(append(out, first), p.ID[:]...), p.Cookie[:]...)
 	switch p.Kind {
+	case Ask:
+		if p.FromNode {
+			out = binary.BigEndian.AppendUint16(out, p.Usual)
+		}
 	case Opening, Data:
 		out = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(out, p.Next), p.Number)
 	case Ack:
@@ -87,9 +94,12 @@ func Parse(data []byte) (p Packet, ok bool) {
 	p.Kind, p.FromNode, p.Prompt = Kind(data[0]&kindBits), data[0]&fromNodeBit != 0, data[0]&promptBit != 0
 	p.ID, p.Cookie = ID(data[1:]), Cookie(data[1+len(ID{}):])
 	switch rest := data[HeadSize:]; {
-	case p.Kind == Ask:
+	case p.Kind == Ask && !p.FromNode:
 		p.Body = rest
-		return p, p.FromNode || len(data) >= AskSize
+		return p, len(data) >= AskSize
+	case p.Kind == Ask && len(rest) > 2:
+		p.Usual, p.Body = binary.BigEndian.Uint16(rest), rest[2:]
+		return p, true
 	case (p.Kind == Data || p.Kind == Opening && !p.FromNode) && len(rest) > 4:
 		p.Next, p.Number, p.Body = binary.BigEndian.Uint16(rest), binary.BigEndian.Uint16(rest[2:]), rest[4:]
 		return p, true

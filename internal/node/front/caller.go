@@ -10,6 +10,7 @@ type Caller struct {
 	Issuer    *format.Tenure // that the token lapses with
 	Challenge format.Challenge
 	Holder    format.Address // whose own key its hello or its pass has shown, or zero. Its credential needs no signature.
+	Sealed    bool           // it came through this process's door
 
 	keys map[format.Credential]bool
 }

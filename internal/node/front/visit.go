@@ -60,6 +60,7 @@ func (v *visitor) Take(frame []byte) {
 		v.dismiss(problem)
 		return
 	}
+	caller.Sealed = true
 	checked := v.host.Passed()
 	if checked == nil && caller.Holder != (format.Address{}) {
 		checked = &door.Checked{Token: door.TokenDigest(f.network, caller.Token, caller.Issuer), Holder: caller.Holder}

@@ -16,9 +16,10 @@ const maxTimed = 1024 // requests of one connection
 
 // owed is the replies that a connection waits for.
 type owed struct {
-	notes int
-	calls map[uint64]time.Time // other than Send, by when they came
-	timed []timedWrite         // whose latency is measured, oldest first
+	notes  int
+	calls  map[uint64]time.Time // other than Send, by when they came
+	sample sample
+	timed  []timedWrite // whose latency is measured, oldest first
 }
 
 type timedWrite struct {
@@ -30,6 +31,9 @@ type timedWrite struct {
 func (c *client) expect(requests wire.Requests) {
 	last := -1
 	for i := range requests {
+		if c.Sealed {
+			c.owed.sample.offer(&requests[i], c.station.Now)
+		}
 		switch m := requests[i].Body.(type) {
 		case *wire.Send:
 			c.owed.notes, last = c.owed.notes+len(m.Notes), i
@@ -79,6 +83,7 @@ func (c *client) settle(r *wire.Reply) {
 	default:
 		delete(o.calls, r.ID)
 	}
+	o.sample.settle(r, c.station.Now, &c.station.usual)
 	var write meter.Write
 	if i := slices.IndexFunc(o.timed, func(w timedWrite) bool { return w.id == r.ID }); i >= 0 {
 		write = o.timed[i].Write

@@ -1,0 +1,56 @@
+package pool
+
+import (
+	"testing"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// postAtADoor sends a note that its first operator never answers, and whose door has told of a usual time.
+func postAtADoor(t *testing.T, usual time.Duration) (_ *rig, pongs *int) {
+	r, _ := newWalletRig(t, 30*time.Second)
+	pongs = new(int)
+	r.reply = func(int, codec.Value) codec.Value { return nil }
+	r.grant = func(int) *wire.Grant { *pongs++; return &wire.Grant{Windows: wire.Widest} }
+	r.Post([]format.Note{{}}, false, func(int, Verdict) {})
+	r.conns[0].Told(usual)
+	return r, pongs
+}
+
+func TestALagThatTheDoorTellsOfCostsNoPingAndNoSecondCopy(t *testing.T) {
+	const usual = 200 * time.Millisecond
+	r, pongs := postAtADoor(t, usual)
+	r.run(usual * 5 / 4)
+	if *pongs > 0 || len(r.sockets) > 1 {
+		t.Errorf("it made %d pings and %d dials", *pongs, len(r.sockets))
+	}
+}
+
+func TestNoDoorKeepsAWalletForLong(t *testing.T) {
+	r, _ := postAtADoor(t, time.Minute)
+	r.run(time.Millisecond)
+	r.frozen, r.reply = 1<<0, saveAll
+	r.run(1100 * time.Millisecond)
+	if r.saved == 0 {
+		t.Error("it is still at the frozen operator")
+	}
+}
+
+func TestAWalletTakesNoLagAndNoWaitOfItsOwnForALongLine(t *testing.T) {
+	for name, cause := range map[string]func(*rig, *Conn){
+		"the node lags":        func(_ *rig, c *Conn) { c.Told(time.Second) },
+		"its process is short": func(r *rig, c *Conn) { r.sockets[c].held = r.Now.Add(time.Hour) },
+	} {
+		r, diary := newWalletRig(t, time.Second)
+		r.handshake = 200 * time.Millisecond
+		r.Post([]format.Note{{}}, false, func(int, Verdict) {})
+		cause(r, r.conns[0])
+		r.run(2 * r.handshake)
+		if r.saved == 0 || diary.took > newcomerGrace/2 {
+			t.Errorf("if %s, it saved %d notes and takes %v for usual", name, r.saved, diary.took)
+		}
+	}
+}

@@ -1,0 +1,41 @@
+# How a lag fed itself
+
+## The problem
+
+[At full size](real-day-whole.md) a lag of a few seconds became an overload, in which a survivor handled twice the packets. And with two operators lost, a receipt's p99 was over 300 ms even on idle machines.
+
+## The count
+
+`visits` was cut to 300 payments a second and 12 s, with two nodes an operator, in a network namespace. A sniffer put the datagrams together by visit.
+To get a lag with no overload, one run had five times the distance between operators. A receipt then takes 130 ms, as it did at full size with two lost. Each figure is one run, and counts hardly vary.
+
+| | datagrams a visit, at nodes that answer | key exchanges a visit | a receipt's p99, ms |
+| --- | --- | --- | --- |
+| All five | 6.9 | 1.01 | 37 |
+| Two lost, before | 7.4 | 1.01 | 345 |
+| Two lost, after | 7.4 | 1.01 | 77 |
+| Two lost and the lag, before | 11.5 | 1.23 | 513 |
+| Two lost and the lag, after | 7.7 | 1.02 | 387 |
+
+With two lost, 0.4 of those datagrams are the stale asks that the frozen nodes answer when they wake.
+
+## The causes
+
+- **A wallet has timed nothing, so it had the patience of a quiet network.** It pinged after 60 ms, and sent a second copy through another operator after 120. The grant that would have calmed it came only with the pong, and tells of queues but not of distance or of a slow turn.
+  So once receipts took 60 ms, every visit cost two more packets, and from 120 ms a second key exchange and a note that all store twice. Now the answer to the ask says what is usual, in two bytes.
+- **A wallet took its own slowness for a long line.** It waits twice its last visits' first step before it asks a second operator. Those visits had been made while the machines were full, so it gave a frozen operator up to 500 ms, and would have days later.
+  It now counts only the time in which it saw no answer at its socket, and no visit to a door that tells of a lag.
+- **Nodes passed visitors to their siblings.** A busy node sends a share of its senders to one that is less busy, four times a second, and that included sealed visits. Each then made a TLS handshake, for the last 100 ms of its life. This is from reading, and from 50 to 250 accepted connections a second at full size.
+
+## Options that lost
+
+| option | why not |
+| --- | --- |
+| A fixed first ping after 400 ms | A lost knock shows only by the ping, so 1% of loss would put the p99 there. |
+| The greeting at once, with a grant | One more packet in every visit |
+| Forgetting a long wait after 30 s | A phone on a long line would ask three operators in every visit. |
+
+## What it costs
+
+Nothing proves the door's figure, so it can hold a wallet for 0.9 s at most. A node that freezes during a lag is left that much later, and a wallet stays with an operator that alone is slow for up to 800 ms.
+Visits over TCP and gateways tell nothing, and are as before.
