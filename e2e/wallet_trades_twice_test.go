@@ -49,12 +49,38 @@ func TestTwoBrowsersDoNotMakeOneTakeTwice(t *testing.T) {
 	b.click("#deal-confirm") // which the other's review cannot know of, whether or not the teller has it yet
 	b.shows("#buying .notice", "Traded: you paid 10.00 USD")
 	other.click("#deal-confirm")
-	other.shows("#buying .notice", "Nothing was traded. This wallet made another trade or payment meanwhile")
+	other.shows("#buying .notice", "Nothing was traded. This wallet made another trade, offer or payment meanwhile")
 	n.holds(n.wallet, 9000)
 
 	other.spends("10") // now its user knows
 	other.click("#deal-confirm")
 	other.shows("#buying .notice", "Traded: you paid 10.00 USD")
+}
+
+func TestTwoBrowsersDoNotMakeOneOfferTwice(t *testing.T) {
+	n, b, _, _ := tradingPage(t)
+	other := n.restoredAt(0, n.wallet)
+	reviews := func(b *browser) {
+		b.fill("#give", "40")
+		b.fill("#want", "30")
+		b.fill("#want-asset", "EUR")
+		b.click("#offer")
+		b.shows("#deal", "1 USD = 0.75 EUR")
+	}
+	for _, each := range []*browser{other, b} {
+		each.toFront()
+		each.click("#sell summary")
+		reviews(each)
+	}
+	b.click("#deal-confirm")
+	b.shows("#selling .notice", "Your offer of 40.00 USD is open")
+	other.click("#deal-confirm")
+	other.shows("#selling .notice", "This wallet made another trade, offer or payment meanwhile")
+	n.holds(n.wallet, 6000)
+
+	reviews(other) // now its user knows
+	other.click("#deal-confirm")
+	other.shows("#selling .notice", "Your offer of 40.00 USD is open")
 }
 
 func TestTheFormGivesNoTakeTheOutcomeOfAnother(t *testing.T) {

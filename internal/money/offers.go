@@ -36,6 +36,7 @@ func (d *Draft) listOf(desk format.Address) *stampedList {
 // open puts an offer's money, which is in hand, in the teller's books.
 func (d *Draft) open(o *Standing, most int) slip.Reason {
 	o.At, o.Until = min(d.noteTime, d.facts.Now), min(o.Until, d.facts.Now+slip.MaxOfferLife)
+	o.Guard = nil // or whoever looks at the offer would learn it
 	quoted := *o
 	switch ended := d.whyEnded(&quoted, d.listOf(o.Maker)); {
 	case ended != slip.None && !d.mayHaveSold(o):

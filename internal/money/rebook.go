@@ -142,7 +142,7 @@ func (d *Draft) rebookOrder(from format.Address, o *slip.Order) {
 }
 
 // loseGuard has the next entry count as the order of a device of its own, since its guard is not known.
-func (d *Draft) loseGuard(a *account) { d.put(guardKey(a.wallet), &guarded{last: a.Number + 1}) }
+func (d *Draft) loseGuard(a *account) { d.put(guardKey(a.wallet), &guarded{last: d.nextEntry(a)}) }
 
 // bareFingerprint is that of a rebooked order, whose enclosure only its payee could open.
 func bareFingerprint(from format.Address, o *slip.Order) fingerprint {

@@ -44,8 +44,8 @@ type Account struct {
 	Funded   bool            // it has been credited
 	Latest   slip.Time       // of the Refs that have a verdict. An order with a later one is new.
 	Balances ledger.Balances // without those that are 0
-	// Unguarded is the entry of its last payment or take that had no guard. Here it costs those no record of their own.
-	Unguarded uint64
+	// unguarded is its last payment or deal that had no guard. Here it costs those no record of their own.
+	unguarded madeEntry
 
 	// These are kept only until it is open.
 	Swept ledger.Balances // the part of Balances that sweeps brought
@@ -71,10 +71,11 @@ func (a *Account) Code(c *codec.Coder) {
 	if open {
 		c.Fixed(a.Holder[len(slip.Wallet{}):]) // the key has the rest
 	}
-	unguarded := a.Unguarded > 0
+	unguarded := a.unguarded.number > 0
 	c.BoolPair(&a.Funded, &unguarded)
 	if unguarded {
-		codec.Uint(c, &a.Unguarded)
+		codec.Uint(c, &a.unguarded.number)
+		codec.Uint(c, &a.unguarded.mark)
 	}
 	codec.Uint(c, &a.Latest)
 	a.Balances.Code(c)

@@ -180,7 +180,7 @@ func (d *Draft) makeDeal(a *account, from format.Address, deal slip.Deal) (got u
 		return 0, slip.FromMember
 	case d.facts.Account.EverBank(from):
 		return 0, slip.FromBank
-	case isTake && !d.passGuard(a, o.Guard):
+	case !d.passGuard(a, o.Guard):
 		return 0, slip.PaidSince
 	case !d.debitAccount(a, o.Asset, amount{Lo: o.Amount}):
 		return 0, slip.LowBalance

@@ -42,7 +42,7 @@ async function makeOffer(session: Session): Promise<void> {
     treasury,
   };
   const offer = { asset, amount, for: other, want, lifeMs, whole, treasury };
-  const made = await reviewAndMake(session, "#selling", proposal, () => session.wallet.offer(undefined, offer));
+  const made = await reviewAndMake(session, "#selling", proposal, (seen) => session.wallet.offer(undefined, offer, seen));
   if (made && made.outcome !== "refused") field("give").value = field("want").value = "";
 }
 

@@ -32,7 +32,7 @@ export function asStated(deal: Deal, entries: StatementEntry[]): Deal {
 
 /** Says why an offer or a take was refused. */
 export function whyNotMade(deal: Verdict & { withdrawn?: true }): string {
-  if (deal.obstacle === "paid_since") return "This wallet made another trade or payment meanwhile, which may be the same one.";
+  if (deal.obstacle === "paid_since") return "This wallet made another trade, offer or payment meanwhile, which may be the same one.";
   return deal.obstacle === "expired" || (deal.withdrawn && deal.obstacle === "offer_over") ? "It did not get through in time." : why(deal);
 }
 

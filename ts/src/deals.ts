@@ -31,7 +31,7 @@ import type { Flagged } from "./recovery.js";
 import type { Guard } from "./slips/fields.js";
 import { answers, Slip, type SlipOf } from "./slips/slip.js";
 import { claimedSource, idOf, namesSource, newRef, noteIDOf, orderRef, otherTreasury, sourceOf, type Source } from "./slips/source.js";
-import { tradeID, type Deal as Terms } from "./slips/trades.js";
+import { tradeID, withGuard, type Deal as Terms } from "./slips/trades.js";
 import { checkID, flawOf } from "./spelling.js";
 import type { Store } from "./store.js";
 import type { Tellers } from "./teller.js";
@@ -69,7 +69,7 @@ export type Deal = Offered | Traded | Cancelled;
 interface Letter {
   deal: Offered | Traded;
   terms: Terms;
-  /** Of a take. It is no part of the terms, and each try has it. */
+  /** It is no part of the terms, and each try has it. */
   guard?: Guard | undefined;
 }
 
@@ -91,14 +91,12 @@ export class Deals {
     private readonly store: Store,
   ) {}
 
-  async offer(id: string | undefined, offer: Offer): Promise<Offered> {
-    return (await this.#post(id, offerTerms(offer), offer.treasury)) as Offered;
+  async offer(id: string | undefined, offer: Offer, seen?: Statement): Promise<Offered> {
+    return (await this.#post(id, offerTerms(offer), offer.treasury, seen)) as Offered;
   }
 
   async take(id: string | undefined, take: Take, seen?: Statement): Promise<Traded> {
-    const terms = takeTerms(take);
-    const guard = seen && (await this.orders.guardAfter(seen, take.offer.treasury));
-    return (await this.#post(id, terms, take.offer.treasury, guard)) as Traded;
+    return (await this.#post(id, takeTerms(take), take.offer.treasury, seen)) as Traded;
   }
 
   async cancel(offer: string): Promise<Cancelled> {
@@ -166,11 +164,12 @@ export class Deals {
     return this.pool.login.network.digest("deal", hexToBytes(treasury), encode(Slip, terms));
   }
 
-  async #post(given: string | undefined, terms: Terms, named: string | undefined, guard?: Guard): Promise<Offered | Traded> {
+  async #post(given: string | undefined, terms: Terms, named: string | undefined, seen?: Statement): Promise<Offered | Traded> {
     const { network, key } = this.pool.login;
     const treasury = bytesToHex(this.#treasury(named));
     check(!equalBytes(partyTo(terms) ?? zeroHash, key.wallet), "bad_trade", "a key cannot trade with itself");
     const fingerprint = this.#fingerprint(treasury, terms);
+    const guard = seen && (await this.orders.guardAfter(seen, treasury));
     const draft = (id: string): Offered | Traded => {
       const made = { id, time: this.pool.now(), treasury, asset: terms.asset, amount: terms.amount, for: terms.for, ...unproved };
       return terms.type === "offer"
@@ -208,8 +207,7 @@ export class Deals {
       const source = await this.#bind(deal, terms, head);
       deal = { ...deal, ref: bytesToHex(source.ref) };
       if (isOpen) await keep(deal);
-      const guarded = terms.type === "take" ? { ...terms, guard } : terms;
-      ended = { ...deal, ...(await this.#order(guarded, source, head, deal.withdrawn ?? deal.outcome === "refused")) };
+      ended = { ...deal, ...(await this.#order(terms, guard, source, head, deal.withdrawn ?? deal.outcome === "refused")) };
     } catch (error) {
       if (!(error instanceof Rejected) || !turnedDown.includes(error.failure) || deal.ref) return { ...deal, ...failed(error, true) };
       await this.store.delete(placeOf(deal)); // so that the id's first use can still be repeated here
@@ -245,9 +243,9 @@ export class Deals {
   }
 
   /** A deal that is `spent` has long expired. It can only fetch the first verdict, or have its ref refused for good. */
-  async #order(terms: Terms, { treasury, ref }: Source, head: Head, spent: boolean) {
+  async #order(terms: Terms, guard: Guard | undefined, { treasury, ref }: Source, head: Head, spent: boolean) {
     const [self, began] = [this.pool.login.key.wallet, await this.pool.time()];
-    const slip = dealAt(terms, ref, spent ? 0 : began);
+    const slip = withGuard(dealAt(terms, ref, spent ? 0 : began), guard);
     const answer = await this.tellers.ask({ teller: this.#home(treasury), slip, ref, isAnswer: (advice) => answers(advice, slip) });
     const verdict = await this.orders.verdictIn(answer, treasury, head, began);
     if (verdict.outcome !== "saved") return verdict;

@@ -174,9 +174,13 @@ export class Orders {
 
   /** Returns the guard of an order whose user knows of all that a statement has. */
   async guardAfter({ entries }: Statement, treasury: string): Promise<Guard> {
-    // A teller uses the numbers again that a recovery has lost.
-    const verdicts = entries.filter((entry) => entry.treasury === treasury && !entry.beforeRecovery && decisionIn(entry));
-    return { device: await this.#device(), seen: verdicts.reduce((last, { entry = 0n }) => (entry > last ? entry : last), 0n) };
+    const verdicts = entries.filter((entry) => entry.treasury === treasury && decisionIn(entry));
+    const since = verdicts.filter((entry) => !entry.beforeRecovery); // a teller uses the numbers again that a recovery has lost
+    let [seen, dated] = [0n, 0];
+    for (const { entry = 0n, time = 0 } of since.length > 0 ? since : verdicts) {
+      [seen, dated] = [entry > seen ? entry : seen, Math.max(dated, time)];
+    }
+    return { device: await this.#device(), seen, dated: dated > 0 ? BigInt(dated) : undefined };
   }
 
   /** Returns this store's name in guards. A store that is cleared forgets its orders, so it must get a new name too. */

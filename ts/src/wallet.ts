@@ -234,14 +234,15 @@ export class Wallet {
   /**
    * Reserves an amount at the wallet's teller, which sells it to desks while the wallet is offline. It is saved with its link.
    * The id makes it once, as that of `pay` pays once, and is drawn in the same way. Its sales and its release are in the statement.
+   * `seen` guards it as it does a take.
    */
-  offer(id: string | undefined, offer: Offer): Promise<Offered> {
-    return this.#use.after(this.#deals.offer(id, offer));
+  offer(id: string | undefined, offer: Offer, seen?: Statement): Promise<Offered> {
+    return this.#use.after(this.#deals.offer(id, offer, seen));
   }
 
   /**
    * Buys from a desk's offer. Saved means that both legs are paid, and refused that neither is. The id trades once, from any device.
-   * `seen` is the statement that the user knew of. With it, the take is refused as "paid_since" if another store has paid or traded since.
+   * `seen` is the statement that the user knew of. With it, the take is refused as "paid_since" if another store has paid, offered or traded since.
    */
   take(id: string | undefined, take: Take, seen?: Statement): Promise<Traded> {
     return this.#use.after(this.#deals.take(id, take, seen));

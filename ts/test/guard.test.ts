@@ -8,7 +8,7 @@ import type { Guard } from "../src/slips/fields.js";
 import { network, none, treasury } from "./ledger.js";
 import { alice, bob } from "./world.js";
 
-test("a guard names no entry from before a recovery", async () => {
+test("a guard names a verdict since a recovery, though a lost one had a higher entry", async () => {
   const verdict = { kind: "refused", treasury: bytesToHex(treasury) };
   const entries = [
     { ...verdict, entry: 9n, beforeRecovery: true },
@@ -33,4 +33,16 @@ test("a guard names no entry from before a recovery", async () => {
   };
   await new Orders(...parts).pay(paying as never).catch(() => undefined);
   assert.equal(guard?.seen, 3n);
+});
+
+test("with no verdict since a recovery, a guard names the last before it, with its date", async () => {
+  const verdict = { kind: "paid", treasury: bytesToHex(treasury), beforeRecovery: true };
+  const entries = [
+    { ...verdict, entry: 2n, time: 1000 },
+    { ...verdict, entry: 9n, time: 2000 },
+  ];
+  const store = { get: () => Promise.resolve(new Uint8Array(8)) };
+  const parts = [{}, {}, {}, {}, {}, {}, {}, store, {}] as unknown as ConstructorParameters<typeof Orders>;
+  const { seen, dated } = await new Orders(...parts).guardAfter({ entries } as never, verdict.treasury);
+  assert.deepEqual([seen, dated], [9n, 2000n]);
 });

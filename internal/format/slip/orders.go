@@ -2,7 +2,6 @@ package slip
 
 import (
 	"crypto/sha256"
-
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 )
@@ -20,19 +19,55 @@ type Order struct {
 	Guard    *Guard
 }
 
-// A Guard has an order refused if the teller has paid another device's guarded order, of which this device knew nothing.
+// A Guard has an order or a deal refused if the teller has made another device's, of which this device knew nothing.
 type Guard struct {
 	Device Device
 	Seen   uint64 // the entry of the last verdict that the device knew of
+	Dated  Time   // that verdict's time, or 0. It tells an entry that a recovery has lost from the next with its number.
 }
 
 // A Device is a random name for one of the stores that a wallet is used from.
 type Device [8]byte
 
-// Code implements codec.Value.
-func (g *Guard) Code(c *codec.Coder) {
-	c.Fixed(g.Device[:])
-	codec.Uint(c, &g.Seen)
+// The kinds of guard, which a slip has in the highest of its flags.
+const (
+	noGuard uint8 = iota
+	undatedGuard
+	datedGuard
+)
+
+// codeGuarded codes a byte of flags with the guard's kind above them, then what those announce, and then the guard.
+func codeGuarded(c *codec.Coder, p **Guard, announced func(), flags ...*bool) {
+	var bits uint8
+	if g := *p; g != nil {
+		bits = undatedGuard + uint8(min(g.Dated, 1))
+	}
+	bits <<= len(flags)
+	for i, flag := range flags {
+		if *flag {
+			bits |= 1 << i
+		}
+	}
+	codec.Uint(c, &bits)
+	for _, flag := range flags {
+		if c.Decoding() {
+			*flag = bits&1 != 0
+		}
+		bits >>= 1
+	}
+	announced()
+	if bits == noGuard {
+		return
+	}
+	if c.Decoding() {
+		*p = new(Guard)
+	}
+	c.Fixed((*p).Device[:])
+	codec.Uint(c, &(*p).Seen)
+	if bits != undatedGuard {
+		codec.Uint(c, &(*p).Dated)
+		require(c, bits == datedGuard && (*p).Dated > 0, "a guard is of an unknown kind, or has a time of 0")
+	}
 }
 
 // Code implements codec.Value.
@@ -40,14 +75,12 @@ func (o *Order) Code(c *codec.Coder) {
 	o.Ref.Code(c)
 	codec.Uint(c, &o.Deadline)
 	o.codeTerms(c)
-	answered, guarded := o.AnswerTo != nil, o.Guard != nil
-	c.BoolPair(&answered, &guarded)
-	if answered {
-		codec.Ref(c, &o.AnswerTo)
-	}
-	if guarded {
-		codec.Ref(c, &o.Guard)
-	}
+	answered := o.AnswerTo != nil
+	codeGuarded(c, &o.Guard, func() {
+		if answered {
+			codec.Ref(c, &o.AnswerTo)
+		}
+	}, &answered)
 	require(c, o.Amount > 0, "an order has no amount")
 }
 

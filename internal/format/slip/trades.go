@@ -73,37 +73,41 @@ type Offer struct {
 	Price
 	Taker format.Address // zero if anybody may take it
 	Whole bool           // no part of it can be taken
+	Guard *Guard         // of a wallet's order, and no part of its terms
 }
 
 // Code implements codec.Value.
 func (o *Offer) Code(c *codec.Coder) {
 	o.Ref.Code(c)
 	codec.Uint(c, &o.Until)
-	o.codeTerms(c)
+	o.codeTerms(c, &o.Guard)
 	require(c, o.Amount > 0 && o.Give > 0 && o.Want > 0 && o.Asset != o.For, "an offer has no amount, no price, or only one asset")
 }
 
-func (o *Offer) codeTerms(c *codec.Coder) {
+func (o *Offer) codeTerms(c *codec.Coder, guard **Guard) {
 	codeAmount(c, &o.Asset, &o.Amount)
 	codeAmount(c, &o.For, &o.Want)
 	codec.Uint(c, &o.Give)
 	named := o.Taker != format.Address{}
-	c.BoolPair(&named, &o.Whole)
-	if named {
-		o.Taker.Code(c)
-		require(c, o.Taker != format.Address{}, "a taker of zeros must be left out")
-	}
+	codeGuarded(c, guard, func() {
+		if named {
+			o.Taker.Code(c)
+			require(c, o.Taker != format.Address{}, "a taker of zeros must be left out")
+		}
+	}, &named, &o.Whole)
 }
 
 func (*Offer) fits(bool) bool { return true }
 
 // Order implements Deal.
 func (o *Offer) Order() Order {
-	return Order{Ref: o.Ref, Deadline: o.Until, Payee: o.Taker, Asset: o.Asset, Amount: o.Amount}
+	return Order{Ref: o.Ref, Deadline: o.Until, Payee: o.Taker, Asset: o.Asset, Amount: o.Amount, Guard: o.Guard}
 }
 
 // Digest implements Deal.
-func (o *Offer) Digest() format.Hash { return digestOf("noterelay offer", o.codeTerms) }
+func (o *Offer) Digest() format.Hash {
+	return digestOf("noterelay offer", func(c *codec.Coder) { o.codeTerms(c, new(*Guard)) })
+}
 
 // A Take buys from an offer, or is refused whole. It names all that its sender relies on, so no link needs a signature.
 type Take struct {
@@ -123,7 +127,7 @@ func (t *Take) Code(c *codec.Coder) {
 	t.Ref.Code(c)
 	codec.Uint(c, &t.Deadline)
 	t.codeTerms(c)
-	codec.Option(c, &t.Guard)
+	codeGuarded(c, &t.Guard, func() {})
 	require(c, t.Amount > 0 && t.Least > 0, "a take pays nothing, or asks for nothing")
 }
 

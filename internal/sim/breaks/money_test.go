@@ -52,9 +52,9 @@ var tellerRules = []breakage{
 
 	// Guard
 	inEconomy("an order is paid past its guard", "paid what it must refuse", "guard.go",
-		"max(g.others, a.Unguarded) > seen", "a.Unguarded > seen"),
+		"g.others.isMissedBy(guard.Seen, dated) || ", ""),
 	inEconomy("a guard overlooks orders that have none", "paid what it must refuse", "guard.go",
-		"a.Unguarded = entry", ""),
+		"a.unguarded = d.nextEntry(a)", ""),
 	inEconomy("a device's own payments stop its orders", "false verdict", "guard.go", "if g.device != guard.Device {", "if true {"),
 
 	// Rebook

@@ -6,7 +6,7 @@ import (
 	"noterelay.example/noterelay/internal/format/slip"
 )
 
-// A guardedPayment is a payment or a take that a guard must have seen, unless it is of the same device.
+// A guardedPayment is a payment or a deal that a guard must have seen, unless it is of the same device.
 type guardedPayment struct {
 	device *slip.Device // nil if it had no guard
 	entry  uint64
@@ -21,7 +21,7 @@ func (e *economy) someGuard(in *intent) *slip.Guard {
 	return &slip.Guard{Device: slip.Device{byte(e.rand.IntN(3))}, Seen: number - min(number, e.rand.Uint64N(8))}
 }
 
-// checkGuard holds a new order's verdict to all the payments and takes of its account.
+// checkGuard holds a new order's verdict to all the payments and deals of its account.
 func (j judge) checkGuard(a *account, o *slip.Order, paid bool) {
 	missed := o.Guard != nil && slices.ContainsFunc(a.guarded, func(p guardedPayment) bool {
 		return (p.device == nil || *p.device != o.Guard.Device) && p.entry > o.Guard.Seen

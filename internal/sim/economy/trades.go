@@ -145,12 +145,18 @@ func (e *economy) send(d deal) {
 		return
 	}
 	e.fund(d.by, d.treasury, d.Order().Asset)
-	if t, isTake := d.Deal.(*slip.Take); isTake {
-		try := *t
-		try.Deadline = e.timeAt(d.by) + slip.Time(orderLife.Milliseconds())
-		if d.by.treasury != d.treasury {
-			try.Guard = e.someGuard(&intent{wallet: d.by, teller: e.homeOf(d.treasury, d.by.address)})
-		}
+	var guard *slip.Guard
+	if d.by.treasury != d.treasury {
+		guard = e.someGuard(&intent{wallet: d.by, teller: e.homeOf(d.treasury, d.by.address)})
+	}
+	switch terms := d.Deal.(type) {
+	case *slip.Take:
+		try := *terms
+		try.Deadline, try.Guard = e.timeAt(d.by)+slip.Time(orderLife.Milliseconds()), guard
+		d.Deal = &try
+	case *slip.Offer:
+		try := *terms
+		try.Guard = guard
 		d.Deal = &try
 	}
 	if d.by.treasury == d.treasury && e.chance(0.97) { // the rest are a member's orders

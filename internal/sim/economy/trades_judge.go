@@ -289,9 +289,7 @@ func (j judge) newDeal(a *account, d slip.Deal, made bool) verdict {
 	}
 	j.checkAllowed(made, bar)
 	j.checkControls(a, &o, made)
-	if isTake {
-		j.checkGuard(a, &o, made)
-	}
+	j.checkGuard(a, &o, made)
 	enter := func(asset string, amount int64) {
 		next := maps.Clone(a.balances())
 		next.add(asset, amount)

@@ -7,7 +7,7 @@ import { Address, Hash, NoteID } from "../format.js";
 import { Custody, usable, type Key } from "../keys.js";
 import { Balances } from "../ledger.js";
 import { maxMemo } from "../seal.js";
-import { Asset, Guard, hasAmount, hasAsset, Ref } from "./fields.js";
+import { Asset, hasAmount, hasAsset, kindOfGuard, readGuard, Ref, writeGuard, type Guard } from "./fields.js";
 import { dealTerms, List, maxOffers, Offer, Take, Trade, type Deal } from "./trades.js";
 
 export const events = {
@@ -56,14 +56,13 @@ export type Order = Of<typeof OrderHead> & { answerTo?: Uint8Array | undefined; 
 const Order: Codec<Order> = {
   write(out, order) {
     OrderHead.write(out, order);
-    u8.write(out, (order.answerTo ? 1 : 0) + (order.guard ? 2 : 0));
+    u8.write(out, (order.answerTo ? 1 : 0) + 2 * kindOfGuard(order.guard));
     if (order.answerTo) Address.write(out, order.answerTo);
-    if (order.guard) Guard.write(out, order.guard);
+    writeGuard(out, order.guard);
   },
   read(input) {
     const [head, flags] = [OrderHead.read(input), u8.read(input)];
-    check(flags < 4, "malformed", "an order has an unknown flag");
-    return { ...head, answerTo: flags & 1 ? Address.read(input) : undefined, guard: flags & 2 ? Guard.read(input) : undefined };
+    return { ...head, answerTo: flags & 1 ? Address.read(input) : undefined, guard: readGuard(input, flags >> 1) };
   },
 };
 

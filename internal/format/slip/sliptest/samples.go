@@ -98,6 +98,8 @@ func trades(taker, maker format.Address) []Sample {
 	named.Taker, named.Whole = taker, true
 	guarded := take
 	guarded.Guard = &slip.Guard{Device: slip.Device{7}, Seen: 200}
+	guardedOffer := Offer
+	guardedOffer.Guard = &slip.Guard{Device: slip.Device{7}, Seen: 200, Dated: Ref.Time()}
 	back := func(p slip.Payment, reason slip.Reason, trade slip.Trade) *slip.Return {
 		return &slip.Return{Treasury: format.Hash{3}, By: p.Payer, Payment: p, Why: slip.Why{Reason: reason}, Trade: &trade}
 	}
@@ -127,5 +129,6 @@ func trades(taker, maker format.Address) []Sample {
 		{"the verdict on a refused take", refused, false},
 		{"the advice of a sale", advice(slip.Sold, Offer.Ref, taker, "USD", 324, slip.Terms{}, &gave), false},
 		{"the advice of a release", advice(slip.Released, Offer.Ref, format.Address{}, "EUR", 9700, slip.Terms{}, nil), false},
+		{"a wallet's offer with a dated guard", &guardedOffer, true},
 	}
 }
