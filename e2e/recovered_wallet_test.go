@@ -74,6 +74,34 @@ func TestARecoveredWalletGivesNoIDASecondUse(t *testing.T) {
 	n.holds(key, 95)
 }
 
+func TestARecoveredWalletUsesNoIDAgainInAnotherTreasury(t *testing.T) {
+	n := newNetwork(t)
+	n.paidByTwoTreasuries()
+	n.awaitBalance(n.wallet, 12_000)
+	shop, second := n.newWallet("shop.key"), n.library().Network().Trusted[1].String()
+	n.transfer("pay", n.wallet, shop, 10, "--id", "rent")
+	n.client("cancel", "--key", n.wallet, "--id", "q1").exits(3)
+	key := n.recoverWallet(n.protect(n.wallet), "new.key")
+
+	for _, source := range []string{second, "own"} {
+		n.startTransfer("pay", key, shop, 11, "--id", "rent", "--from", source).wait().exits(2)
+	}
+	n.client("offer", "--key", key, "--give", "USD=50", "--for", "EUR=50", "--expires", "1h",
+		"--id", "q1", "--from", second).exits(2)
+	b := n.openWalletPage()
+	n.holdWallet(b, key)
+	for _, call := range []string{
+		fmt.Sprintf(`pay("rent", { to: %q, asset: "USD", amount: 12n, from: %q })`, n.address(shop), second),
+		fmt.Sprintf(`pay("rent", { to: %q, asset: "USD", amount: 12n, from: "own" })`, n.address(shop)),
+		fmt.Sprintf(`offer("q1", { asset: "USD", amount: 5n, for: "EUR", want: 5n, lifeMs: 1e6, treasury: %q })`, second),
+	} {
+		outcome := eval[string](b, "held."+call+".then(({ outcome }) => outcome, ({ failure }) => failure)")
+		equal(t, call, outcome, "id_reused")
+	}
+	n.transfer("pay", key, shop, 10, "--id", "rent", "--from", second) // a repeat keeps its source
+	n.holds(key, 11_990)
+}
+
 func TestBothLibrariesTellOfWhatWaitsForEachEarlierKey(t *testing.T) {
 	n, b := walletPage(t)
 	n.payWallet(0, 1)

@@ -150,10 +150,10 @@ func TestTheBrowserClientRecallsNothingBeforeThePeriodEnds(t *testing.T) {
 	equal(t, "the recall", script[string](n, b, "recall", n.wallet, nobody, id), "refused too_soon")
 }
 
-func TestTheWalletPageSpendsTheMoneyOfTwoTreasuries(t *testing.T) {
-	n := newNetwork(t)
-	second, shop := n.found("second", []string{"far"}), n.newWallet("shop.key")
-	far := filepath.Join(n.home, "far.key")
+// paidByTwoTreasuries gives the wallet 70.00 USD, and 50.00 USD in a second treasury. It returns that one's desk.
+func (n *network) paidByTwoTreasuries() (far string) {
+	second := n.found("second", []string{"far"})
+	far = filepath.Join(n.home, "far.key")
 	n.run("account", "card", "--role", "teller", "--name", "till", "--key", "tills", "--count", "1", "--out", "tills.card").exits(0)
 	for _, step := range [][]string{
 		{"propose", "--add", "tills.card", "--threshold", "1", "--out", "change"},
@@ -171,7 +171,12 @@ func TestTheWalletPageSpendsTheMoneyOfTwoTreasuries(t *testing.T) {
 	n.transfer("send", bank, far, 5_000)
 	n.collects(far, 5_000, "--credit-from", n.address(bank))
 	n.credits(far, n.wallet, 5_000)
+	return far
+}
 
+func TestTheWalletPageSpendsTheMoneyOfTwoTreasuries(t *testing.T) {
+	n := newNetwork(t)
+	far, shop := n.paidByTwoTreasuries(), n.newWallet("shop.key")
 	b := n.restoredAt(0, n.wallet)
 	b.shows("#activity .state", "Received\nReceived")
 	b.shows("#balances", "120.00 USD")

@@ -18,7 +18,7 @@ export async function paysFromOwn(pool: Pool, id: string | undefined, payment: P
   if (id === undefined) return asked;
   checkID(id);
   if (namesSource(id)) return claimedSource(id, [bytesToHex(zeroHash)]) !== undefined;
-  const record = await recordOf(pool, id, termsOf(pool.login.network, order));
+  const record = await recordOf(pool, id, { terms: termsOf(pool.login.network, order), note: zeroHash });
   return record ? !record.treasury : asked;
 }
 

@@ -128,12 +128,20 @@ export async function lastOnSide(pool: Pool, side: Key): Promise<{ header: Heade
   return step && { header: step.header, value: await openSide(pool.login.network, side, step) };
 }
 
-/** Returns the record of an id, which for a recovered wallet may be an earlier key's. Given `terms`, that must be of a payment with those. */
-export async function recordOf(pool: Pool, id: string, terms?: Uint8Array): Promise<IDRecord | undefined> {
+/**
+ * Returns the record of an id, which for a recovered wallet may be an earlier key's.
+ *
+ * Given the use that is `wanted`, a record of that payment outranks any other, which would hide that it was made.
+ * Another use is passed over only if it is for the same teller and ref, since that teller knows whether it happened.
+ */
+export async function recordOf(
+  pool: Pool,
+  id: string,
+  wanted?: Pick<IDRecord, "terms" | "treasury" | "note">,
+): Promise<IDRecord | undefined> {
   const { network, key } = pool.login;
-  const own = await new RecordChain(pool, recordKey(network, key, id)).read();
-  // A later try with other terms must not hide that an earlier key made this payment.
-  if (own && (!terms || equalBytes(own.record.terms, terms))) return own.record;
+  let other = (await new RecordChain(pool, recordKey(network, key, id)).read())?.record;
+  if (other && (!wanted || equalBytes(other.terms, wanted.terms))) return other;
   // A thief can still write there. So only the first record counts, which stands.
   for (const [generation, earlier] of key.earlier().entries()) {
     const side = recordKey(network, earlier, id);
@@ -141,16 +149,19 @@ export async function recordOf(pool: Pool, id: string, terms?: Uint8Array): Prom
     const [last] = await chain.read(0n);
     const [first] = last && last.header.number > 1n ? await chain.read(1n) : [last];
     const record = first && (await unlessRejected(openRecord(network, side, first)));
-    const ofOwn = generation === 0 && !record?.treasury; // no teller could tell that it is used
-    if (record && (!terms || ofOwn || (record.paid && equalBytes(record.terms, terms)))) return record;
+    if (!record) continue;
+    if (!wanted || (record.paid && equalBytes(record.terms, wanted.terms))) return record;
+    if (!record.treasury) {
+      if (generation === 0) other = record; // only the first key has an own balance, and messages
+    } else if (!equalBytes(record.treasury, wanted.treasury ?? zeroHash) || !equalBytes(record.note, wanted.note)) other ??= record;
   }
-  return own?.record;
+  return other;
 }
 
 /** Records an id's first use unless it has one, and returns the record that stands. */
 export async function bindID(pool: Pool, id: string, wanted: IDRecord): Promise<IDRecord> {
   const { network, key } = pool.login;
-  const known = key.isRecovered ? await recordOf(pool, id, wanted.terms) : undefined;
+  const known = key.isRecovered ? await recordOf(pool, id, wanted) : undefined;
   return known ?? (await new RecordChain(pool, recordKey(network, key, id)).begin(wanted)).record;
 }
 

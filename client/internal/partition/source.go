@@ -117,7 +117,8 @@ func (w *Writer) SourceOf(ctx context.Context, id string, p *api.Payment, terms 
 		return keyed.Source{}, err
 	}
 	if w.Key.IsRecoveredWallet() && id != "" {
-		if record, err := c.BindingOf(ctx, w.Key, id, &terms); err != nil {
+		wanted := keyed.Source{Treasury: w.TreasuryFor(p), Ref: keyed.OrderRef(c.Net, w.Key, id)}
+		if record, err := c.BindingOf(ctx, w.Key, id, wanted.Bind(p.To, terms)); err != nil {
 			return keyed.Source{}, err
 		} else if record != nil {
 			return recordedSource(c, id, record, terms)

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,13 +74,14 @@ func (c *Conn) FindRecord(ctx context.Context, key format.Key, id string) (*IDRe
 }
 
 // BindingOf returns the record that binds a recovered wallet's id, or nil. A thief can still write those of earlier
-// keys. So there only the first record counts, which stands, and given terms, only if it is of a payment with those,
-// or of the first key's own balance or messages.
-// That outranks a later try with other terms, which would otherwise hide that this payment was made.
-func (c *Conn) BindingOf(ctx context.Context, key format.Key, id string, terms *format.Hash) (*IDRecord, error) {
-	own, err := c.ReadRecord(ctx, keyed.RecordKey(c.Net, key, id))
-	if err != nil || own != nil && (terms == nil || own.Terms == *terms) {
-		return own, err
+// keys. So there only the first record counts, which stands.
+//
+// Given the use that is wanted, a record of that payment outranks any other, which would hide that it was made.
+// Another use is passed over only if it is for the same teller and Ref, since that teller knows whether it happened.
+func (c *Conn) BindingOf(ctx context.Context, key format.Key, id string, wanted *keyed.Binding) (*IDRecord, error) {
+	other, err := c.ReadRecord(ctx, keyed.RecordKey(c.Net, key, id))
+	if err != nil || other != nil && (wanted == nil || other.Terms == wanted.Terms) {
+		return other, err
 	}
 	for generation, earlier := range key.Earlier() {
 		side := keyed.RecordKey(c.Net, earlier, id)
@@ -90,13 +92,19 @@ func (c *Conn) BindingOf(ctx context.Context, key format.Key, id string, terms *
 			continue
 		}
 		record := &IDRecord{Header: &page.Stretch.Headers[0]}
-		err = keyed.Open(c.Net, side, record.Header, page.Changes[0], &record.Binding)
-		ofOwn := generation == 0 && record.Treasury == format.Hash{} // no teller could tell that it is used
-		if err == nil && (terms == nil || ofOwn || record.Paid && record.Terms == *terms) {
+		switch err = keyed.Open(c.Net, side, record.Header, page.Changes[0], &record.Binding); {
+		case err != nil:
+		case wanted == nil, record.Paid && record.Terms == wanted.Terms:
 			return record, nil
+		case record.Treasury == format.Hash{}:
+			if generation == 0 { // only the first key has an own balance, and messages
+				other = record
+			}
+		case record.Treasury != wanted.Treasury, record.Note != wanted.Note:
+			other = cmp.Or(other, record)
 		}
 	}
-	return own, nil
+	return other, nil
 }
 
 // PutRecord puts a record on a side chain unless that has one, and returns the last that stands.
