@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -54,6 +56,27 @@ func TestATellerBooksPricesAndWagesBeforeTheOrdersThatWaitWithThem(t *testing.T)
 
 	tr.runTeller(teller, client.WriterOptions{})
 	expect(t, taken(tr.device(taker).Take(ctx, "t1", take)), client.Refused, client.ErrBelowLeast)
+	tr.awaitUSD(earner, 20)
+}
+
+// The wages are saved, and wait for room in the mailbox, before the teller sees the order.
+func TestAnOrderIsNotRefusedForWantOfWagesThatAreOnTheirWay(t *testing.T) {
+	tr, ctx := found(newWorld(t, func(c *node.Config) { c.MailboxQuota = 256 << 10 }), 1, 1), t.Context()
+	desk, teller, earner, pauper := tr.desks[0], tr.tellers[0], client.GenerateKey(), client.GenerateKey()
+	try.OK(t, tr.tellerWriters[0].Close())
+	tr.order(earner, usd(desk, 30))
+	tr.order(pauper, usd(desk, 30))
+	payer, payslip := tr.open(tr.client, desk, client.WriterOptions{}), strings.Repeat("x", 100<<10)
+	for i, payee := range []client.Key{client.GenerateKey(), client.GenerateKey(), client.GenerateKey(), earner} {
+		try.Value(payer.Pay(ctx, fmt.Sprint("wages-", i), withMemo(usd(payee, 50), payslip)))
+	}
+	isWages := func(n client.Incoming) bool { return n.Payee == earner.Address() }
+	if slices.ContainsFunc(try.All(tr.client.Inbox(ctx, teller)), isWages) {
+		t.Fatal("the mailbox had room for the wages")
+	}
+
+	tr.runTeller(teller, client.WriterOptions{})
+	tr.advised(pauper, slip.Refused, 0)
 	tr.awaitUSD(earner, 20)
 }
 

@@ -35,6 +35,6 @@ A barrier that repairs for over 100 ms is repeated while each takes under half o
 **What is left.**
 - An order that is made within a barrier's time of a price can pass it, at a replica that is being repaired.
 - A new price may pass an older take, which had no verdict yet.
-- Wages are saved at the desk's commit, so an order can pass those that are still on their way. It can also pass a deposit that waits for a search of the archive.
+- Wages are saved at the desk's commit, so an order could pass those that were still on their way. [That is fixed](bugs/an-order-passes-its-wages.md).
 - `keepPace` still takes a transition's last source for its newest. That errs by part of one page, and to look up every source would cost each replica a search for each order.
 - A pass that starts again, at another operator or after a dropped transition, must reach its end before any further order is booked.

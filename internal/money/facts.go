@@ -94,6 +94,9 @@ const (
 	// SignTurnedDown asks At what time full disks may last have refused the sign of use of Desk.
 	// It holds as Heirs does.
 	SignTurnedDown
+	// MoneyIn has no content. Give it once all that the treasury's members and banks had paid when it was asked is
+	// booked, as far as it Credits the note's Orderer. It holds for that note.
+	MoneyIn
 )
 
 // An Answer is what the operators said to a Need.

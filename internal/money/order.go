@@ -23,3 +23,35 @@ func WaitsItsTurn(s slip.Slip, isOutput bool) bool {
 	}
 	return false
 }
+
+// lacksMoney is the reason for an order that its account does not cover. A payment is saved before it reaches the
+// payee's teller, and its payee may spend it at once. So that refusal waits for whatever is on its way.
+func (d *Draft) lacksMoney() slip.Reason {
+	d.ask(Need{Question: MoneyIn})
+	return slip.LowBalance
+}
+
+// Orderer returns the wallet whose account a direct note is about.
+func Orderer(note *Note) slip.Wallet {
+	if m, is := note.Slip.(*slip.Mandate); is {
+		return slip.WalletOf(m.Wallet)
+	}
+	return slip.WalletOf(note.From)
+}
+
+// Credits returns the accounts to which an output may add money at a teller.
+func Credits(s slip.Slip) (accounts []slip.Wallet) {
+	switch s := s.(type) {
+	case *slip.Transfer:
+		return []slip.Wallet{slip.WalletOf(s.Payee)}
+	case *slip.Deposit:
+		return []slip.Wallet{slip.WalletOf(s.Payee)}
+	case *slip.Return:
+		return []slip.Wallet{slip.WalletOf(s.Payer)}
+	case *slip.Sweep:
+		for _, debt := range s.Debts {
+			accounts = append(accounts, debt.Owner)
+		}
+	}
+	return accounts
+}

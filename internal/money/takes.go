@@ -183,7 +183,7 @@ func (d *Draft) makeDeal(a *account, from format.Address, deal slip.Deal) (got u
 	case !d.passGuard(a, o.Guard):
 		return 0, slip.PaidSince
 	case !d.debitAccount(a, o.Asset, amount{Lo: o.Amount}):
-		return 0, slip.LowBalance
+		return 0, d.lacksMoney()
 	}
 	if barred := d.allow(a, &o); barred != slip.None {
 		return 0, barred

@@ -42,7 +42,9 @@ func newChain(self format.Address) *chain {
 	c := &chain{records: records{}, Facts: Facts{
 		Net: testNet, Self: self, Strangers: 1000, Full: func(format.Address) bool { return false },
 		MayReturn: func(format.Address, bool) bool { return true },
-		Answers:   map[Need]Answer{{Question: Joined, Desk: shop}: {Yes: true}, {Question: Elder, Desk: desk}: {}},
+		Answers: map[Need]Answer{
+			{Question: Joined, Desk: shop}: {Yes: true}, {Question: Elder, Desk: desk}: {}, {Question: MoneyIn}: {},
+		},
 	}}
 	if treasury.Index(self) >= 0 {
 		c.Account, c.Treasury = treasury, treasuryID

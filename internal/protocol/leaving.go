@@ -16,6 +16,10 @@ func (c *Core) standing(s *host.Replica, caller host.Caller, call *wire.Call, m 
 		c.h.ReplyNow(caller, &wire.Standing{TurnedDown: c.chains.TurnedDown(m.Mailbox)})
 		return
 	}
+	if m.Through > 0 {
+		c.undelivered(s, caller, call, m)
+		return
+	}
 	if m.Teller {
 		c.reads.StandingWithRole(s, caller, token, m.Mailbox)
 		return
@@ -51,4 +55,18 @@ func (c *Core) standing(s *host.Replica, caller host.Caller, call *wire.Call, m 
 		c.h.Reply(caller, standing)
 	}
 	c.reads.Settled(s, caller, m.Mailbox, func() { c.chains.Metered(caller, token, reply) })
+}
+
+// undelivered tells a key which of a chain's transitions may still have a note on its way to it.
+func (c *Core) undelivered(s *host.Replica, caller host.Caller, call *wire.Call, m *wire.AskStanding) {
+	if call.Key == nil {
+		c.h.ReplyNow(caller, wire.Problemf(wire.Invalid, "only a key can ask what is on its way to it"))
+		return
+	}
+	token, to, chain, through := call.Sender, *call.Key, m.Mailbox, m.Through
+	c.reads.Fresh(s, caller, token, chain, func() {
+		number, read := c.outputs.LastFor(chain, to, through)
+		c.chains.Copied(read)
+		c.h.Reply(caller, &wire.Standing{Undelivered: number})
+	})
 }

@@ -31,10 +31,15 @@ type asking struct {
 	passed  map[format.Address]money.Need // the recipients whose payments are postponed for one of those
 
 	rosterDue time.Time // when another read of the roster may begin; zero once the last has ended
+
+	inspections *inspections
 }
 
 func newAsking() asking {
-	return asking{forever: api.Answers{}, forNow: api.Answers{}, out: map[money.Need]bool{}, since: map[money.Need]time.Time{}, passed: map[format.Address]money.Need{}}
+	return asking{
+		forever: api.Answers{}, forNow: api.Answers{}, out: map[money.Need]bool{}, since: map[money.Need]time.Time{},
+		passed: map[format.Address]money.Need{}, inspections: new(inspections),
+	}
 }
 
 func (a *asking) learn(need money.Need, answer money.Answer) {
@@ -202,6 +207,9 @@ func (w *Writer) askForAside(pass context.Context, need money.Need, waiting *boo
 }
 
 func (w *Writer) answerAside(ctx context.Context, need money.Need, waiting *booking.Aside) (money.Answer, error) {
+	if need.Question == money.MoneyIn {
+		return money.Answer{}, w.awaitMoney(ctx, waiting.Opened)
+	}
 	if need.Question != money.Archived {
 		return w.answer(ctx, need)
 	}

@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"noterelay.example/noterelay/client/internal/api"
@@ -50,4 +51,19 @@ func (c *Conn) onTheirWay(ctx context.Context, from api.Payer, notes []format.No
 		}
 	}
 	return nil, nil
+}
+
+// AwaitOutputs returns once a key's mailbox has all that a chain has paid it so far, or ctx ends.
+func (c *Conn) AwaitOutputs(ctx context.Context, key format.Key, from format.Address) error {
+	for through, gap := uint64(math.MaxUint64), 2*firstLookAfter; ; gap = min(4*gap, longestLookGap) {
+		call := link.Call{Body: &wire.AskStanding{Mailbox: from, Through: through}, Key: &key}
+		standing, _, err := link.Do[*wire.Standing](ctx, c.Pool, call, nil)
+		if err != nil || standing.Undelivered == 0 {
+			return err
+		}
+		through = standing.Undelivered
+		if !pause.For(ctx, gap) {
+			return context.Cause(ctx)
+		}
+	}
 }

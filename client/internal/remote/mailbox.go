@@ -51,9 +51,16 @@ func (c *Conn) Inbox(ctx context.Context, key format.Key) iter.Seq2[api.Incoming
 	}
 }
 
-// TellersNotes yields only the notes from tellers that wait for key. It is no use of the key, and asks nothing about
-// senders.
+// TellersNotes yields only the notes from tellers that wait for key.
 func (c *Conn) TellersNotes(ctx context.Context, key format.Key) iter.Seq2[api.Incoming, error] {
+	return c.SomeNotes(ctx, key, func(note *format.Note) bool { return api.IsFromTeller(c.Net, note) })
+}
+
+// SomeNotes yields the notes that wait for key and are wanted, and opens no others. It is no use of the key, and asks
+// nothing about senders.
+func (c *Conn) SomeNotes(
+	ctx context.Context, key format.Key, wanted func(*format.Note) bool,
+) iter.Seq2[api.Incoming, error] {
 	return func(yield func(api.Incoming, error) bool) {
 		box, opener, seen := mailbox.NewReader(c.Pool, key), api.LazyOpener(c.Net, key), map[format.NoteID]struct{}{}
 		defer box.Close()
@@ -66,7 +73,7 @@ func (c *Conn) TellersNotes(ctx context.Context, key format.Key) iter.Seq2[api.I
 			var notes []*format.Note
 			mailbox.Unseen(page, seen, func(_ int, note *format.Note) {
 				box.Found()
-				if api.IsFromTeller(c.Net, note) {
+				if wanted(note) {
 					notes = append(notes, note)
 				}
 			})

@@ -1,6 +1,7 @@
 package output
 
 import (
+	"math"
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
@@ -102,16 +103,32 @@ func (o *Outputs) MayWait(from, to format.Address) bool {
 
 // MayHold is MayWait for a writer that may never be idle. It reads so many bytes of the latest transitions' outputs.
 func (o *Outputs) MayHold(from, to format.Address) (may bool, bytes int) {
+	number, bytes := o.LastFor(from, to, math.MaxUint64)
+	return number > 0, bytes
+}
+
+// LastFor returns a writer's last transition, up to some number, that may have an output to deliver to a mailbox, or 0.
+func (o *Outputs) LastFor(from, to format.Address, through uint64) (number uint64, bytes int) {
 	left, last := o.waiting.ofWriter[from]-o.stuck.ofWriter[from], o.committed(from)
-	for number := last; left > 0 && number > 0 && last-number < maxSearched && bytes < maxSearchedBytes; number-- {
+	if o.Blocked(from, to) {
+		return min(last, through), 0
+	}
+	for number = last; left > 0 && number > 0 && last-number < maxSearched && bytes < maxSearchedBytes; number-- {
 		if p := o.pending[source{from, number}]; p == nil || len(p.blocked) > 0 {
 			continue
 		}
+		left--
+		if number > through {
+			continue
+		}
 		outputs := o.Load(from, number)
-		left, bytes = left-1, bytes+format.SizeOf(outputs)
+		bytes += format.SizeOf(outputs)
 		if slices.Contains(recipients(outputs), to) {
-			return true, bytes
+			return number, bytes
 		}
 	}
-	return left > 0 || o.Blocked(from, to), bytes
+	if left > 0 {
+		return min(max(number, 1), through), bytes
+	}
+	return 0, bytes
 }

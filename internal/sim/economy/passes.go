@@ -111,6 +111,18 @@ func (e *economy) oweLists() {
 	s.teller.full = false
 }
 
+// hasMoneyIn reports whether a teller has booked all that was paid to an order's wallet.
+// In the other runs, where it skips any note, it takes that for granted.
+func (e *economy) hasMoneyIn(teller *party, order *money.Note) bool {
+	waits := e.Passes && slices.ContainsFunc(e.lettersFor(teller), func(l *letter) bool {
+		return l.stamp != nil && slices.Contains(money.Credits(l.slip), money.Orderer(order))
+	})
+	if waits {
+		e.counts["an order waits for money"]++
+	}
+	return !waits
+}
+
 // checkOrder follows a teller's transition.
 // No order or take in it has passed what decides it, and was saved before it was made.
 func (o *oracle) checkOrder(teller *party, t *transition) {
@@ -118,6 +130,9 @@ func (o *oracle) checkOrder(teller *party, t *transition) {
 	for _, s := range slices.Backward(t.steps) {
 		if s.arrival == nil {
 			continue
+		}
+		if s.verdict.Outcome == money.Refused && s.verdict.Reason == slip.LowBalance {
+			checkNoWagesPassed(s.arrival.letter, unbooked)
 		}
 		switch s.arrival.slip.(type) {
 		case *slip.Order, *slip.Take:
@@ -128,6 +143,16 @@ func (o *oracle) checkOrder(teller *party, t *transition) {
 			}
 		}
 		unbooked = append(unbooked, s.arrival.letter)
+	}
+}
+
+// checkNoWagesPassed is for an order that is refused for a low balance.
+func checkNoWagesPassed(order *letter, unbooked []*letter) {
+	for _, l := range unbooked {
+		t, is := l.slip.(*slip.Transfer)
+		if is && decidesOrders(l) && l.sent < order.sent && l.to == order.to && t.Payee == order.from.address {
+			fail("refused past its money", "%v is refused while %v is on its way", order, l)
+		}
 	}
 }
 

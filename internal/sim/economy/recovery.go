@@ -252,6 +252,8 @@ func (w *twin) step(lost *transition, rule func(*money.Draft) money.Verdict) mon
 	facts := *lost.facts
 	facts.Now, facts.Unread, facts.Strangers = facts.Now+lateness, false, 1
 	facts.Full, facts.MayReturn = func(format.Address) bool { return false }, func(format.Address, bool) bool { return true }
+	facts.Answers = maps.Clone(facts.Answers)
+	facts.Answers[money.Need{Question: money.MoneyIn}] = money.Answer{}
 	d := money.NewDraft(&facts, w.register, w.balances)
 	verdict := rule(d)
 	for _, out := range d.Outputs {

@@ -306,7 +306,9 @@ func (j judge) newDeal(a *account, d slip.Deal, made bool) verdict {
 		j.filled(a.holder, t, v.got)
 	default:
 		enter(o.Asset, -int64(o.Amount))
-		j.shares = append(j.shares, &share{Offer: *d.(*slip.Offer), teller: j.p, maker: a.holder})
+		offer := *d.(*slip.Offer)
+		offer.Guard = nil
+		j.shares = append(j.shares, &share{Offer: offer, teller: j.p, maker: a.holder})
 	}
 	a.open, a.verdicts[o.Ref], a.latest = true, v, max(a.latest, o.Ref.Time())
 	return v
