@@ -87,11 +87,16 @@ func (t *Token) Sign(net *Network, key Key) {
 
 // Verify checks that an operator of this network issued the token with its present key, or let its issuer do so. It may have expired.
 func (t *Token) Verify(net *Network) error {
+	return t.VerifyWith(net, func(d *Delegation) error { return d.Verify(net) })
+}
+
+// VerifyWith is Verify for a caller that may have verified the token's delegation before.
+func (t *Token) VerifyWith(net *Network, verify func(*Delegation) error) error {
 	d, digest := &t.Delegation, net.Digest("token", t.codeGrant)
 	if !t.Delegated() {
 		return net.checkIssuer(t.Operator, digest, t.Signature)
 	}
-	if err := d.Verify(net); err != nil {
+	if err := verify(d); err != nil {
 		return err
 	}
 	if !d.allows(net, t) || !net.Verify(d.Issuer, digest, t.Signature) {

@@ -293,3 +293,17 @@ func TestAVisitThatFallsQuietIsForgottenAndThenToldSo(t *testing.T) {
 		t.Errorf("it ended with %v", err)
 	}
 }
+
+func TestADoorWithNoPlaceSaysSoBeforeTheKeyExchange(t *testing.T) {
+	s := openDoor(t, Room{Clients: 1, Handshakes: 4}).lavish()
+	c := s.knock(s.ask(s.socket()), s.public)
+	roundTrip(t, c, 10)
+	late := NewDatagrams(s.socket())
+	defer func() { _ = late.Close() }()
+	try.OK(t, late.Ask(door.ID{}, false))
+	if _, err := late.Shown(); !errors.Is(err, door.ErrBusy) {
+		t.Errorf("the ask ended with %v", err)
+	}
+	try.OK(t, c.Close())
+	s.ask(s.socket())
+}

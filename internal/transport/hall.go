@@ -1,6 +1,6 @@
 package transport
 
-import "golang.org/x/sync/semaphore"
+import "sync/atomic"
 
 // Room is how many sockets a port may hold at once.
 type Room struct {
@@ -18,8 +18,8 @@ type hall struct {
 	// porch is the lobby of all workers' visits in datagrams. They are so cheap to begin that in the other they could
 	// push out the handshakes of desks.
 	porch  *Lobby
-	places *semaphore.Weighted
-	visits *semaphore.Weighted // the places that wallets may take, so that desks and tellers find one in a crowd
+	places *quota
+	visits *quota // the places that wallets may take, so that desks and tellers find one in a crowd
 	onFull func()
 }
 
@@ -27,8 +27,8 @@ func newHall(room Room) *hall {
 	return &hall{
 		lobby:  &Lobby{Size: room.Handshakes},
 		porch:  &Lobby{Size: room.Handshakes},
-		places: semaphore.NewWeighted(int64(room.Clients)),
-		visits: semaphore.NewWeighted(int64(room.Clients - room.Clients/8)),
+		places: newQuota(room.Clients),
+		visits: newQuota(room.Clients - room.Clients/8),
 		onFull: room.OnFull,
 	}
 }
@@ -40,13 +40,41 @@ func (h *hall) turnAway() {
 }
 
 func (h *hall) full() bool {
-	if !h.places.TryAcquire(1) {
-		h.turnAway()
-		return true
+	if h.places.free.Load() > 0 {
+		return false
 	}
-	h.places.Release(1)
+	h.turnAway()
+	return true
+}
+
+// fullOfVisits is full for a wallet.
+func (h *hall) fullOfVisits() bool {
+	if h.visits.free.Load() > 0 {
+		return h.full()
+	}
+	h.turnAway()
+	return true
+}
+
+// A quota is a semaphore that nobody waits for, so the workers need share no lock.
+type quota struct{ free atomic.Int64 }
+
+func newQuota(size int) *quota {
+	q := new(quota)
+	q.release(int64(size))
+	return q
+}
+
+func (q *quota) take(count int64) bool {
+	for free := q.free.Load(); free >= count; free = q.free.Load() {
+		if q.free.CompareAndSwap(free, free-count) {
+			return true
+		}
+	}
 	return false
 }
+
+func (q *quota) release(count int64) { q.free.Add(count) }
 
 // receive has a handler use an anonymous connection.
 func (h *hall) receive(c *Conn, handle func(*Conn)) {
@@ -61,19 +89,19 @@ func (c *Conn) Seat(wallet bool) bool {
 	if c.sealed || wallet {
 		visits = count
 	}
-	if !h.visits.TryAcquire(visits) {
+	if !h.visits.take(visits) {
 		h.turnAway()
 		return false
 	}
-	if !h.places.TryAcquire(count) {
-		h.visits.Release(visits)
+	if !h.places.take(count) {
+		h.visits.release(visits)
 		h.turnAway()
 		return false
 	}
 	c.leave()
 	c.leave, c.placed = func() {
-		h.places.Release(count)
-		h.visits.Release(visits)
+		h.places.release(count)
+		h.visits.release(visits)
 	}, true
 	return true
 }

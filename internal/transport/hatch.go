@@ -37,7 +37,8 @@ func (u *usher) openHatch() {
 		return
 	}
 	h := &hatch{usher: *u, fd: fd, flows: map[datagram.ID]*flow{}}
-	h.usher.hall = &hall{lobby: u.hall.porch, places: u.hall.places, visits: u.hall.visits}
+	h.usher.hall = new(*u.hall)
+	h.usher.hall.lobby = u.hall.porch
 	u.Worker.hatch = h
 	event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: hatchEvent}
 	_ = unix.EpollCtl(u.Worker.anonymous.fd, unix.EPOLL_CTL_ADD, fd, &event) // if that fails, wallets use TCP
@@ -99,7 +100,7 @@ func (h *hatch) answerAsk(ask *datagram.Packet, size int, by *route) {
 	switch {
 	case u.Waits != nil && u.Waits():
 		return
-	case h.crowded() || u.sheds():
+	case h.crowded() || u.hall.fullOfVisits() || u.sheds():
 		u.turnedAway = u.Worker.Now
 		h.answer = u.door.AppendBusy(h.answer[:0], nil, u.door.Now())
 	default:

@@ -32,7 +32,8 @@ type Conn struct {
 	front    *Front
 	counter  *Counter
 	conn     *transport.Conn
-	share    *share
+	held     *Held[share]
+	share    *share // in that
 	open     func(*Conn) Session
 	session  Session
 	greeting *door.Greeting // of a sealed visit, until it is sent
@@ -60,8 +61,7 @@ func (k *Counter) Adopt(conn *transport.Conn, caller *Caller, open func(*Conn) S
 }
 
 func (k *Counter) newConn(conn *transport.Conn, caller *Caller, open func(*Conn) Session) *Conn {
-	c := &Conn{Caller: caller, front: k.front, counter: k, conn: conn, share: k.front.shares.Of(caller.Token), open: open}
-	c.place = place{tenant: &c.share.tenant, evict: c.Close}
+	c := &Conn{Caller: caller, front: k.front, counter: k, conn: conn, open: open}
 	conn.LendFrames()
 	conn.SetMeter(c)
 	return c
@@ -69,6 +69,9 @@ func (k *Counter) newConn(conn *transport.Conn, caller *Caller, open func(*Conn)
 
 // Begin implements transport.Handler.
 func (c *Conn) Begin() {
+	c.held = c.front.shares.Hold(c.Token)
+	c.share = &c.held.Share
+	c.place = place{tenant: &c.share.tenant, evict: c.Close}
 	c.unproven = !c.HoldsToken()
 	if c.unproven {
 		c.setDeadline()
@@ -84,6 +87,7 @@ func (c *Conn) End() {
 	c.tally(0)
 	c.releaseRoom()
 	c.session.End()
+	c.held.Release()
 }
 
 // Drained implements transport.Handler.

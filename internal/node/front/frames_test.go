@@ -12,7 +12,7 @@ import (
 // reserve gives a token as many of the largest frames as there is room for, and counts their evictions.
 func reserve(s *Front, token format.Token, now time.Duration, evicted *int) (places []*place) {
 	for {
-		p := &place{tenant: &s.shares.Of(&token).tenant, evict: func() { *evicted++ }}
+		p := &place{tenant: &s.shares.Hold(&token).Share.tenant, evict: func() { *evicted++ }}
 		if !s.frames.acquire(p, wire.MaxFrame, now) {
 			return places
 		}
@@ -24,7 +24,7 @@ func TestStalledFramesHoldOnlyTheirTokensRoom(t *testing.T) {
 	s := New(nil, 0, frameRoom)
 	st := &Counter{Worker: &transport.Worker{Now: s.began}, front: s}
 	frames := func(token format.Token) (count int) {
-		for share := s.shares.Of(&token); count <= frameRoom/wire.MaxFrame; count++ {
+		for share := &s.shares.Hold(&token).Share; count <= frameRoom/wire.MaxFrame; count++ {
 			c := &Conn{front: s, counter: st, share: share, place: place{tenant: &share.tenant}, deadline: new(time.Timer)}
 			if !c.beginFrame(wire.MaxFrame, wire.MaxFrame) {
 				break
@@ -44,7 +44,7 @@ func TestStalledFramesHoldOnlyTheirTokensRoom(t *testing.T) {
 func TestToReconnectDoesNotKeepATokenItsRoom(t *testing.T) {
 	s, evicted, now := New(nil, 0, frameRoom), 0, time.Duration(0)
 	hog, other := format.Token{Rate: wholeRate}, format.Token{ID: format.TokenID{1}, Rate: 1000}
-	held, waiter := reserve(s, hog, now, &evicted), &place{tenant: &s.shares.Of(&other).tenant}
+	held, waiter := reserve(s, hog, now, &evicted), &place{tenant: &s.shares.Hold(&other).Share.tenant}
 	for !s.frames.acquire(waiter, wire.MaxFrame, now) {
 		now += evictAfter / 5
 		if now > time.Second {

@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/transport"
@@ -22,16 +20,16 @@ type Front struct {
 	queueBytes int64
 	began      time.Time
 	frames     *frames
-	laggards   atomic.Int64                             // tokens that have unread replies
-	tokens     *lru.Cache[format.Token, *format.Tenure] // whose signatures have been checked
-	shares     Shares[share]
+	laggards   atomic.Int64 // tokens that have unread replies
+	verified   verified
+	shares     *Shares[share]
 }
 
 // New returns an operator's front, with no connections. On a small machine, queueBytes lowers the limit of each queue.
 func New(network *format.Network, operator uint8, queueBytes int64, workers ...*transport.Worker) *Front {
-	f := &Front{network: network, operator: operator, queueBytes: queueBytes, began: time.Now(), shares: NewShares(newShare)}
+	f := &Front{network: network, operator: operator, queueBytes: queueBytes, began: time.Now()}
+	f.shares = NewShares(newShare, f.rested)
 	f.frames = newFrames(max(min(frameRoom, queueBytes), wire.MaxFrame))
-	f.tokens, _ = lru.New[format.Token, *format.Tenure](maxTokens) // fails only for a size below 1
 	for _, w := range workers {
 		f.Counters = append(f.Counters, &Counter{Worker: w, front: f, behind: map[*Conn]bool{}})
 	}

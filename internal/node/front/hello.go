@@ -141,21 +141,3 @@ func (g *Greeting) Dismiss(problem *wire.Problem) {
 		conn.Linger(lastWords) // requests may have come behind the hello
 	}
 }
-
-// Verify checks a token's signature once, however often its clients connect. It returns the tenure that the token lapses with.
-func (f *Front) Verify(token *format.Token) (*format.Tenure, error) {
-	for {
-		if issuer, known := f.tokens.Get(*token); known && issuer.Lasts.Err() == nil {
-			return issuer, nil
-		}
-		generation := f.network.Generation()
-		if err := token.Verify(f.network); err != nil {
-			return nil, err
-		}
-		issuer := f.network.Tenure(int(token.Operator))
-		if int(issuer.Since) <= generation { // otherwise the seat changed hands just now, and either key may have signed
-			f.tokens.Add(*token, issuer)
-			return issuer, nil
-		}
-	}
-}

@@ -99,7 +99,7 @@ const lastMile = 200 * time.Millisecond
 // A request that crosses the final close is not admitted, but its client cannot tell.
 func (s *Server) Drain(ctx context.Context) {
 	s.stopping.Store(true)
-	for s.Connections() > 0 && pause.For(ctx, 5*time.Millisecond) && slices.ContainsFunc(s.stations, (*station).owesAnswers) {
+	for s.Connections() > 0 && pause.For(ctx, 5*time.Millisecond) && s.owesAnswers() {
 	}
 	if s.Connections() > 0 {
 		pause.For(ctx, lastMile)
@@ -109,16 +109,14 @@ func (s *Server) Drain(ctx context.Context) {
 // Stopping reports whether Drain has been called.
 func (s *Server) Stopping() bool { return s.stopping.Load() }
 
-// owesAnswers asks the station, from another goroutine.
-func (st *station) owesAnswers() bool {
-	answer := make(chan bool, 1)
-	return st.Post(func() {
-		owes := st.Unsent() > 0
+func (s *Server) owesAnswers() (owes bool) {
+	s.atEach(func(st *station) {
+		owes = owes || st.Unsent() > 0
 		for _, c := range st.clients {
 			owes = owes || c.owesAnswers()
 		}
-		answer <- owes
-	}) && <-answer
+	})
+	return owes
 }
 
 func (c *client) owesAnswers() bool {

@@ -32,7 +32,7 @@ func (c *client) take(r *wire.Request) *wire.Problem {
 	if problem := c.server.Unsure(); problem != nil && !ping && !status {
 		return problem
 	}
-	if c.expelled.Load() { // it may have been just now, by the last list that the node waited for
+	if c.expelled { // it may have been just now, by the last list that the node waited for
 		return wire.Problemf(wire.NotReady, "this connection is ending")
 	}
 	if _, send := r.Body.(*wire.Send); !send && !c.open(r.ID) {
@@ -77,7 +77,7 @@ func units(body codec.Value) int {
 
 // charge takes an admitted request from the token's rate.
 func (c *client) charge(r *wire.Request) *wire.Problem {
-	if !c.share.allow(c.station.Now, units(r.Body)) {
+	if !c.held.Share.allow(c.station.Now, units(r.Body)) {
 		return wire.Problemf(wire.RateLimited, "the access token allows %d notes or requests a second, of up to %d KiB each", c.Token.Rate, front.UnitBytes>>10)
 	}
 	return nil

@@ -176,19 +176,11 @@ func RevokedProblem() *wire.Problem {
 
 // expel ends the connections whose tokens or gateways are revoked, and counts the first.
 func (s *Server) expel() (count int) {
-	for _, st := range s.stations {
-		st.Post(func() {
-			for _, g := range st.gateways {
-				g.dropIfRevoked()
-			}
-		})
-	}
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	for _, c := range s.byID {
-		if s.Loops.Bars(c.Token) && c.expel(RevokedProblem()) {
-			count++
+	s.atEach(func(st *station) {
+		for _, g := range st.gateways {
+			g.dropIfRevoked()
 		}
-	}
+		count += st.review()
+	})
 	return count
 }

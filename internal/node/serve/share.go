@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -15,12 +16,14 @@ const leastConnections = 16
 // A share is what all uses of one token have of a node.
 type share struct {
 	limiter     *rate.Limiter
-	connections int // under the clients' lock
+	connections atomic.Int64
 }
 
-func newShare(token *format.Token) *share {
-	return &share{limiter: rate.NewLimiter(rate.Limit(token.Rate), int(token.Rate))}
+func newShare(token *format.Token) share {
+	return share{limiter: rate.NewLimiter(rate.Limit(token.Rate), int(token.Rate))}
 }
+
+func (s *share) rested() bool { return s.limiter.Tokens() >= float64(s.limiter.Burst()) }
 
 func connectionsFor(token *format.Token, all int) int {
 	return max(leastConnections, int(front.Part(token, int64(all))))
@@ -40,4 +43,8 @@ func (s *share) allow(now time.Time, cost int) bool {
 }
 
 // Allow charges a token for one request that came by another way, and reports whether its rate allows that.
-func (s *Server) Allow(token *format.Token) bool { return s.shares.Of(token).limiter.Allow() }
+func (s *Server) Allow(token *format.Token) bool {
+	held := s.shares.Hold(token)
+	defer held.Release()
+	return held.Share.limiter.Allow()
+}
