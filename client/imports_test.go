@@ -24,7 +24,7 @@ var layers = []string{
 	"remote",
 	"history",
 	"folder members booking",
-	"wallets chainread signing",
+	"wallets chainread signing inspecting",
 	"tracing",
 	"auditing",
 	"partition",

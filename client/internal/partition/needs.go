@@ -31,15 +31,10 @@ type asking struct {
 	passed  map[format.Address]money.Need // the recipients whose payments are postponed for one of those
 
 	rosterDue time.Time // when another read of the roster may begin; zero once the last has ended
-
-	inspections *inspections
 }
 
 func newAsking() asking {
-	return asking{
-		forever: api.Answers{}, forNow: api.Answers{}, out: map[money.Need]bool{}, since: map[money.Need]time.Time{},
-		passed: map[format.Address]money.Need{}, inspections: new(inspections),
-	}
+	return asking{forever: api.Answers{}, forNow: api.Answers{}, out: map[money.Need]bool{}, since: map[money.Need]time.Time{}, passed: map[format.Address]money.Need{}}
 }
 
 func (a *asking) learn(need money.Need, answer money.Answer) {
@@ -208,7 +203,7 @@ func (w *Writer) askForAside(pass context.Context, need money.Need, waiting *boo
 
 func (w *Writer) answerAside(ctx context.Context, need money.Need, waiting *booking.Aside) (money.Answer, error) {
 	if need.Question == money.MoneyIn {
-		return money.Answer{}, w.awaitMoney(ctx, waiting.Opened)
+		return money.Answer{}, w.inspector().AwaitMoney(ctx, waiting.Opened)
 	}
 	if need.Question != money.Archived {
 		return w.answer(ctx, need)

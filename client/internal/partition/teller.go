@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
@@ -8,9 +9,11 @@ import (
 
 	"noterelay.example/noterelay/client/internal/booking"
 	"noterelay.example/noterelay/client/internal/folder"
+	"noterelay.example/noterelay/client/internal/inspecting"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/clientcore/standby"
 	"noterelay.example/noterelay/internal/clientcore/writer"
+	"noterelay.example/noterelay/internal/format"
 )
 
 // What a teller's writer does unlike a desk's. Wallets wait for it, a standby watches it, and all that it knows is in its chain.
@@ -39,6 +42,7 @@ type tellerDuties struct {
 	flushDue  atomic.Bool
 	expiring  expiring
 	vacating  vacating
+	inspector atomic.Pointer[inspecting.Inspector]
 }
 
 // PollEvery returns the time between the polls of a follower, at an operator that asks for work to gather so long.
@@ -58,6 +62,14 @@ func (w *Writer) strangers() *rate.Limiter {
 		t.strangers = rate.NewLimiter(rate.Limit(min(share, strangersPerSecond)), min(share, strangersBurst))
 	}
 	return t.strangers
+}
+
+// inspector may be called by any goroutine.
+func (w *Writer) inspector() *inspecting.Inspector {
+	roster := func(ctx context.Context) (*format.Account, error) { return w.RefreshAccount(ctx, w.Account()) }
+	own := &w.duties.teller.inspector
+	own.CompareAndSwap(nil, &inspecting.Inspector{Client: w.Client, Key: w.Key, Life: w.Life, Roster: roster})
+	return own.Load()
 }
 
 // untilBeat returns how long until a teller must show its standbys that it lives, although it can book none of its notes.
