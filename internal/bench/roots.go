@@ -68,13 +68,17 @@ func (r *run) awaitRoot(ctx context.Context, heads map[history.Party]uint64) err
 	return ctx.Err()
 }
 
-// audit waits for a root that covers the ends of this process's desks, and audits it from the start.
+// audit waits for a root that covers the ends of all desks, and has the first process audit it from the start.
 func (r *run) audit(ctx context.Context) error {
 	ends := map[history.Party]uint64{}
 	for end := range r.record.Ends.All() {
 		ends[end.Partition] = end.Number
 	}
 	if err := r.awaitRoot(ctx, ends); err != nil {
+		return err
+	}
+	// One is enough. All would read the same chains, on one token's allowance.
+	if _, err := meet(ctx, r, "covered by a root", true); err != nil || r.Part != 0 {
 		return err
 	}
 	c := r.newClient()
