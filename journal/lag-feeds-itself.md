@@ -39,3 +39,27 @@ With two lost, 0.4 of those datagrams are the stale asks that the frozen nodes a
 
 Nothing proves the door's figure, so it can hold a wallet for 0.9 s at most. A node that freezes during a lag is left that much later, and a wallet stays with an operator that alone is slow for up to 800 ms.
 Visits over TCP and gateways tell nothing, and are as before.
+
+## In an overload
+
+`visits-surge` was cut to 8 desks and 36 s, with 12 s of 2,200 payments a second. Its three survivors shared one core with two programs that only burn it. One run each.
+
+| | acknowledged | datagrams a visit | verdicts' p99, s | calm again |
+| --- | --- | --- | --- | --- |
+| Before | 87.7% | 16.7 | Never | 10 s after the surge |
+| After | 99.997% | 8.8 | 1.2 | 1 s after it |
+
+The second run also had these changes, which follow from a full-size run's profiles. None was timed by itself.
+
+| what that run showed | change |
+| --- | --- |
+| Each worker waited 5% of its time for the lock of all clients, which a scan for clients to pass on held. | Places are counted atomically, and each station scans its own. One timer for a station replaces each visit's two. |
+| The caches of tokens and of their shares were 170 MB of a heap of 1,050, and two fifths of its objects. | A share is dropped once it is like a fresh one, which also keeps a crowd from pushing out those in use. Verified tokens are digests, which the collector skips. |
+| Tokens took 3 to 4% of a node, half of it for the same delegation. | That is verified once. |
+| At its 8,090 places, a door made the exchange and checked three signatures before it said so. | It says so to the ask. |
+
+## A door that catches up
+
+At full size each returned node took 5,000 visits a second through the exchange only to decline them, and filled its places, so wallets also heard "busy" there, and paused.
+The answer to an ask now has a bit for that, and the wallet dials the next operator at once. It is no refusal, since such a node may serve, and all may say it: once every operator has been dialled, the wallet knocks.
+Silence would have needed no bit, but costs 35 ms, and a wallet would take it for blocked UDP.

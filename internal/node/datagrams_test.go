@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -193,4 +194,46 @@ func (l *lastWrite) Write(p []byte) (int, error) {
 	packet, _ := datagram.Parse(p)
 	l.kind.Store(uint32(packet.Kind))
 	return l.Conn.Write(p)
+}
+
+// A catchingUp socket has its door say that it catches up, or that it does not, and counts the knocks.
+type catchingUp struct {
+	net.Conn
+	unready bool
+	knocks  *atomic.Int32
+}
+
+func (c catchingUp) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if answer, ok := datagram.Parse(p[:n]); ok && answer.Kind == datagram.Ask {
+		answer.Unready, answer.Body = c.unready, slices.Clone(answer.Body)
+		answer.Append(p[:0])
+	}
+	return n, err
+}
+
+func (c catchingUp) Write(p []byte) (int, error) {
+	if packet, _ := datagram.Parse(p); packet.Kind == datagram.Opening && c.unready {
+		c.knocks.Add(1)
+	}
+	return c.Conn.Write(p)
+}
+
+func TestAWalletPassesOverDoorsThatCatchUpUnlessAllDo(t *testing.T) {
+	w := newRig(t, oneEach, alone).newPhone()
+	const none = -1
+	for _, ready := range []int{0, 4, none} {
+		w.await("a visit has knocked at a door that catches up only if all do", func() bool { // a starved one is passed too
+			var knocks atomic.Int32
+			options := client.Options{Holder: &w.key, Timeout: rigPatience}
+			options.DialUDP = func(ctx context.Context, operator int, address string) (net.Conn, error) {
+				socket, err := transport.DialUDP(ctx, address)
+				return catchingUp{socket, operator != ready, &knocks}, err
+			}
+			c := try.Value(client.New(w.net, w.token, options))
+			defer c.Close()
+			w.poll(c)
+			return (knocks.Load() > 0) == (ready == none)
+		})
+	}
 }

@@ -29,7 +29,7 @@ type Datagrams struct {
 	id    datagram.ID
 	began time.Time
 	in    [datagram.MaxSize + 1]byte // the reader's
-	usual time.Duration
+	told  Outlook
 
 	mu      sync.Mutex
 	room    sync.Cond
@@ -80,7 +80,7 @@ func (d *Datagrams) Shown() (*door.Shown, error) {
 		d.mu.Lock()
 		d.cookie, d.stream = p.Cookie, datagram.NewStream(d.now(), d.now())
 		d.mu.Unlock()
-		d.usual = time.Duration(p.Usual) * time.Millisecond
+		d.told = Outlook{time.Duration(p.Usual) * time.Millisecond, p.Unready}
 		shown, err := door.ReadShown(p.Body)
 		if shown == nil && err == nil {
 			err = door.ErrMalformed
@@ -89,8 +89,14 @@ func (d *Datagrams) Shown() (*door.Shown, error) {
 	}
 }
 
-// Usual returns how long the node's requests have lately taken, by its answer to Ask. Nothing proves that.
-func (d *Datagrams) Usual() time.Duration { return d.usual }
+// An Outlook is what a node tells a wallet before its visit. Nothing proves it.
+type Outlook struct {
+	Usual   time.Duration // that its requests have lately taken, so that the wallet waits as long
+	Unready bool          // it is catching up, so another operator would serve sooner
+}
+
+// Outlook returns what came with the answer to Ask.
+func (d *Datagrams) Outlook() Outlook { return d.told }
 
 // receive waits for a datagram of this visit.
 func (d *Datagrams) receive() (datagram.Packet, error) {

@@ -33,8 +33,8 @@ func (s *doorstep) ask(socket net.Conn) *Datagrams {
 		shown, _ := d.Shown()
 		return shown != nil
 	})
-	if d.Usual() != time.Second {
-		s.Errorf("the door told of %v", d.Usual())
+	if d.Outlook() != (Outlook{time.Second, true}) {
+		s.Errorf("the door told of %v", d.Outlook())
 	}
 	return d
 }

@@ -3,7 +3,6 @@
 package transport
 
 import (
-	"math"
 	"net"
 	"time"
 
@@ -107,8 +106,9 @@ func (h *hatch) answerAsk(ask *datagram.Packet, size int, by *route) {
 		h.answer, shown = u.door.AppendCardOf(h.answer[:0], door.ID(ask.Body), u.door.Now())
 	}
 	answer := datagram.Packet{Kind: datagram.Ask, ID: ask.ID, Body: h.answer}
-	if u.Usual != nil {
-		answer.Usual = uint16(min(u.Usual().Milliseconds(), math.MaxUint16))
+	if u.Outlook != nil {
+		outlook := u.Outlook()
+		answer.Usual, answer.Unready = uint16(min(outlook.Usual.Milliseconds(), int64(datagram.MaxUsual))), outlook.Unready
 	}
 	if shown && datagram.AnswerHeadSize+len(h.answer) <= datagram.MaxGain*size {
 		answer.Cookie = u.port.cookies.For(ask.ID, by.from(), h.now())

@@ -55,8 +55,8 @@ type Reception struct {
 	Full func() bool
 	// Sheds, unless it is nil, is asked once about each visit, and reports whether to turn it away.
 	Sheds func(now time.Time) bool
-	// Usual, unless it is nil, returns how long requests have lately taken. Wallets are told, so that they wait as long.
-	Usual func() time.Duration
+	// Outlook, unless it is nil, returns what the answer to an ask over UDP tells.
+	Outlook func() Outlook
 }
 
 func (r *Reception) sheds() bool { return r.Sheds != nil && r.Sheds(r.Worker.Now) }

@@ -87,7 +87,7 @@ func openDoorAt(t *testing.T, address string, room Room) *doorstep {
 	for _, w := range s.workers {
 		receptions = append(receptions, Reception{Worker: w, Greet: greet, Full: s.full.Load})
 		receptions[len(receptions)-1].Sheds = func(time.Time) bool { return s.shedding.Load() }
-		receptions[len(receptions)-1].Usual = func() time.Duration { return time.Second }
+		receptions[len(receptions)-1].Outlook = func() Outlook { return Outlook{time.Second, true} }
 		serving.Go(func() {
 			w.Run(t.Context(), func() time.Duration { return time.Millisecond }, func() bool { return false })
 		})

@@ -46,15 +46,26 @@ func (c *conn) reachDoor(ctx context.Context, v *visit, first way) (net.Conn, *d
 	switch {
 	case errors.Is(err, door.ErrBusy):
 		p.carriedByUDP(operator)
+	case shown != nil && !c.heed(asked.Outlook()):
+		p.carriedByUDP(operator)
+		return nil, nil, errors.Join(context.Canceled, asked.Close())
 	case shown != nil:
 		v.datagrams = asked
 		p.doors.withPaths(func(k *paths) { k.begun = true })
-		p.With(func(*pool.Pool) { c.state.Told(asked.Usual()) })
 	case err == nil:
 		p.doors.withPaths(func(k *paths) { k.lostToTCP(operator, plan) })
 		p.With(func(*pool.Pool) { c.state.BeganAgain(time.Since(dialled)) })
 	}
 	return raw, shown, err
+}
+
+// heed reports whether the visit goes on. If not, the pool has ended the dial.
+func (c *conn) heed(told transport.Outlook) (goesOn bool) {
+	c.pool.With(func(*pool.Pool) {
+		c.state.Told(told.Usual)
+		goesOn = !told.Unready || !c.state.PassOver()
+	})
+	return goesOn
 }
 
 func (p *Pool) ask(ctx context.Context, operator int, address string, known door.ID,

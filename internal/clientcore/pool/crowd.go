@@ -65,7 +65,7 @@ func (o *operator) countDial() {
 
 // longestSilentPause lets a call try every operator in about half of its time, since just one may be in reach.
 func (p *Pool) longestSilentPause() time.Duration {
-	if bits.OnesCount32(uint32(p.everDialled)) == len(p.operators) {
+	if p.dialledAll() {
 		return longestCrowdPause
 	}
 	return p.Timeout / time.Duration(4*max(p.Network.Majority()-1, 1))
@@ -113,15 +113,39 @@ func (r *retrier) putOff(o *operator, why wire.Reason) (until time.Time) {
 	case why == wire.Overloaded && r.awaited && p.since(r.began) < retry.BusyLimit:
 		return until
 	case o.isUnable() && !p.excused.has(o.number): // perhaps only one other can serve, so each is asked at once
-		p.excused |= 1 << o.number
-		if p.unexplained() == 0 {
-			p.crowdPause, p.dialAfter = 0, time.Time{}
-		}
+		o.excuse()
 		return until
 	}
 	p.setBack()
 	return p.dialAfter
 }
+
+// excuse earns another dial, since the operator has said why it cannot serve.
+func (o *operator) excuse() {
+	p := o.pool
+	p.excused |= 1 << o.number
+	if p.unexplained() == 0 {
+		p.crowdPause, p.dialAfter = 0, time.Time{}
+	}
+}
+
+var errCatchingUp = wire.Problemf(wire.NotReady, "this operator is catching up")
+
+// PassOver says that a door is catching up, and reports whether that has ended the dial. Nothing proves it, and such a
+// node may serve all the same. So it gets its visit once every operator has been dialled.
+func (c *Conn) PassOver() bool {
+	p, o := c.pool, c.owner
+	if c.closed || !p.rationsDials() || p.dialledAll() {
+		return false
+	}
+	o.excuse()
+	c.Closed(errCatchingUp)
+	o.failures = 0 // it runs, so its next dial is worth waiting for
+	o.shun(time.Second)
+	return true
+}
+
+func (p *Pool) dialledAll() bool { return bits.OnesCount32(uint32(p.everDialled)) == len(p.operators) }
 
 // TurnedAway says that a node has no room for the connection. Its requests are in doubt unless they are declined.
 func (c *Conn) TurnedAway(why *wire.Problem, declined bool) {

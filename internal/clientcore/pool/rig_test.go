@@ -36,6 +36,7 @@ type rig struct {
 	pastProxy time.Duration         // that each reply takes, on a line whose first hop accepts connections at once
 	frozen    set
 	lagging   set                                              // whose pongs say that they do not serve
+	unready   set                                              // whose doors say that they are catching up
 	off       set                                              // whose machines answer nothing
 	reply     func(operator int, body codec.Value) codec.Value // nil for no answer
 	grant     func(operator int) *wire.Grant                   // sent ahead of replies, if set
@@ -83,6 +84,9 @@ func (r *rig) run(d time.Duration) {
 
 func (r *rig) serve(c *Conn) {
 	if r.off.has(c.Operator) || c.roundTrip == 0 && r.since(c.began) < r.reaching {
+		return
+	}
+	if c.roundTrip == 0 && r.unready.has(c.Operator) && c.PassOver() {
 		return
 	}
 	if c.owner.dialing == c && (r.since(c.began) >= r.handshake/4 || r.pastProxy > 0) {

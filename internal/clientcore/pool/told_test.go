@@ -54,3 +54,25 @@ func TestAWalletTakesNoLagAndNoWaitOfItsOwnForALongLine(t *testing.T) {
 		}
 	}
 }
+
+func TestAWalletKnocksAtADoorThatCatchesUpOnlyIfNoOtherServes(t *testing.T) {
+	const all = set(0b11111)
+	for unready := range all + 1 {
+		for _, off := range []set{0, 0b1, 0b11, 0b101, 0b11000} {
+			r, _ := newWalletRig(t, 5*time.Second)
+			r.unready, r.off = unready&^off, off
+			knocked := set(0)
+			r.reply = func(operator int, body codec.Value) codec.Value {
+				knocked |= 1 << operator
+				return saveAll(operator, body)
+			}
+			began := r.Now
+			v := r.send()
+			needless := knocked&unready != 0 && unready|off != all
+			if v.Err != nil || r.since(began) > 150*time.Millisecond || needless || len(r.sockets) > 6 {
+				t.Errorf("with %05b catching up and %05b off: %v at %05b, after %v and %d dials",
+					unready, off, v.Err, knocked, r.since(began), len(r.sockets))
+			}
+		}
+	}
+}

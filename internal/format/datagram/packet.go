@@ -13,6 +13,8 @@ const (
 	HeadSize = 1 + len(ID{}) + len(Cookie{})
 	// AnswerHeadSize is what comes before the body of a node's answer to an Ask.
 	AnswerHeadSize = HeadSize + 2
+	// MaxUsual leaves the top bit for Unready.
+	MaxUsual uint16 = 1<<15 - 1
 	// MaxPiece is the most of the stream that one datagram carries.
 	MaxPiece = MaxSize - HeadSize - 4
 	// AskSize is the least that an Ask is padded to, so that its answer is not much larger.
@@ -56,7 +58,10 @@ type Packet struct {
 	ID       ID
 	Cookie   Cookie // that the wallet holds, or that the node gives
 
-	Usual  uint16 // of a node's answer to an Ask: the milliseconds that its requests have lately taken
+	// Of a node's answer to an Ask.
+	Usual   uint16 // the milliseconds that its requests have lately taken, up to MaxUsual
+	Unready bool   // it is catching up
+
 	Next   uint16 // the first piece that its sender has not read
 	Held   uint32 // of an Ack: bit i says that piece Next+i has come
 	Number uint16 // of the piece
@@ -75,7 +80,9 @@ func (p *Packet) Append(out []byte) []byte {
 	out = append(append(append(out, first), p.ID[:]...), p.Cookie[:]...)
 	switch p.Kind {
 	case Ask:
-		if p.FromNode {
+		if p.Unready {
+			out = binary.BigEndian.AppendUint16(out, p.Usual|^MaxUsual)
+		} else if p.FromNode {
 			out = binary.BigEndian.AppendUint16(out, p.Usual)
 		}
 	case Opening, Data:
@@ -98,7 +105,8 @@ func Parse(data []byte) (p Packet, ok bool) {
 		p.Body = rest
 		return p, len(data) >= AskSize
 	case p.Kind == Ask && len(rest) > 2:
-		p.Usual, p.Body = binary.BigEndian.Uint16(rest), rest[2:]
+		state := binary.BigEndian.Uint16(rest)
+		p.Usual, p.Unready, p.Body = state&MaxUsual, state > MaxUsual, rest[2:]
 		return p, true
 	case (p.Kind == Data || p.Kind == Opening && !p.FromNode) && len(rest) > 4:
 		p.Next, p.Number, p.Body = binary.BigEndian.Uint16(rest), binary.BigEndian.Uint16(rest[2:]), rest[4:]

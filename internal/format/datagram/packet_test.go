@@ -15,6 +15,7 @@ var examples = []struct {
 }{
 	{Packet{Kind: Ask, Body: make([]byte, 47)}, "c0", strings.Repeat("00", 47)},
 	{Packet{Kind: Ask, FromNode: true, Usual: 0x102, Body: []byte{0xf2}}, "e0", "0102f2"},
+	{Packet{Kind: Ask, FromNode: true, Usual: 3, Unready: true, Body: []byte{0xf2}}, "e0", "8003f2"},
 	{Packet{Kind: Opening, Number: 1, Body: []byte{0xf1}}, "c1", "00000001f1"},
 	{Packet{Kind: Data, FromNode: true, Prompt: true, Next: 2, Number: 0x304, Body: []byte{9}}, "f2", "0002030409"},
 	{Packet{Kind: Ack, Next: 5, Held: 6}, "c3", "000500000006"},

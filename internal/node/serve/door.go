@@ -22,7 +22,9 @@ func (s *Server) Receptions() (all []transport.Reception) {
 		reception := st.Reception(front.Visits{Door: s.Door, Holds: s.awaitsLists, Place: place})
 		reception.Full = func() bool { return admit.Crowded(st.queues) }
 		reception.Sheds = s.Peers.Losses.Sheds
-		reception.Usual = st.usual.get
+		reception.Outlook = func() transport.Outlook {
+			return transport.Outlook{Usual: st.usual.get(), Unready: !s.Loops.Voting()}
+		}
 		all = append(all, reception)
 	}
 	return all
