@@ -58,7 +58,7 @@ func TestAStartNeedsMemoryForEveryLoop(t *testing.T) {
 
 func TestTheHeapKeepsWithinTheMemoryLimit(t *testing.T) {
 	small := Limits{Memory: 150 << 20}
-	if got := small.heapCeiling() + store.CacheBytes(small.Memory); got > small.Memory {
+	if got := (Config{Limits: small}).heapCeiling() + store.CacheBytes(small.Memory); got > small.Memory {
 		t.Errorf("150 MiB allow a heap and a cache of %d bytes", got)
 	}
 }
