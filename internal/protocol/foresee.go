@@ -24,20 +24,20 @@ func (c *Core) Foresee(f *host.Foresight, key *format.Address, body codec.Value)
 		}
 	case *wire.Fetch:
 		if key != nil && m.Cursor.Session == 0 { // a later page is mostly a desk's, whose notes are in memory
-			c.chains.ForeseeRecord(f, *key)
+			c.chains.ForeseeBrief(f, *key)
 		}
 	case *wire.Claim:
 		if key != nil {
-			c.chains.Foresee(f, *key)
+			c.chains.Foresee(f, *key, true)
 		}
 	case *wire.ReadChain:
-		c.chains.Foresee(f, m.Partition)
+		c.chains.Foresee(f, m.Partition, m.From == wire.FromSnapshot)
 	case *wire.Prepare:
-		c.chains.Foresee(f, m.Partition)
+		c.chains.Foresee(f, m.Partition, false)
 	case *wire.Feed:
 		if !m.Last { // a feed's last places are compared in memory
 			for i := range m.Chains {
-				c.chains.ForeseeRecord(f, m.Chains[i].Tail.Partition)
+				c.chains.ForeseeBrief(f, m.Chains[i].Tail.Partition)
 			}
 		}
 	}

@@ -29,7 +29,7 @@
 //	base.go    what stands for a chain's past, for a replica that is far behind
 //	skip.go    taking that, and owing the past
 //	gap.go     putting a hot past back into the store
-//	resting.go the records of the wallets that wrote last
+//	resting.go what is known of the chains that were here last
 //	rota.go    the turns that chains take in place of timers
 //	foresee.go what other goroutines can read ahead
 package chain
@@ -78,7 +78,7 @@ type Chains struct {
 	loaded   map[format.Address]*chain
 	leaving  map[format.Address]bool // the desks that were leaving when their chains were last seen
 	resting  *resting
-	atHand   atHand
+	inMemory hints // the loaded ones
 	bindings *bindings
 	closed   map[format.Address]bool
 	dirty    []*chain
@@ -165,8 +165,8 @@ func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, feeds *feed.Feed
 		tokenBytes: map[format.TokenID]int{}, pulls: host.Window{Host: h, Size: 1024},
 		due: map[format.Address]uint32{},
 	}
-	cs.atHand = newAtHand(h)
-	cs.resting, cs.bindings, cs.verdicts = newResting(h, cs.atHand), newBindings(), newVerdicts()
+	cs.inMemory = make(hints, loadedHints)
+	cs.resting, cs.bindings, cs.verdicts = newResting(h), newBindings(), newVerdicts()
 	cs.ticks = rota{h: h, every: tickEvery, take: (*chain).tick}
 	cs.rests = rota{h: h, every: unloadAfter, take: (*chain).stayLoaded}
 	for s := range h.Shards {
@@ -205,14 +205,14 @@ func (cs *Chains) get(s *host.Replica, name format.Address) *chain {
 	if c == nil {
 		c = &chain{Chains: cs, name: name, shard: s}
 		cs.read(name, &c.state)
-		cs.resting.Remove(name)
+		cs.resting.remove(name)
 		for number := c.committed() + 1; number <= c.Tail.Number; number++ {
 			c.tail = append(c.tail, &entry{Transition: cs.load(name, number)})
 		}
 		c.indexed = len(c.tail) > 0
 		c.moved()
 		cs.loaded[name] = c
-		cs.atHand.add(name)
+		cs.inMemory.add(name)
 		cs.rests.join(c)
 	}
 	c.used = cs.h.Now
@@ -246,7 +246,7 @@ func (c *chain) stayLoaded() bool {
 func (c *chain) forget() {
 	c.gone = true
 	delete(c.loaded, c.name)
-	c.atHand.remove(c.name)
+	c.inMemory.remove(c.name)
 }
 
 // changed queues the chain's record for the end of the round, and tells the feed.

@@ -8,43 +8,54 @@ import (
 	"noterelay.example/noterelay/internal/protocol/host"
 )
 
-// atHand tells other goroutines which chains' records are in memory. It is only a hint, and of two chains that share a place it knows the later.
-type atHand []atomic.Uint32
+// loadedHints is enough that few loaded chains share a place.
+const loadedHints = 1 << 14
 
-// newAtHand has two places for each record that can rest.
-func newAtHand(h *host.Host) atHand { return make(atHand, 2*h.Scale(restingRoom/restingBytes)) }
+// hints tells other goroutines which chains are in a set. It may be wrong, and of two chains that share a place it
+// knows the later.
+type hints []atomic.Uint32
 
 // place takes parts of the address that do not choose its shard.
-func (a atHand) place(name format.Address) (at *atomic.Uint32, tag uint32) {
-	return &a[binary.BigEndian.Uint32(name[20:])%uint32(len(a))], binary.BigEndian.Uint32(name[24:]) | 1
+func (h hints) place(name format.Address) (at *atomic.Uint32, tag uint32) {
+	return &h[binary.BigEndian.Uint32(name[20:])%uint32(len(h))], binary.BigEndian.Uint32(name[24:]) | 1
 }
 
-func (a atHand) add(name format.Address) {
-	at, tag := a.place(name)
+func (h hints) add(name format.Address) {
+	at, tag := h.place(name)
 	at.Store(tag)
 }
 
-func (a atHand) remove(name format.Address) {
-	at, tag := a.place(name)
+func (h hints) remove(name format.Address) {
+	at, tag := h.place(name)
 	at.CompareAndSwap(tag, 0)
 }
 
-func (a atHand) has(name format.Address) bool {
-	at, tag := a.place(name)
+func (h hints) has(name format.Address) bool {
+	at, tag := h.place(name)
 	return at.Load() == tag
 }
 
-// ForeseeRecord reads ahead the record of a chain, unless that is in memory. Any goroutine may call it.
+// ForeseeBrief reads ahead what it takes to say where a chain stands. Any goroutine may call it.
+func (cs *Chains) ForeseeBrief(f *host.Foresight, name format.Address) {
+	if !cs.resting.hints.has(name) {
+		cs.ForeseeRecord(f, name)
+	}
+}
+
+// ForeseeRecord is ForeseeBrief for a chain that will be loaded.
 func (cs *Chains) ForeseeRecord(f *host.Foresight, name format.Address) {
-	if !cs.atHand.has(name) {
+	if !cs.inMemory.has(name) {
 		f.Touch(f.Key(host.TableChain, name))
 	}
 }
 
-// Foresee is ForeseeRecord that also reads what it takes to extend the chain: its last transition, unless that is plain.
-func (cs *Chains) Foresee(f *host.Foresight, name format.Address) {
+// Foresee is ForeseeRecord that also reads the chain's last transition: for a reader, or if it takes that to extend it.
+func (cs *Chains) Foresee(f *host.Foresight, name format.Address, forReader bool) {
 	var s state
-	if !cs.atHand.has(name) && f.Load(f.Key(host.TableChain, name), &s) && s.committed() > 0 && !s.Plain {
+	if cs.inMemory.has(name) || !f.Load(f.Key(host.TableChain, name), &s) {
+		return
+	}
+	if s.committed() > 0 && (forReader || !s.Plain) {
 		f.Touch(f.Key(host.TableTransition, name).Uint(s.committed()))
 	}
 }

@@ -15,14 +15,16 @@ func (cs *Chains) Committed(name format.Address) uint64 { return cs.Summary(name
 // certificateFrom returns the first kept certificate that covers number, or else the last.
 func (cs *Chains) certificateFrom(name format.Address, number uint64) *format.Certificate {
 	s := cs.peek(name)
-	cert := s.Certificate
+	var cert format.Certificate
 	if number <= s.wholeAfter() || number < s.committed() && s.committed()-number >= wire.MaxTail/8 {
 		prefix := cs.key(host.TableWaypoint, name)
 		cs.h.Disk.Scan(prefix.Uint(number), prefix.End(), func(_, value []byte) bool {
-			cert = format.Certificate{}
 			host.MustDecode(slices.Clone(value), &cert)
 			return false
 		})
+	}
+	if cert.Number == 0 {
+		cert = cs.certificate(name)
 	}
 	return &cert
 }
@@ -116,9 +118,6 @@ func (cs *Chains) Consumed(s *host.Replica, name format.Address) Test {
 	}
 	if cs.loaded[name] == nil && state.Merged == state.committed() { // a wallet that only looks has newer notes than it consumed, so its chain stays at rest
 		bound := state.bound()
-		if state.Plain && !s.Erased() {
-			cs.keepRecord(name, cs.record(name))
-		}
 		return func(id format.NoteID) (consumed, known bool) {
 			if id.Compare(bound) > 0 {
 				return false, true

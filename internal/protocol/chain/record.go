@@ -59,32 +59,30 @@ func (s *state) summary() wire.Summary {
 	return wire.Summary{Tail: s.Tail, Committed: s.committed(), Promise: s.Promise, Claim: s.Claim}
 }
 
-// peek returns a chain's state without loading the chain.
+// peek returns a chain's state without loading the chain. Its certificate may lack the proof: see certificate.
 func (cs *Chains) peek(name format.Address) *state {
 	if c := cs.loaded[name]; c != nil {
 		return &c.state
 	}
 	s := new(state)
-	cs.read(name, s)
+	host.MustDecode(cs.briefOf(name), s)
 	return s
 }
 
-// read fills a zero state from a chain's record on disk, and reports whether there is one.
-func (cs *Chains) read(name format.Address, s *state) bool {
-	s.Tail.Partition, s.Certificate.Partition = name, name
-	data := cs.record(name)
-	if data != nil {
-		host.MustDecode(data, s)
+// certificate returns a chain's last, without loading the chain.
+func (cs *Chains) certificate(name format.Address) format.Certificate {
+	if c := cs.loaded[name]; c != nil {
+		return c.Certificate
 	}
-	return data != nil
+	var s state
+	cs.read(name, &s)
+	return s.Certificate
 }
 
-// record returns the stored state of a chain that is not loaded, or nil.
-func (cs *Chains) record(name format.Address) []byte {
-	if data, found := cs.resting.Peek(name); found {
-		return data
-	}
-	return cs.h.Disk.Get(cs.key(host.TableChain, name))
+// read fills a zero state from a chain's record on disk, if there is one.
+func (cs *Chains) read(name format.Address, s *state) {
+	s.Tail.Partition, s.Certificate.Partition = name, name
+	cs.h.Disk.Load(cs.key(host.TableChain, name), s)
 }
 
 // Summary returns where this replica of a chain stands. Peers and polls ask about
@@ -106,10 +104,7 @@ func (cs *Chains) lastCertified(name format.Address) *format.Ballot {
 
 // startOf is for a chain that is not loaded.
 func (cs *Chains) startOf(name format.Address) *recordStart {
-	data := cs.record(name)
-	if data == nil {
-		cs.start = recordStart{Summary: emptySummary(name)}
-	} else if _, err := codec.DecodePrefix(data, &cs.start); err != nil {
+	if _, err := codec.DecodePrefix(cs.briefOf(name), &cs.start); err != nil {
 		host.Damaged("the record of a chain: %v", err)
 	}
 	return &cs.start

@@ -2,24 +2,65 @@ package chain
 
 import (
 	"encoding/binary"
+	"runtime"
 	"testing"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/protocol/host"
 )
 
-func TestTheRestingRecordsFitTheNodesOwnMemory(t *testing.T) {
-	const machine = 128 << 30
+func walletState(wallet uint32, number uint64) (s state) {
+	binary.BigEndian.PutUint32(s.Tail.Partition[20:], wallet)
+	s.Tail.Number, s.Tail.Term, s.Merged, s.Plain = number, format.Term{Counter: 1, Nonce: 1 << 60}, number, true
+	s.Promise, s.Certificate = s.Tail.Term, format.Certificate{Ballot: s.Tail, Proof: make(format.Proof, 3)}
+	return s
+}
+
+func liveHeap() (bytes, objects int) {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return int(m.HeapAlloc), int(m.HeapObjects)
+}
+
+func TestTheRestingBriefsFitTheNodesOwnMemory(t *testing.T) {
 	for _, own := range []int{host.LeastMemory, 128 << 20, 1 << 30} {
-		h := &host.Host{Memory: machine, OwnMemory: own}
-		records := newResting(h, newAtHand(h))
-		var wallet format.Address
-		for i := range uint32(100_000) {
-			binary.BigEndian.PutUint32(wallet[:], i)
-			records.Add(wallet, nil)
+		bytesBefore, objectsBefore := liveHeap()
+		r := newResting(&host.Host{Memory: 128 << 30, OwnMemory: own})
+		for wallet := range uint32(own >> 11) {
+			r.add(walletState(wallet, 1))
 		}
-		if bytes := records.Len() * restingBytes; bytes > own/10 || bytes < own/20 {
-			t.Errorf("a node with %d MiB keeps %d MiB of records", own>>20, bytes>>20)
+		bytes, objects := liveHeap()
+		if bytes -= bytesBefore; bytes > own/8 || len(r.places) < own>>12 {
+			t.Errorf("a node with %d MiB keeps %d briefs in %d MiB", own>>20, len(r.places), bytes>>20)
+		}
+		if objects -= objectsBefore; objects > 4*restingPages {
+			t.Errorf("%d briefs are %d objects for the collector", len(r.places), objects)
+		}
+	}
+}
+
+func TestABriefIsItsChainsLatestOrGone(t *testing.T) {
+	r := newResting(&host.Host{OwnMemory: host.LeastMemory})
+	latest := map[uint32]uint64{}
+	for step := range uint64(60_000) {
+		wallet := uint32(step * step % 20_011)
+		s := walletState(wallet, step+1)
+		if brief := r.find(s.Tail.Partition); brief != nil {
+			var got state
+			if host.MustDecode(brief, &got); got.committed() != latest[wallet] || got.Tail.Partition != s.Tail.Partition {
+				t.Fatalf("wallet %d is at %d, and its brief at %d", wallet, latest[wallet], got.committed())
+			}
+		}
+		switch latest[wallet] = step + 1; {
+		case step == 30_000:
+			r.Purge()
+		case step%7 == 0:
+			r.remove(s.Tail.Partition)
+		default:
+			if r.add(s); r.find(s.Tail.Partition) == nil || !r.hints.has(s.Tail.Partition) {
+				t.Fatalf("wallet %d has no brief just after it was added", wallet)
+			}
 		}
 	}
 }

@@ -57,7 +57,7 @@ func (cs *Chains) OnFiled(r *format.Run) {
 	name, first := r.Mailbox(), r.Notes[0].ID
 	c := cs.loaded[name]
 	if c == nil && !cs.aboveTop(name, first) {
-		if s := new(state); cs.read(name, s) && (s.Merged < s.committed() || s.covers(first)) {
+		if s := cs.peek(name); s.Merged < s.committed() || s.covers(first) {
 			c = cs.get(cs.h.ShardOf(name), name)
 		}
 	}

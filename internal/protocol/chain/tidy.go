@@ -67,7 +67,7 @@ func (cs *Chains) HotBlock(name format.Address, from uint64) *pack.Block {
 // upToHead returns as much of a block as this replica has committed, or nil for none. A peer's block can go further,
 // and a replica that is handing its shard over never will. Its own certificate then ends the block.
 func (cs *Chains) upToHead(name format.Address, b *pack.Block) *pack.Block {
-	head := cs.peek(name).Certificate
+	head := cs.certificate(name)
 	if b.Certificate.Number <= head.Number {
 		return b
 	}

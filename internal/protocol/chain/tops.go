@@ -73,6 +73,9 @@ func (cs *Chains) readTops() {
 		host.MustDecode(value, &s)
 		if cs.loaded[name] == nil {
 			cs.raiseTop(name, &s)
+			if cs.resting.find(name) == nil && cs.h.ShardOf(name) != nil {
+				cs.resting.add(s)
+			}
 		}
 		cs.listIfDue(name, &s)
 		if s.Claim == format.Closing { // format 2 had no list of those

@@ -62,7 +62,7 @@ var reboots = []breakage{
 	broken("an old disk spoils a new ticket", "TestAnOldDiskThatIsFoundOutAfterTheFreezeStillInherits", "never happened: n0.1 votes",
 		edit{"protocol/replica/replica.go", "!r.DrewTicket() &&", "true &&"}),
 	broken("a start lists a closed chain whose shard has left", "TestAStartSkipsAClosedChainWhoseShardHasLeft", "nil pointer",
-		edit{"protocol/chain/tops.go", "cs.h.ShardOf(name) != nil", "true"}),
+		edit{"protocol/chain/tops.go", "if cs.h.ShardOf(name) != nil", "if true"}),
 	broken("a stop of all leaves marks", "TestAnyThreeRestartAfterAllStopTogether", "never happened",
 		edit{"protocol/catchup/stop.go", "referees != 0 && !allStop", "referees != 0 && (!allStop || true)"}),
 	broken("a stop of all leaves marks that any three proven disks spend", "TestImagesOfAStopOfAllVouchForNothing", "old image votes",
