@@ -73,6 +73,8 @@ type Archive struct {
 	Delay   time.Duration   // of an errand, at most, besides the usual
 
 	IgnoresRanges bool // every read begins at the start of its file
+
+	OnRead func(name string) // may be nil
 }
 
 var errArchiveDown = errors.New("the archive is down")
@@ -96,6 +98,9 @@ func (b bucket) Create(name string, data []byte) error {
 }
 
 func (b bucket) Read(name string, offset, size uint64) ([]byte, error) {
+	if b.Archive.OnRead != nil {
+		b.Archive.OnRead(name)
+	}
 	if b.Archive.Down || b.Archive.Rotten[name] {
 		return nil, errArchiveDown
 	}

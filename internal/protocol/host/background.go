@@ -13,6 +13,7 @@ type background struct {
 	chores, answers []func() int
 	choresFirst     bool
 	shortage        float64 // of cores, from 0 to 1
+	peak            peak
 }
 
 func (b *background) pending() bool { return len(b.chores)+len(b.answers) > 0 }

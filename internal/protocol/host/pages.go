@@ -138,6 +138,7 @@ func (h *Host) needs(p *peer) bool {
 
 // SetBusy says what share of its cores the node has lately used.
 func (h *Host) SetBusy(share float64, cores int) {
+	h.notePeak(share)
 	h.jobs.shortage = min(max(share-restsFrom, 0)/(restsMostAt-restsFrom), 1)
 	h.pages.rest = time.Duration(float64(longestRest) / float64(cores) * h.jobs.shortage)
 }

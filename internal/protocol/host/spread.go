@@ -7,6 +7,7 @@ const longestLull = 100 * time.Millisecond
 
 // A Spread runs a long series of background jobs evenly over a period, so that they never come as a burst.
 // It aims to end half way, and later the more the node is strained. It never aims past the period's end.
+// At a peak it all but stops, and that time is no part of the period.
 type Spread struct {
 	Host          *Host
 	Began, Period time.Duration
@@ -40,6 +41,10 @@ func (s *Spread) rest() time.Duration {
 	left := s.Left()
 	if left == 0 {
 		return 0
+	}
+	if s.Host.AtPeak() {
+		s.Began += longestLull
+		return longestLull
 	}
 	remains := float64(s.Began-s.Host.Now) + float64(s.Period)*(1+s.Host.strain())/2
 	return min(time.Duration(remains*float64(s.spent)/float64(s.spent+left)), longestLull)

@@ -16,6 +16,12 @@ const (
 	// verifiedInPass is how many packs a pass reads whole, in turn. Of the others it sees only the sizes.
 	verifiedInPass = 16
 	markedAtOnce   = 64 // chains
+
+	// To read large packs one after another would take a core, and fill the heap with them. So past the first
+	// bytes the keeper reads at this pace, and for only a part of each window.
+	unpacedBytes   = 16 << 20
+	bytesPerSecond = 16 << 20
+	windowParts    = 16
 )
 
 // listed returns the packs from a key on, while they are wanted.
@@ -35,11 +41,14 @@ func (k *Keeper) listed(from host.Key, wanted func(before []pack.Pack, id pack.I
 
 // check makes sure that the archive is this seat's, and compares it with the list of packs. It reads some of them whole, and all suspects.
 func (k *Keeper) check(verified int, then func()) {
-	sample := k.listed(k.verifyFrom, func(before []pack.Pack, _ pack.ID) bool { return len(before) < verified })
-	if len(sample) < verified {
+	enough := func(packs []pack.Pack) bool {
+		return len(packs) == verified || timeToRead(packs) > k.h.Tiers.Window/windowParts
+	}
+	sample := k.listed(k.verifyFrom, func(before []pack.Pack, _ pack.ID) bool { return !enough(before) })
+	if !enough(sample) {
 		k.verifyFrom = host.TablePack.Key(0)
 	} else if verified > 0 {
-		k.verifyFrom = packKey(sample[verified-1].ID).End()
+		k.verifyFrom = packKey(sample[len(sample)-1].ID).End()
 	}
 	for _, id := range sorted(k.suspects) {
 		var size host.Count
@@ -50,8 +59,17 @@ func (k *Keeper) check(verified int, then func()) {
 		}
 	}
 	k.findGone(func(r *pack.Reading) ([]pack.ID, error) { return nil, r.Claim() }, func() {
-		k.examine(sample, func() { k.checkFolders(0, then) })
+		k.examine(sample, 0, func() { k.checkFolders(0, then) })
 	})
+}
+
+// timeToRead is how long packs take at the keeper's pace.
+func timeToRead(packs []pack.Pack) time.Duration {
+	var bytes uint64
+	for _, p := range packs {
+		bytes += p.Size
+	}
+	return time.Duration(max(bytes, unpacedBytes)-unpacedBytes) * (time.Second / bytesPerSecond)
 }
 
 func byID(a, b pack.ID) int { return bytes.Compare(a[:], b[:]) }
@@ -64,29 +82,34 @@ type suspect struct {
 	since time.Duration // the first
 }
 
-// examine reads packs whole, one at a time.
-func (k *Keeper) examine(packs []pack.Pack, then func()) {
-	if len(packs) == 0 {
+// examine reads packs whole, one at a time, from an index on.
+func (k *Keeper) examine(packs []pack.Pack, i int, then func()) {
+	if i == len(packs) {
 		then()
 		return
 	}
 	var flaw error
-	nonce := k.h.Session
+	p, nonce := packs[i], k.h.Session
 	k.errand(func(r *pack.Reading) (err error) {
-		_, flaw, err = r.Examine(packs[0], nonce)
+		_, flaw, err = r.Examine(p, nonce)
 		return err
 	}, func(_ *pack.Reading, err error) {
 		if err != nil {
-			k.suspects[packs[0].ID] = suspect{} // or the next sample would pass it by
+			k.suspects[p.ID] = suspect{} // or the next sample would pass it by
 			k.fail(err)
 			return
 		}
-		known := k.gone[packs[0].ID]
-		k.judge(packs[0].ID, flaw)
-		if !known && k.gone[packs[0].ID] {
-			k.condemn(packs[0])
+		known := k.gone[p.ID]
+		k.judge(p.ID, flaw)
+		if !known && k.gone[p.ID] {
+			k.condemn(p)
 		}
-		k.examine(packs[1:], then)
+		next := func() { k.examine(packs, i+1, then) }
+		if rest := timeToRead(packs[:i+1]) - timeToRead(packs[:i]); rest > 0 && !k.pressed() {
+			k.h.After(rest, next)
+		} else {
+			next()
+		}
 	})
 }
 

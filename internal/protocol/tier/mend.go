@@ -84,7 +84,7 @@ func (m *mending) fill() {
 			m.mendWait = min(max(2*m.mendWait, time.Second), m.pause())
 			m.mendAt = m.h.Now + m.mendWait
 		}
-		m.busy = m.survey != nil
+		m.busy = m.surveyDue()
 		if m.busy {
 			m.goOnSurveying()
 		}
@@ -132,12 +132,16 @@ func (k *Keeper) sourcesOf(s *host.Replica, name format.Address) (sources []sour
 	if moving {
 		sources = append(sources, source{NodeID: lender, shared: true})
 	}
-	if k.strays[s.ID] != nil || k.cause(s, name) == strayed {
-		sources = append(sources, source{NodeID: k.h.Self, shared: true})
-	}
+	before := len(sources)
 	sources = append(sources, source{NodeID: k.h.Self})
 	if moving {
 		sources = append(sources, source{NodeID: lender})
+	}
+	if k.strays[s.ID] != nil || k.cause(s, name) == strayed {
+		if k.isNewHere(s) {
+			before = len(sources)
+		}
+		sources = slices.Insert(sources, before, source{NodeID: k.h.Self, shared: true})
 	}
 	for i := range k.h.Operators() {
 		if operator := (name[len(name)-1]%k.h.Operators() + i) % k.h.Operators(); k.h.Others(operator) {

@@ -45,6 +45,8 @@ func (k *Keeper) passDue() bool {
 	every := k.h.Tiers.Window
 	if k.hurried() || k.unwritten != nil {
 		every = k.pause()
+	} else if k.h.AtPeak() {
+		return false
 	}
 	since := k.sincePass()
 	return k.chains.KnowsDue() && (since >= every || since < 0)
@@ -62,9 +64,7 @@ func (k *Keeper) pass() {
 	}
 	p := &pass{Keeper: k, began: k.h.Clock(), batch: new(batch)}
 	p.measure(0)
-	window := k.h.Tiers.Window
-	late := max(k.sincePass()-window, 0) // counts as spent, or a node that restarts often would never end a pass
-	k.queue = (&host.Spread{Host: k.h, Began: k.h.Now - late, Period: window, Left: p.costLeft}).Background
+	k.queue = k.spread(p.costLeft).Background
 	list := k.chains.TakeDue()
 	k.h.Tiers.Beside(func() { p.left = list() }, func() {
 		p.found, p.untidied = len(p.left) > 0, len(p.left)
@@ -75,6 +75,16 @@ func (k *Keeper) pass() {
 	})
 }
 
+// spread paces a pass that begins now. The time by which it is late counts as spent, or a node that restarts often
+// would never end one. But what a peak has put off gets more time, or it would all come at once when the peak ends.
+func (k *Keeper) spread(left func() int) *host.Spread {
+	window := k.h.Tiers.Window
+	late := max(k.sincePass()-window, 0)
+	putOff := min(late, k.h.PeakTime()-k.peakTime)
+	k.peakTime = k.h.PeakTime()
+	return &host.Spread{Host: k.h, Began: k.h.Now - late + putOff, Period: window + putOff/2, Left: left}
+}
+
 // What a chain costs a pass. Most are wallets, which no cache has.
 const (
 	visitCost      = 8 * host.KeyCost
@@ -82,10 +92,15 @@ const (
 	transitionCost = 3 * host.KeyCost // to read one, and to drop one of the window before
 )
 
-// costLeft is 0 while the disk is low or the archive needs care, since the keeper does one thing at a time.
+// pressed reports whether the disk is low or the archive needs care. The keeper does one thing at a time, so it
+// then takes no rests.
+func (k *Keeper) pressed() bool {
+	doubts := !k.checked || k.glance.alarms || len(k.gone)+len(k.suspects) > 0
+	return doubts || k.hurried() || k.mendDue() || k.surveyDue()
+}
+
 func (p *pass) costLeft() int {
-	doubts := !p.checked || p.glance.alarms || len(p.gone)+len(p.suspects) > 0
-	if doubts || p.hurried() || p.mendDue() || p.survey != nil {
+	if p.pressed() {
 		return 0
 	}
 	return len(p.left)*visitCost + p.untidied*tidyCost + max(p.unread, 0)*transitionCost

@@ -51,6 +51,21 @@ func (k *Keeper) onErase(s *host.Replica) {
 	}
 }
 
+// isNewHere reports whether this store knows that it never had a shard. A survey would then read all that
+// the node's other loops have archived, most likely in vain, so the sibling that hands the shard over is asked first.
+func (k *Keeper) isNewHere(s *host.Replica) bool {
+	return !k.Forgetful && k.strays[s.ID] == nil && k.h.Disk.Get(leftKey(s.ID)) == nil
+}
+
+// surveyDue puts off at a peak the survey for a shard whose history a sibling keeps meanwhile.
+func (k *Keeper) surveyDue() bool {
+	if k.survey == nil {
+		return false
+	}
+	_, lent := k.lenders[k.survey.asker]
+	return !lent || !k.h.AtPeak() || k.hurried()
+}
+
 // lookDeeper plans a deep survey for a debt that cannot be paid otherwise. It goes on between mendings, so nothing waits for it.
 func (k *Keeper) lookDeeper(shard format.Shard) {
 	if known := k.strays[shard]; known == nil || !known.deep || k.h.Now >= known.staleAt {
@@ -84,7 +99,7 @@ func (k *Keeper) goOnSurveying() {
 				return
 			}
 			then()
-			if k.passDue() || k.mendDue() || k.h.Stopping {
+			if k.passDue() || k.mendDue() || k.h.Stopping || !k.surveyDue() {
 				k.end()
 			} else {
 				k.goOnSurveying()

@@ -48,6 +48,9 @@ const leastPatience = 10 * time.Second
 
 // A Keeper is the keeper of a node's archive.
 type Keeper struct {
+	// Forgetful says that the store began this start empty or old, and so may not know all that it once archived.
+	Forgetful bool
+
 	h      *host.Host
 	chains *chain.Chains
 	lanes  *lane.Lanes
@@ -61,6 +64,8 @@ type Keeper struct {
 	hungAt  time.Duration    // unless 0, when its errand under way will have taken too long
 	doubtAt time.Duration    // before which a reader's failure asks for no other check
 	gone    map[pack.ID]bool // listed packs that are missing or damaged, until all that is owed for them is marked
+
+	peakTime time.Duration // the host's, when the last pass began
 
 	unwritten error // why the last pack could not be stored, while that is still to do
 
@@ -182,7 +187,7 @@ func (k *Keeper) tick() (again bool) {
 		k.begin(func() { k.check(verifiedInPass, k.pass) })
 	case k.mendDue():
 		k.begin(k.mend)
-	case k.survey != nil:
+	case k.surveyDue():
 		k.begin(k.goOnSurveying)
 	}
 	return true

@@ -64,7 +64,7 @@ var tiers = []breakage{
 	broken("no range is tried", "TestGuardsCountNoArchiveThatIgnoresRanges", "gives no history does not pass",
 		edit{"protocol/pack/examine.go", "err == nil && !bytes.Equal", "false && !bytes.Equal"}),
 	broken("damage is kept from siblings", "TestADamagedPackIsCondemnedForAllWhoShareItsArchive", "listing finds it",
-		edit{"protocol/tier/check.go", "k.condemn(packs[0])", ""}),
+		edit{"protocol/tier/check.go", "k.condemn(p)", ""}),
 	broken("a guard lists no packs", "TestGuardsCountNoArchiveWithAPackOfAnotherSize", "another size does not pass",
 		edit{"protocol/tier/inventory.go", "len(packs) == 0 && folder > 0", "folder > 0"}),
 	broken("a durable counter needs no running peer's notes", "TestAMachineRestoredWithItsCounterMergesAllThatRunningPeersHold", "without",
