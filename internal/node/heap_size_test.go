@@ -23,7 +23,8 @@ func TestTheDefaultMemoryGrowsWithTheLoopsWithinAQuarterOfTheLimit(t *testing.T)
 		want int64
 	}{
 		{Config{Loops: 1, Limits: Limits{Memory: 64 * gib}}, gib},
-		{Config{Loops: 6, Limits: Limits{Memory: 64 * gib}}, 6 * gib},
+		{Config{Loops: 2, Limits: Limits{Memory: 64 * gib}}, 2 * gib},
+		{Config{Loops: 6, Limits: Limits{Memory: 64 * gib}}, 12 * gib},
 		{Config{Loops: 6, Limits: Limits{Memory: 8 * gib}}, 2 * gib},
 		{Config{Loops: 6, Limits: Limits{Memory: 2 * gib}}, gib},
 		{Config{Loops: 6, Limits: Limits{Memory: gib / 2}}, gib / 2},

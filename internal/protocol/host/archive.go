@@ -15,7 +15,7 @@ type Tiers struct {
 	Beside func(work, done func())
 	Room   func() Room
 
-	Window time.Duration // history stays in the store for one to three of these; with 0 nothing leaves it
+	Window time.Duration // history stays in the store for one to three of these, and over a peak; with 0 nothing leaves it
 	Boot   time.Time     // when the Core's clock read 0
 
 	Run       uint64 // a chain is archived once it has so many new transitions, which then share a certificate
