@@ -208,6 +208,7 @@ The rest are for looking up, by subject.
 - [thin-load](thin-load.md): A thin load
 - [after-the-cures](after-the-cures.md): Payments after the cures of the known losses
 - [after-the-loops](after-the-loops.md): Whole workloads after the loops, in turn with the last release
+- [after-the-peak](after-the-peak.md): What a peak need not do
 - [where-the-time-goes](where-the-time-goes.md): The main job on 26 machines, beside its limits
 - [lag-feeds-itself](lag-feeds-itself.md): What a late receipt made each wallet do, and what a wallet waited for with two lost
 - [where-the-time-goes-2](where-the-time-goes-2.md): The same after sealed visits and paced orders, and the overload that still lasts

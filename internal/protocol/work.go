@@ -34,6 +34,7 @@ func (c *Core) addWork(name [32]byte, work time.Duration) {
 		c.work = make([]time.Duration, c.h.Net.Shards)
 	}
 	c.work[c.h.Net.ShardOf(name)] += work
+	c.h.Worked(work)
 }
 
 // weigh counts the work in a call that this node serves, or in another operator's message.

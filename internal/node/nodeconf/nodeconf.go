@@ -46,13 +46,13 @@ type File struct {
 	Runtime        string `toml:"runtime" comment:"The folder of the write counter, which reveals a restored disk. Keep it outside data, and never back it up.\nEmpty means the machine's runtime folder."`
 	DurableCounter string `toml:"durable_counter" comment:"A folder for the write counter that outlasts a power cut, in place of runtime. It costs a second fsync for each write.\nIt must be on a volume of its own, which no backup, snapshot or restore ever touches. Empty means none."`
 	Archive        string `toml:"archive" comment:"Where old history goes: a folder, or a bucket such as https://HOST/BUCKET, with its keys in AWS_ACCESS_KEY_ID and\nAWS_SECRET_ACCESS_KEY. It only grows, and no other operator may use it. Empty means the folder archive in data."`
-	HotWindowS     uint32 `toml:"hot_window_s" comment:"History goes there after 1 to 3 times this many seconds, or later after a peak. 0 means 3600."`
+	HotWindowS     uint32 `toml:"hot_window_s" comment:"History goes there after 1 to 3 times this many seconds, or later after a peak. 0 means 3600."` //nolint:lll // a tag has one line
 	PIDFile        string `toml:"pid_file" comment:"A file that holds the node's pid, and is locked while it runs. Empty means none."`
 
 	Loops          uint8  `toml:"loops" comment:"How many loops share the node's shards, from 1 to 8. 0 means one for every three cores.\nIt may differ at each start. Operators with the same number do least work."`
 	MailboxQuota   uint64 `toml:"mailbox_quota" comment:"The bytes that may wait in one mailbox. 0 means 64 GiB."`
 	MaxConnections uint32 `toml:"max_connections" comment:"The clients served at once, if files and memory allow. 0 means 50,000."`
-	MemoryMiB      uint32 `toml:"memory_mib" comment:"The memory that the node takes when it starts, and keeps. More makes its pauses rarer.\n0 means 1024 for each loop, or 2048 for each of three or more, up to a quarter of the machine's or container's memory."`
+	MemoryMiB      uint32 `toml:"memory_mib" comment:"The memory that the node takes when it starts, and keeps. More makes its pauses rarer.\n0 means 1024 for each loop, or 2048 for each of three or more, up to a quarter of the machine's or container's memory."` //nolint:lll // likewise
 	SharesMachine  bool   `toml:"shares_machine" comment:"Take memory only when it is needed, as a trial on one machine should. A busy node then stalls while it grows."`
 	LogLevel       Level  `toml:"log_level" comment:"debug, info, warn or error. Logs go to standard error, one JSON object a line."`
 

@@ -1,39 +1,58 @@
 package host
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
-// Work that no client waits for is better done after a peak than in it. A load that lasts is no peak,
-// so a node puts such work off only for a while, and earns that time back while it is calm.
-// See journal/after-the-peak.md.
+// Work that no client waits for is better done after a peak than in it. Cores alone do not show one, since a node
+// uses spare ones to work in smaller batches. So its load must also be well above its usual, which a load that lasts
+// soon becomes. See journal/after-the-peak.md.
 const (
-	peakFrom    = 0.4 // of the node's cores, or of its fullest loop's time
-	peakWindows = 3   // hot windows that a peak may last
-	longestPeak = 10 * time.Minute
+	peakFrom  = 0.4  // of the node's cores, or of its fullest loop's time
+	peakRatio = 1.25 // to the usual load
+
+	presentSpan  = 2 * time.Second
+	usualWindows = 2 // hot ones, over which the usual load is averaged
+	longestUsual = 5 * time.Minute
 )
 
 type peak struct {
-	busy   bool
+	on     bool
 	looked time.Duration
-	lasted time.Duration // busy, less the calm time since
-	total  time.Duration // at a peak, since the start
+	work   time.Duration // since then
+	total  time.Duration // that it has been on
+
+	present, usual float64 // work for each second
 }
+
+// Worked counts work that the node's shards have made.
+func (h *Host) Worked(work time.Duration) { h.jobs.peak.work += work }
 
 func (h *Host) notePeak(share float64) {
 	p := &h.jobs.peak
 	since := h.Now - p.looked
-	if p.busy {
-		since = min(since, h.peakLimit()-p.lasted)
-		p.lasted, p.total = p.lasted+since, p.total+since
-	} else {
-		p.lasted = max(p.lasted-since, 0)
+	if since == 0 {
+		return
 	}
-	p.busy, p.looked = share >= peakFrom, h.Now
+	if p.on {
+		p.total += since
+	}
+	follow := func(average *float64, span time.Duration) {
+		*average += (float64(p.work)/float64(since) - *average) * (1 - math.Exp(-float64(since)/float64(span)))
+	}
+	follow(&p.present, presentSpan)
+	follow(&p.usual, h.UsualSpan())
+	p.on, p.looked, p.work = share >= peakFrom && p.present > peakRatio*p.usual, h.Now, 0
 }
 
-func (h *Host) peakLimit() time.Duration { return min(peakWindows*h.Tiers.Window, longestPeak) }
+// UsualSpan is about how long it takes for a load to become the usual one.
+func (h *Host) UsualSpan() time.Duration {
+	return min(max(usualWindows*h.Tiers.Window, presentSpan), longestUsual)
+}
 
-// AtPeak reports whether the node is busy, and has not been for long.
-func (h *Host) AtPeak() bool { return h.jobs.peak.busy && h.jobs.peak.lasted < h.peakLimit() }
+// AtPeak reports whether the node is busy, and more than is usual.
+func (h *Host) AtPeak() bool { return h.jobs.peak.on }
 
 // PeakTime is how long the node has been AtPeak since its start.
 func (h *Host) PeakTime() time.Duration { return h.jobs.peak.total }

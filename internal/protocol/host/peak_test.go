@@ -5,37 +5,43 @@ import (
 	"time"
 )
 
-// busyFor tells a node how busy it is, as often as a real one is told, and returns how long it was at a peak.
-func busyFor(h *Host, share float64, d time.Duration) time.Duration {
+// underLoad tells a node how busy it is and what its shards ask, and returns how long it was at a peak.
+func underLoad(h *Host, share float64, load int, d time.Duration) time.Duration {
+	const step = time.Millisecond
 	before := h.PeakTime()
 	for end := h.Now + d; h.Now < end; {
+		h.Worked(time.Duration(load) * time.Microsecond)
+		h.Advance(h.Now + step)
 		h.SetBusy(share, 2)
-		h.Advance(h.Now + 100*time.Millisecond)
 		h.RunBackground()
 	}
-	h.SetBusy(share, 2)
 	return h.PeakTime() - before
 }
 
-func TestALoadThatLastsIsNoPeak(t *testing.T) {
-	for window, limit := range map[time.Duration]time.Duration{time.Minute: 3 * time.Minute, time.Hour: longestPeak} {
-		h, _ := firstOfThree(t)
-		h.Tiers.Window = window
-		if got := busyFor(h, 0.2, time.Minute); got != 0 {
-			t.Errorf("a calm node was at a peak for %v", got)
-		}
-		if got := busyFor(h, 0.6, time.Hour); got != limit || h.AtPeak() {
-			t.Errorf("with a window of %v, an hour's load was a peak for %v", window, got)
-		}
-		busyFor(h, 0.2, time.Minute)
-		if got := busyFor(h, 0.6, time.Hour); got != time.Minute {
-			t.Errorf("a calm minute earned %v", got)
+func TestAPeakIsABusySpellAboveTheUsualLoad(t *testing.T) {
+	const window = 20 * time.Second
+	h, _ := firstOfThree(t)
+	h.Tiers.Window = window
+	for _, c := range []struct {
+		what        string
+		share       float64
+		load        int
+		lasts       time.Duration
+		least, most time.Duration
+	}{
+		{"a rise with cores to spare", 0.2, 5, window, 0, 0},
+		{"a load that lasts", 0.5, 10, 20 * window, window, 4 * window},
+		{"four times that", 0.6, 40, 2 * window, 2*window - time.Second, 2 * window},
+		{"the usual load again", 0.5, 10, 5 * window, 0, time.Second},
+	} {
+		if got := underLoad(h, c.share, c.load, c.lasts); got < c.least || got > c.most {
+			t.Errorf("%s was a peak for %v of %v", c.what, got, c.lasts)
 		}
 	}
 }
 
 func TestASpreadWaitsOutAPeak(t *testing.T) {
-	const jobs, period = 5000, 10 * time.Second
+	const jobs, period = 4000, 10 * time.Second
 	h, _ := firstOfThree(t)
 	h.Tiers.Window = period
 	left := jobs
@@ -48,21 +54,18 @@ func TestASpreadWaitsOutAPeak(t *testing.T) {
 		return RoundBudget
 	}
 	s.Background(job)
-	run := func(share float64, d time.Duration) (ran int) {
+	run := func(load int, d time.Duration) (ran int) {
 		before := left
-		for end := h.Now + d; h.Now < end; h.Advance(h.Now + time.Millisecond/2) {
-			h.SetBusy(share, 2)
-			h.RunBackground()
-		}
+		underLoad(h, 0.45, load, d)
 		return before - left
 	}
-	if ran := run(0.6, 2*period); ran > jobs/20 {
+	if ran := run(40, 2*period); ran > jobs/10 {
 		t.Errorf("%d jobs ran in the peak", ran)
 	}
-	if ran := run(0.2, period/10); ran > jobs/4 {
+	if ran := run(0, period/10); ran > jobs/4 {
 		t.Errorf("%d jobs ran in a burst after the peak", ran)
 	}
-	if run(0.2, period/2); left > 0 {
-		t.Errorf("%d jobs are left half a period after the peak", left)
+	if run(0, period*6/10); left > 0 {
+		t.Errorf("%d jobs are left most of a period after the peak", left)
 	}
 }

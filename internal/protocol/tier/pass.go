@@ -80,7 +80,7 @@ func (k *Keeper) pass() {
 func (k *Keeper) spread(left func() int) *host.Spread {
 	window := k.h.Tiers.Window
 	late := max(k.sincePass()-window, 0)
-	putOff := min(late, k.h.PeakTime()-k.peakTime)
+	putOff := min(late, k.h.PeakTime()-k.peakTime, k.h.UsualSpan())
 	k.peakTime = k.h.PeakTime()
 	return &host.Spread{Host: k.h, Began: k.h.Now - late + putOff, Period: window + putOff/2, Left: left}
 }

@@ -1,0 +1,41 @@
+# What a peak need not do
+
+**The problem.** On separate machines a node's cores are full at 40,000 payments a second, and the last peak of `real-day-short` is worse than the first.
+These are shares of three nodes' CPU profiles in a whole run of `6949f1cd`, with three loops a node and 500,000 wallets.
+
+| | first peak, five up | last peak |
+| --- | --- | --- |
+| Marking garbage, and write barriers | 6.8% | 14.1% |
+| Pebble's seeks | 5.2% | 5.6% |
+| The archive's pass, on the loops and beside them | 2.3% | 4.8% |
+| Compactions and checkpoints | 2.2% | 3.2% |
+
+A collection took 650 ms of two cores. It visited 2.6 million objects, of which 380,000 were wallets' resting records and 990,000 were tokens.
+The rest of a loop's profile is flat: nothing else has 2% by itself.
+
+## What was changed
+
+| change | why | gain by itself |
+| --- | --- | --- |
+| Each loop has a whole layer, log and cache | Three loops shared what one had, so each made a checkpoint every 1.5 s, and had 16 MiB of cache. | In one loop's slice of the day, compactions and checkpoints fell from 5.7% to 3.2%. |
+| Resting chains keep only briefs, in pages | A record is 1.1 KB, of which 0.85 is a proof that a fetch does not need. 65,000 fitted, of a loop's 83,000 wallets, or 330,000 in `real-day`. Now 310,000 do, and a start fills them. | See below |
+| A pass waits out a peak | Nobody waits for it. | Nearly all of its share, which is spent after the peak |
+| The packs before a pass are read at 16 MiB/s, for at most a sixteenth of a window | Each loop read 16 packs at once: 512 MiB of garbage, and a core for a second. | Not timed by itself |
+| A shard's heir asks its source before it surveys | See below | 16.8 GB of a node's 40 GB of garbage, in the 73 s around the start of the last peak |
+| 2 GiB for each of three or more loops | With 1.2 GB live, a heap of 2.3 GB has 1.1 GB for garbage. One of 4.6 has 3.4. | By count, a third as many collections. [An earlier run](real-day-whole.md) saw 12% become 4%. |
+
+The slice is three operators with one loop each and a third of a node's budget, at 6,000 thin payments a second for 80,000 wallets, on five shared cores. It was profiled from second 150 to 200.
+
+**The survey.** A shard that was moved for its load made its heir read and decode every pack that the heir's store did not list. A node's loops share its archive, so that was two thirds of all.
+It took 3.5 minutes, and would grow for good. Now a store that never had the shard copies from the source. A survey is still made for a shard that comes back, or by a store that began its start empty or old. Those wait out a peak.
+
+## What a peak is
+
+| rule | finding |
+| --- | --- |
+| Cores or a loop over 40% busy, for at most three windows | At 10,000 a second the loops were already 45% busy, since a node spends spare time on smaller batches. The quiet middle would have used up the allowance. |
+| **That, and a load a quarter above the mean of the last two windows** | Chosen. A load that lasts is the usual one after about three windows, or eight minutes. |
+
+The load is the work that placement counts. The cost: history stays in the store for as much longer as the peak lasts, and the next pass is up to a third heavier.
+
+A load of a chain now always reads its record from the store, where a resting one needed no read. That is once for each wallet's write, on a worker.
