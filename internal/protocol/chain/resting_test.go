@@ -31,10 +31,12 @@ func TestTheRestingBriefsFitTheNodesOwnMemory(t *testing.T) {
 			r.add(walletState(wallet, 1))
 		}
 		bytes, objects := liveHeap()
-		if bytes -= bytesBefore; bytes > own/8 || len(r.places) < own>>12 {
+		bytes -= bytesBefore
+		if bytes > own/8 || len(r.places) < own>>12 {
 			t.Errorf("a node with %d MiB keeps %d briefs in %d MiB", own>>20, len(r.places), bytes>>20)
 		}
-		if objects -= objectsBefore; objects > 4*restingPages {
+		objects -= objectsBefore
+		if objects > 4*restingPages {
 			t.Errorf("%d briefs are %d objects for the collector", len(r.places), objects)
 		}
 	}
@@ -48,17 +50,20 @@ func TestABriefIsItsChainsLatestOrGone(t *testing.T) {
 		s := walletState(wallet, step+1)
 		if brief := r.find(s.Tail.Partition); brief != nil {
 			var got state
-			if host.MustDecode(brief, &got); got.committed() != latest[wallet] || got.Tail.Partition != s.Tail.Partition {
+			host.MustDecode(brief, &got)
+			if got.committed() != latest[wallet] || got.Tail.Partition != s.Tail.Partition {
 				t.Fatalf("wallet %d is at %d, and its brief at %d", wallet, latest[wallet], got.committed())
 			}
 		}
-		switch latest[wallet] = step + 1; {
+		latest[wallet] = step + 1
+		switch {
 		case step == 30_000:
 			r.Purge()
 		case step%7 == 0:
 			r.remove(s.Tail.Partition)
 		default:
-			if r.add(s); r.find(s.Tail.Partition) == nil || !r.hints.has(s.Tail.Partition) {
+			r.add(s)
+			if r.find(s.Tail.Partition) == nil || !r.hints.has(s.Tail.Partition) {
 				t.Fatalf("wallet %d has no brief just after it was added", wallet)
 			}
 		}

@@ -48,7 +48,8 @@ func TestASpreadWaitsOutAPeak(t *testing.T) {
 	s := &Spread{Host: h, Began: h.Now, Period: period, Left: func() int { return left * RoundBudget }}
 	var job func() int
 	job = func() int {
-		if left--; left > 0 {
+		left--
+		if left > 0 {
 			s.Background(job)
 		}
 		return RoundBudget
@@ -65,7 +66,8 @@ func TestASpreadWaitsOutAPeak(t *testing.T) {
 	if ran := run(0, period/10); ran > jobs/4 {
 		t.Errorf("%d jobs ran in a burst after the peak", ran)
 	}
-	if run(0, period*6/10); left > 0 {
+	run(0, period*6/10)
+	if left > 0 {
 		t.Errorf("%d jobs are left most of a period after the peak", left)
 	}
 }
