@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -85,6 +86,44 @@ func TestADeskThatHasLeftSettlesItsDeals(t *testing.T) {
 		t.Errorf("the repeat comes to %+v", traded)
 	}
 	expect(t, taken(tr.device(key).Take(ctx, "t2", take)), client.Refused)
+}
+
+func TestADeskLeavesOnlyWithTheVerdictsOnItsTakes(t *testing.T) {
+	tr, maker, link := market(t)
+	try.OK(t, maker.Close())
+	takes, ctx, key, heir := tr.sendsTakes(link), t.Context(), tr.desks[1], tr.desks[0]
+	try.OK(t, tr.handOver(key, heir))
+	tr.eventually("only the takes to keep the desk", func() bool {
+		tr.receive(heir, 0)
+		err := tr.client.CheckWoundUp(ctx, key)
+		if err == nil {
+			t.Fatal("the desk may leave")
+		}
+		return strings.Contains(err.Error(), "has no answer yet")
+	})
+	tr.restartTellers()
+	tr.windUp(key, heir)
+	tr.awaitHoldings(heir, tr.device(heir), 280, 2*deposit) // so the answers have gone there
+
+	if traded := try.Value(tr.device(key).Take(ctx, "filled", takes["filled"])); traded.Got != 80 {
+		t.Errorf("the take comes to %+v", traded)
+	}
+	expect(t, taken(tr.device(key).Take(ctx, "refused", takes["refused"])), client.Refused, client.ErrBelowLeast)
+}
+
+func TestADeskThatHasLeftSettlesItsCancels(t *testing.T) {
+	tr, maker, link := market(t)
+	key, ctx := tr.desks[0], t.Context()
+	try.Value(maker.Pay(ctx, "rent", usd(client.GenerateKey(), 1)))
+	try.OK(t, maker.Close())
+	tr.succeed(key, tr.desks[1])
+	for _, offer := range []string{"q1", link.String()} {
+		try.Value(tr.device(key).Cancel(ctx, offer))
+	}
+	for _, id := range []string{"rent", "unused"} {
+		done, _ := tr.device(key).Cancel(ctx, id)
+		expect(t, done.Result, client.Refused, client.ErrNoOffer)
+	}
 }
 
 func TestARecoveredDeskCancelsBeforeItSaysWhomItCredits(t *testing.T) {

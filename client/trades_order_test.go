@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -80,6 +81,72 @@ func TestAnOrderIsNotRefusedForWantOfWagesThatAreOnTheirWay(t *testing.T) {
 	tr.awaitUSD(earner, 20)
 }
 
+func (w *world) runTellerAnHourOn(teller client.Key) *client.Writer {
+	later := patient
+	later.Now = func() time.Time { return time.Now().Add(time.Hour) }
+	host := w.open(w.connect(later), teller, client.WriterOptions{})
+	go func() { _ = host.Follow(w.t.Context()) }() // a teller that stops fails whatever waits for it
+	return host
+}
+
+func (w *world) awaitExpiry(desk client.Key) {
+	w.t.Helper()
+	isRelease := func(n client.Incoming) bool { return n.Reason == slip.OfferExpired }
+	w.eventually("the release of an offer", func() bool {
+		return slices.ContainsFunc(try.All(w.client.Inbox(w.t.Context(), desk)), isRelease)
+	})
+}
+
+// The teller's next host finds the old expiry past, and the list that prolongs the offer behind an earlier one.
+func TestAnOfferOutlastsItsOldExpiryOnceItsRepricingIsSaved(t *testing.T) {
+	tr, ctx := found(newWorld(t), 1, 1), t.Context()
+	desk, teller, taker := tr.desks[0], tr.tellers[0], tr.paidWallet(100)
+	maker, brief := tr.dealer(desk), euros
+	brief.Amount, brief.Life = 400, 30*time.Minute
+	link := try.Value(maker.Offer(ctx, "q1", brief)).Link
+	tr.quoted(tr.device(taker), desk, 1000)
+	try.OK(t, tr.tellerWriters[0].Close())
+	try.Value(maker.Offer(ctx, "q2", brief))
+	try.Value(maker.Reprice(ctx, client.Quote{Offer: "q1", Want: 1500}))
+	try.Value(maker.Reprice(ctx, client.Quote{Offer: "q1", Want: 2000, Life: 24 * time.Hour}))
+
+	tr.runTellerAnHourOn(teller)
+	tr.awaitExpiry(desk)
+	open := try.Value(tr.device(taker).Offers(ctx, client.Hash{}, desk.Address()))
+	if len(open) != 1 || open[0].Ref != link.Ref || open[0].Want != 2000 {
+		t.Errorf("the teller has %+v", open)
+	}
+}
+
+// The desk's clock passes the old expiry while the list waits for room, and the teller's has done so before.
+func TestARepricingThatCameTooLateSaysThatItsOfferHasEnded(t *testing.T) {
+	tr, ctx := found(newWorld(t, func(c *node.Config) { c.MailboxQuota = 64 << 10 }), 1, 1), t.Context()
+	desk, teller, brief := tr.desks[0], tr.tellers[0], euros
+	brief.Life = 30 * time.Minute
+	tr.sendFrom(tr.bank, usd(desk, 1_000_000))
+	tr.receive(desk, 1)
+	try.Value(tr.dealer(desk).Offer(ctx, "q1", brief))
+	try.OK(t, tr.tellerWriters[0].Close())
+	host := tr.runTellerAnHourOn(teller)
+	tr.awaitExpiry(desk)
+	try.OK(t, host.Close())
+	tr.jam(desk)
+
+	var ahead atomic.Int64
+	options := patient
+	options.Now = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
+	maker, ended := tr.open(tr.connect(options), desk, client.WriterOptions{}), make(chan string, 1)
+	try.OK(t, maker.Claim(ctx))
+	before := maker.State().Number
+	go func() { ended <- fmt.Sprint(maker.Reprice(ctx, client.Quote{Offer: "q1", Life: 24 * time.Hour})) }()
+	tr.eventually("the desk's own new expiry", func() bool { return maker.State().Number > before })
+	ahead.Store(int64(time.Hour))
+	tr.runTellerAnHourOn(teller)
+	if got := <-ended; !strings.HasPrefix(got, "[q1] ") || !strings.Contains(got, client.ErrNoOffer.Error()) {
+		t.Errorf("the repricing ends with %s", got)
+	}
+}
+
 func TestOrdersTooManyToHoldWaitForTheEndOfTheirPassAndKeepTheirOrder(t *testing.T) {
 	const rounds, bulk = 20, booking.IntakeWeight / 8 / slip.MaxEnclosure
 	tr := found(newWorld(t), 1, 1)
@@ -119,7 +186,12 @@ func jammedMarket(t *testing.T) (tr *treasury, taker client.Key, take client.Tak
 	try.OK(t, errors.Join(maker.Close(), tr.tellerWriters[0].Close()))
 	tr.sendFrom(tr.bank, usd(desk, 1_000_000))
 	tr.receive(desk, 1)
+	tr.jam(desk)
+	return tr, taker, take
+}
 
+// jam has a rich desk fill the mailbox of a teller that is down.
+func (tr *treasury) jam(desk client.Key) {
 	payer, refused := tr.open(tr.connect(impatient), desk, client.WriterOptions{}), false
 	for round := 0; !refused; round++ { // until the operators take no more of the desk's notes for that teller
 		results := make(chan client.Result, 200)
@@ -134,7 +206,6 @@ func jammedMarket(t *testing.T) (tr *treasury, taker client.Key, take client.Tak
 		}
 	}
 	payer.Crash()
-	return tr, taker, take
 }
 
 func TestAPriceThatItsTellerHasNoRoomForIsInDoubtAndIsSentLater(t *testing.T) {

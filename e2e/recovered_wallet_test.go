@@ -162,3 +162,29 @@ func TestLockPrintsTheAddressThatARecoveredWalletIsPaidAt(t *testing.T) {
 		equal(t, command+" prints the wallet's address", strings.Contains(printed, n.address(n.wallet)), true)
 	}
 }
+
+func TestAnOldKeysFileDoesNotReplaceThePagesRecoveredKey(t *testing.T) {
+	n, b := walletPage(t)
+	n.payWallet(0, 100)
+	b.recovers(n.token(), strings.TrimSpace(n.protect(n.wallet)))
+	b.shows("#balances", "1.00 USD")
+
+	act(b, chromedp.Reload())
+	b.opens("restore", n.token(), n.wallet)
+	b.shows("#setup .notice", "That key was shut out")
+	b.reloads()
+	b.shows("#balances", "1.00 USD")
+}
+
+func TestWordsThatAreInDoubtReplaceNoOthersInTheKeysFile(t *testing.T) {
+	n := newNetwork(t)
+	n.payWallet(0, 100)
+	n.protect(n.wallet)
+	before, other := readText(t, n.wallet), n.newWords()
+	n.killTellers()
+	eventually(t, "the other words wait at the teller", func() bool {
+		got := n.typing(other, "protect", "--key", n.wallet, "--timeout", "1s").exits(4)
+		return strings.Contains(got.stderr, client.ErrTellerSilent.Error())
+	})
+	equal(t, "the key's file", readText(t, n.wallet), before)
+}

@@ -17,12 +17,9 @@ Five models that wrote none of the code tested real processes, for 20 to 45 minu
 - With two operators left out of a recovery, and two nodes each, notes that were given up came back in 2 of about 35 rounds. Twice an erased node stalled in its catch-up.
 - Two loaded runs that lost loops did not close with the bank's figure.
 - When a recovery lost a taking desk's shard, its leg and change were written off, and the take stayed in doubt.
-- Just after the third operator upgraded, an old wallet's balance once lacked its own saved payment. `giveOnceStable` answers without a majority.
 - With one operator late for an upgrade, `seat sign` failed in 5 of 6 first tries.
-- A `protect` in doubt, repeated with other words, adds a second line to the key's file. Restoring an old key's file on the page may overwrite the recovered key.
 - Orders have outlasted their timeouts on full cores, once by 35 s, probably in `Writer.Close`.
 - Two silent gateways at every operator can hide the healthy nodes from a command with the default timeout.
 - With 5,000 credits waiting, `pay` took 161 ms against 80 in release 0.7, and a repricing 27 against 17. Each is one run.
-- A mistyped cancel later prints "Did not offer 0".
 - Seed 1000001733 of the simulator misses a deadline of placement.
 - No tester has tried the sizes of transitions, the limits on memory, the new order of dials, or the fixes of the fourth tester's finds.

@@ -84,9 +84,14 @@ var protectedLine = regexp.MustCompile(`(?m)^` + protectedMark + ` ([0-9a-f]{64}
 
 func protectedValue(recovery format.Address) string { return " " + hex.EncodeToString(recovery[:]) }
 
-// MarkProtected notes that address in a wallet's key file. It is no secret.
+// MarkProtected notes that address in a wallet's key file, in place of any other. It is no secret.
 func MarkProtected(path string, recovery format.Address) error {
-	return addMark(path, protectedMark+protectedValue(recovery), "")
+	text, err := ReadText(path)
+	if err != nil {
+		return err
+	}
+	rest := bytes.TrimLeft(protectedLine.ReplaceAll(text, nil), "\r\n")
+	return Replace(path, fmt.Appendf(nil, "%s%s\n%s", protectedMark, protectedValue(recovery), rest), 0o600)
 }
 
 // withProtection returns a key as the first such line of its file leaves it.

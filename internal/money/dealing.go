@@ -185,6 +185,23 @@ func (d *Draft) Foresee(note *Note) {
 	}
 }
 
+// RecordAnswer enters a waiting answer to one of a desk's takes, and moves no money.
+// It is for a desk that leaves, whose heir gets that note.
+func (d *Draft) RecordAnswer(note *Note) Verdict {
+	return d.step(noteRoom, func() Verdict {
+		if AnswersTake(note) {
+			d.Foresee(note)
+		}
+		return Verdict{Outcome: Credited}
+	})
+}
+
+// AnswersTake reports a note that says it is a teller's verdict on a desk's take.
+func AnswersTake(note *Note) bool {
+	r, is := note.Slip.(*slip.Return)
+	return is && r.Trade != nil && r.Trade.Taker
+}
+
 // accountFor enters a teller's return in the desk's records of its own deals.
 func (d *Draft) accountFor(note *Note, r *slip.Return) {
 	if r.Trade == nil || r.By != d.facts.Self || !d.facts.isTellers(note.Stamp) {

@@ -42,6 +42,8 @@ type Facts struct {
 	Unread bool
 	// Horizon, unless it is 0, says that the Register has the verdict on each Ref from that time on all the same.
 	Horizon slip.Time
+	// ListsRead, unless it is 0, says that a teller may not have booked the lists that its mailbox got after that time.
+	ListsRead slip.Time
 
 	// Full reports a mailbox that is known to have no room.
 	Full func(format.Address) bool
@@ -97,6 +99,8 @@ const (
 	// MoneyIn has no content. Give it once all that the treasury's members and banks had paid when it was asked is
 	// booked, as far as it Credits the note's Orderer. It holds for that note.
 	MoneyIn
+	// ListsIn has no answer. Try the step again with a later Facts.ListsRead.
+	ListsIn
 )
 
 // An Answer is what the operators said to a Need.

@@ -28,6 +28,15 @@ func (d *Draft) whyEnded(o *Standing, list *stampedList) slip.Reason {
 	return slip.None
 }
 
+// ExpiryGrace is how long a desk's offer that has expired waits for a list, since the desk's clock may be behind.
+const ExpiryGrace slip.Time = 500
+
+// mayBeProlonged reports a desk's offer that has expired, while a list with a later expiry may have been saved in time.
+// It can be taken no more, and is not released yet.
+func (d *Draft) mayBeProlonged(o *Standing, ended slip.Reason) bool {
+	return ended == slip.OfferExpired && o.Made > 0 && d.facts.ListsRead > 0 && o.Until+ExpiryGrace >= d.facts.ListsRead
+}
+
 func (d *Draft) listOf(desk format.Address) *stampedList {
 	list, _ := load[stampedList](d, ListKey(desk))
 	return &list
@@ -39,7 +48,7 @@ func (d *Draft) open(o *Standing, most int) slip.Reason {
 	o.Guard = nil // or whoever looks at the offer would learn it
 	quoted := *o
 	switch ended := d.whyEnded(&quoted, d.listOf(o.Maker)); {
-	case ended != slip.None && !d.mayHaveSold(o):
+	case ended != slip.None && !d.mayHaveSold(o) && !d.mayBeProlonged(&quoted, ended):
 		return ended
 	case !d.credit(o.Asset, amount{Lo: o.Amount}, ledger.MaxAssets):
 		return slip.ManyAssets
@@ -94,7 +103,7 @@ func (d *Draft) listed(note *Note, list *slip.List) Verdict {
 func (d *Draft) releaseEnded(maker format.Address, all slip.Reason) slip.Time {
 	first, list := slip.Time(math.MaxUint64), d.listOf(maker)
 	for _, o := range d.offersOn(d.shelfOf(maker)) {
-		if reason := cmp.Or(all, d.whyEnded(o, list)); reason == slip.None {
+		if reason := cmp.Or(all, d.whyEnded(o, list)); reason == slip.None || d.mayBeProlonged(o, reason) {
 			first = min(first, o.Until)
 		} else if !d.mayHaveSold(o) {
 			d.release(o, reason)
@@ -152,6 +161,9 @@ func (d *Draft) Expire(key string) Verdict {
 		if s, found := load[shelf](d, MakerTable+key[min(len(key), len(ExpiriesFrom(0))):]); found && key == expiryKey(s.lookAt, slip.WalletOf(s.maker)) {
 			next := d.releaseEnded(s.maker, slip.None)
 			rest := d.shelfOf(s.maker)
+			if next < d.facts.Now && len(rest.refs) == len(s.refs) {
+				d.ask(Need{Question: ListsIn})
+			}
 			rest.lookAt = 0
 			d.store(rest, next)
 		}

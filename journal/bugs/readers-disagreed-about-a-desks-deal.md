@@ -15,7 +15,7 @@
 **One cure was changed.** The plan was that no call consumes notes to learn its answer. But the manual says that a stopped desk's `take` and `cancel` do, and programs spend the proceeds next.
 With a large backlog, reading alone would also never end, where each try now shortens it. So a desk still receives if it may, and reads otherwise.
 
-**What is left.** If a take's answer comes after its desk's hand-over, it goes to the heir. Once the desk has left, its repeat is in doubt, and says to look in the heir's statement.
+**What was left,** and [is fixed](a-leavers-deals-never-settle.md). If a take's answer comes after its desk's hand-over, it goes to the heir. Once the desk has left, its repeat is in doubt, and says to look in the heir's statement.
 To have the hand-over wait would take a record of each open take, and one silent teller would then keep a desk from leaving.
 
 **Tests.** Those of `client/trades_endings_test.go`, and `TestATakeCreditsWhomTheKeyFileNames`.

@@ -5,7 +5,7 @@ import { addressOf, type Keyring } from "./keyring.js";
 import { linkedRequest } from "./links.js";
 import { lock, obeyLocks } from "./lock.js";
 import { linksToOtherPages } from "./other_pages.js";
-import { recoverKey } from "./recovery.js";
+import { recoverKey, type RecoveredKey } from "./recovery.js";
 import { short } from "./words.js";
 
 const minPassphrase = 8;
@@ -123,7 +123,11 @@ function offerChoices(addresses: string[], unencrypted: string | undefined): voi
   field("secret").oninput = () => (field("key-file").value = ""); // the text then counts, and not an earlier file
 }
 
-async function chosenKey(keyring: Keyring, unencrypted: string | undefined, recover: (words: string) => Promise<string>): Promise<string> {
+async function chosenKey(
+  keyring: Keyring,
+  unencrypted: string | undefined,
+  recover: (words: string) => Promise<RecoveredKey>,
+): Promise<string> {
   const choice = field("choice").value;
   const passphrase = field("passphrase").value;
   const restored = (await field("key-file").files?.[0]?.slice(0, maxKeyFile).text()) ?? field("secret").value;
@@ -132,12 +136,16 @@ async function chosenKey(keyring: Keyring, unencrypted: string | undefined, reco
   if (given === undefined && choice !== "recover") return keyring.unlock(choice, passphrase);
 
   if (given === undefined) parseWords(field("recovery-words").value);
-  else Key.parse(given);
+  else if (await keyring.hasLater(given))
+    throw new Error(
+      "That key was shut out when this wallet was recovered. Open the wallet that this browser has, or use your recovery words.",
+    );
   if (passphrase.length < minPassphrase) throw new Error(`Choose a passphrase of at least ${minPassphrase} characters.`);
   if (passphrase !== field("repeated").value) throw new Error("The two passphrases differ.");
-  const keyFile = given ?? (await recover(field("recovery-words").value)); // last, since it shuts the earlier keys out
+  // This comes last, since it shuts the earlier keys out.
+  const { keyFile, refused } = given === undefined ? await recover(field("recovery-words").value) : { keyFile: given, refused: false };
   const address = addressOf(keyFile);
-  await keyring.add(keyFile, passphrase);
+  await keyring.add(keyFile, passphrase, refused);
   if (Key.parse(keyFile).tie) await keyring.noteWords(address);
   if (choice === "restore" || choice === "recover") await keyring.noteCopy(address);
   return keyFile;

@@ -10,6 +10,8 @@ interface Locked {
   salt: Uint8Array<ArrayBuffer>;
   sealed: ArrayBuffer;
   added: number;
+  /** How many recoveries made this key, unless a treasury has refused it. */
+  generation?: number;
 }
 
 // Each salt gives a key of its own, which seals once, so the nonce can be zero.
@@ -21,6 +23,8 @@ async function derive(passphrase: string, { salt, iterations }: Pick<Locked, "sa
 }
 
 export const addressOf = (keyFile: string): string => formatAddress(Key.parse(keyFile).wallet);
+
+const generationOf = (keyFile: string): number => Key.parse(keyFile).tie?.custody.generation ?? 0;
 
 export class Keyring {
   constructor(private readonly store: Store) {}
@@ -37,13 +41,19 @@ export class Keyring {
   }
 
   /** Stores the text of a key file. Adding a key again gives it a new passphrase. */
-  async add(keyFile: string, passphrase: string): Promise<void> {
-    const address = addressOf(keyFile);
+  async add(keyFile: string, passphrase: string, refused = false): Promise<void> {
+    const [address, generation] = [addressOf(keyFile), refused ? 0 : generationOf(keyFile)];
     const recipe = { iterations, salt: crypto.getRandomValues(new Uint8Array(16)) };
     const sealed = await crypto.subtle.encrypt(aes, await derive(passphrase, recipe), new Uint8Array(fromText(keyFile)));
-    await this.store.put(`keys/${address}`, { address, ...recipe, sealed, added: Date.now() } satisfies Locked);
+    await this.store.put(`keys/${address}`, { address, ...recipe, sealed, added: Date.now(), generation } satisfies Locked);
     const unencrypted = await this.unencrypted();
     if (unencrypted && addressOf(unencrypted) === address) await this.store.delete("key");
+  }
+
+  /** Reports whether this browser has a key that has shut that one out. */
+  async hasLater(keyFile: string): Promise<boolean> {
+    const held = (await this.store.get(`keys/${addressOf(keyFile)}`)) as Locked | undefined;
+    return (held?.generation ?? 0) > generationOf(keyFile);
   }
 
   async unlock(address: string, passphrase: string): Promise<string> {

@@ -47,8 +47,13 @@ export async function wireProtection(network: Network, wallet: Wallet, keyring: 
   find("#protection").hidden = network.tellers.size === 0 || (await keyring.hasWords(wallet.address));
 }
 
+export interface RecoveredKey {
+  keyFile: string;
+  refused: boolean;
+}
+
 /** Returns the text of a new key's file, and has the page say what became of the earlier keys. */
-export async function recoverKey(network: Network, token: string | undefined, words: string): Promise<string> {
+export async function recoverKey(network: Network, token: string | undefined, words: string): Promise<RecoveredKey> {
   const address = recoveryAddressOf(network, words);
   if (!token) throw new Error(`Enter an access token too. If yours was for one address, ask for one for ${address}.`);
   const { key, cancelled, ...verdict } = await recoverWallet({ network, token, words });
@@ -59,5 +64,5 @@ export async function recoverKey(network: Network, token: string | undefined, wo
     refused: `A treasury has not taken this key: ${verdict.reason}. Ask it to freeze your wallet.`,
   };
   tell("#recovered", outcomes[verdict.outcome], verdict.outcome);
-  return key.export();
+  return { keyFile: key.export(), refused: verdict.outcome === "refused" };
 }

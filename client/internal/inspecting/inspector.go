@@ -119,6 +119,16 @@ func (in *Inspector) inspect(ctx context.Context, wallets map[slip.Wallet]bool) 
 	return 2 + len(payers) + opened/notesPerCall, err
 }
 
+// AwaitLists lets the grace of the offers that have expired pass. It returns a money.Facts.ListsRead from after that.
+func (in *Inspector) AwaitLists(account *format.Account) (slip.Time, error) {
+	pause.For(in.Life, time.Duration(money.ExpiryGrace)*time.Millisecond)
+	ctx, cancel := context.WithTimeout(in.Life, in.Client.Pool.Timeout)
+	defer cancel()
+	began := slip.At(in.Client.Now())
+	_, err := in.awaitBooked(ctx, account, func(n *api.Incoming) bool { return n.Kind == api.KindList })
+	return began, err
+}
+
 // awaitBooked returns once the notes of members and banks that wait now, and that matter, are consumed.
 func (in *Inspector) awaitBooked(
 	ctx context.Context, account *format.Account, matters func(*api.Incoming) bool,

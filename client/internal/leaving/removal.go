@@ -10,6 +10,7 @@ import (
 	"noterelay.example/noterelay/client/internal/members"
 	"noterelay.example/noterelay/client/internal/partition"
 	"noterelay.example/noterelay/client/internal/remote"
+	"noterelay.example/noterelay/client/internal/trading"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 )
@@ -58,6 +59,9 @@ func StandStill(ctx context.Context, w *partition.Writer, account *format.Accoun
 		w.Leaving.Pauses = true
 	})
 	return leaveIf(ctx, w, nil, func() error {
+		if err := trading.RecordAnswers(ctx, w); err != nil {
+			return err
+		}
 		step := &partition.LastStep{After: w.State().Number, Final: ledger.Final{Version: account.Version()}}
 		if err := checkWoundUp(ctx, w); err != nil {
 			return fmt.Errorf("%w. If the desk was running, start it again", err)

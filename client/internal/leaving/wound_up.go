@@ -85,6 +85,11 @@ func checkRegister(ctx context.Context, w *partition.Writer, heir *format.Addres
 	} else if some {
 		return members.Stranded("this desk has money in offers. Cancel them, or hand over to a desk that stays")
 	}
+	if some, err := trading.HasUnansweredTakes(ctx, w); err != nil {
+		return err
+	} else if some {
+		return members.Stranded("a take of this desk's has no answer yet. See that each teller runs, and try again")
+	}
 	if err := settling.CheckNoSuspense(w); err != nil {
 		return err
 	}

@@ -19,6 +19,9 @@ type expiring struct {
 	lookAt  time.Time
 	due     bool
 	account *format.Account // as of which it has tidied; nil after a claim or a dropped transition
+
+	listsRead slip.Time // see money.Facts
+	reading   bool
 }
 
 func (w *Writer) expiredBefore() string { return money.ExpiriesFrom(slip.At(w.Client.Now())) }
@@ -58,7 +61,14 @@ func (w *Writer) draftExpiries(d *booking.Draft) {
 func (w *Writer) draftExpired(d *booking.Draft) (done bool) {
 	hasRoom := d.Portion()
 	expire := func(key string) bool {
-		return hasRoom() && d.Step(func() money.Verdict { return d.Expire(key) }).Done()
+		return hasRoom() && d.Step(func() money.Verdict {
+			verdict := d.Expire(key)
+			if verdict.Need.Question != money.ListsIn {
+				return verdict
+			}
+			w.readLists(d.Account)
+			return money.Verdict{} // which holds up no other maker's
+		}).Done()
 	}
 	for key, err := range w.Book.Register.Keys(money.ExpiryTable, w.expiredBefore()) {
 		d.Failure = cmp.Or(d.Failure, err)
@@ -67,6 +77,24 @@ func (w *Writer) draftExpired(d *booking.Draft) (done bool) {
 		}
 	}
 	return true
+}
+
+// readLists has the expiries looked at again, once the lists that the mailbox has now are booked.
+func (w *Writer) readLists(account *format.Account) {
+	e := &w.duties.teller.expiring
+	if e.reading {
+		return
+	}
+	e.reading = true
+	go func() {
+		read, err := w.inspector().AwaitLists(account)
+		w.Post(func() {
+			e.reading = false
+			if err == nil { // or else the next look tries again
+				e.listsRead, e.due = read, true
+			}
+		})
+	}()
 }
 
 // draftTidying releases the offers of desks that have left, of wallets that have joined, and from before a recovery.

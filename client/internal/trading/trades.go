@@ -195,6 +195,9 @@ func Cancel(ctx context.Context, w *partition.Writer, offer string) (Cancelled, 
 		done.Result = notBegun(err)
 	case t.account != nil:
 		done = cancelAsMember(ctx, w, &t, offer, link)
+		if partition.IsDenied(done.Err) {
+			done = cancelAfterLeaving(ctx, w, offer, link, done)
+		}
 	default:
 		done = cancelAsWallet(ctx, w, &t, offer, link)
 	}
@@ -243,7 +246,13 @@ func look(ctx context.Context, w *partition.Writer, t *trader, maker format.Addr
 	if err != nil {
 		return nil, err
 	}
-	look := &slip.Look{Ref: keyed.NewSource(t.treasury, w.Client.Now()).Ref, Maker: maker}
+	return lookAt(ctx, w, t.treasury, teller, maker)
+}
+
+func lookAt(
+	ctx context.Context, w *partition.Writer, treasury format.Hash, teller, maker format.Address,
+) ([]slip.Offer, error) {
+	look := &slip.Look{Ref: keyed.NewSource(treasury, w.Client.Now()).Ref, Maker: maker}
 	return askForOffers(ctx, w, teller, api.KindLook, look.Ref, look)
 }
 

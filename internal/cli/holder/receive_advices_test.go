@@ -9,6 +9,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/cli/deskd"
+	"noterelay.example/noterelay/internal/format/slip"
 )
 
 func TestNeitherRecalledNorSweptMoneyIsPrintedAsAPayment(t *testing.T) {
@@ -23,5 +24,12 @@ func TestNeitherRecalledNorSweptMoneyIsPrintedAsAPayment(t *testing.T) {
 	notes := []deskd.Received{advice(client.MovementReceived, 30), advice(client.MovementReceived, 7), advice(client.MovementTakenBack, 30), advice(client.MovementSwept, 100)}
 	if err := emitNotes(cmd, notes, true); err != nil || strings.Count(printed.String(), "USD") != 1 || !strings.HasPrefix(printed.String(), "7 USD") {
 		t.Errorf("got %q, %v", printed.String(), err)
+	}
+}
+
+func TestACancelThatCameFirstIsNotCalledAnOfferOfNothing(t *testing.T) {
+	closed := &client.Movement{Kind: client.MovementRefused, Trade: new(slip.Trade)}
+	if words := mentionOf(deskd.Received{Advised: closed}); !strings.HasPrefix(words, "A cancel found no offer") {
+		t.Errorf("got %q", words)
 	}
 }

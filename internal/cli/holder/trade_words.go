@@ -32,6 +32,8 @@ func mentionOfTrade(m *client.Movement) string {
 	case m.Kind != client.MovementRefused || m.Trade == nil:
 	case m.Trade.Taker:
 		return fmt.Sprintf("Did not trade %s with %v: %v", paid, m.Party, m.Reason)
+	case m.Amount == 0:
+		return "A cancel found no offer, and has used up its id"
 	default:
 		return fmt.Sprintf("Did not offer %s: %v", paid, m.Reason)
 	}

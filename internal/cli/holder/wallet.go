@@ -61,8 +61,9 @@ If it exits with 4, repeat it with the same words.`,
 			return err
 		}
 		key, err := s.Protect(cmd.Context(), s.Key, w)
-		recovery := key.WalletCustody().Recovery
-		if !errors.Is(err, client.ErrRefused) && recovery != s.Key.WalletCustody().Recovery {
+		// The file names its words to every later teller. So those that it has give way only to words that are saved.
+		recovery, named := key.WalletCustody().Recovery, s.Key.WalletCustody().Recovery
+		if recovery != named && (err == nil || named == client.Address{} && !errors.Is(err, client.ErrRefused)) {
 			if err := files.MarkProtected(cmd.Flag("key").Value.String(), recovery); err != nil {
 				command.Progress(cmd,
 					"The key's file could not be changed, so repeat this if the network file gets another treasury: %s",

@@ -106,25 +106,28 @@ func (as *Awaits) offer(a *await, r *format.Run) bool {
 }
 
 // giveOnceStable waits until a run is on a majority, so that every device's next fetch finds what this one was told.
-// If that cannot be shown it answers all the same: the output's transition is committed, whatever becomes of this copy.
+// If that takes too long it gives nothing. The caller then fetches, which has a stranded run copied.
 func (as *Awaits) giveOnceStable(a *await, found format.Run, since time.Duration) {
-	settled := func() bool {
-		return a.ended || !a.shard.Current() || as.h.Now-since >= wire.DoubtAfter || as.lanes.Stable(a.shard, found.Position)
-	}
-	give := func() {
-		if !a.ended {
-			a.ended = true
+	ends := func(ok bool) bool {
+		switch {
+		case a.ended:
+		case a.shard.Current() && as.lanes.Stable(a.shard, found.Position):
 			as.h.Reply(a.caller, &wire.Page{Runs: []format.Run{found}})
+		case !ok || !a.shard.Current():
+			as.h.ReplyNow(a.caller, as.h.Unavailable(a.shard))
+		case as.h.Now-since >= wire.DoubtAfter:
+			as.h.ReplyNow(a.caller, &wire.Page{})
+		default:
+			return false
 		}
+		a.ended = true
+		return true
 	}
-	if settled() {
-		give()
+	if ends(true) {
 		return
 	}
 	then := func(ok bool) {
-		if !ok || settled() {
-			give()
-		} else {
+		if !ends(ok) {
 			as.h.After(max(stableAfter, (as.h.Now-since)/2), func() { as.giveOnceStable(a, found, since) })
 		}
 	}

@@ -123,6 +123,14 @@ func (e *economy) hasMoneyIn(teller *party, order *money.Note) bool {
 	return !waits
 }
 
+// hasListsToRead reports whether a list waits in a teller's mailbox. Any such may prolong an offer.
+func (e *economy) hasListsToRead(teller *party) bool {
+	return e.Passes && slices.ContainsFunc(e.lettersFor(teller), func(l *letter) bool {
+		_, isList := l.slip.(*slip.List)
+		return isList && l.saved > 0
+	})
+}
+
 // checkOrder follows a teller's transition.
 // No order or take in it has passed what decides it, and was saved before it was made.
 func (o *oracle) checkOrder(teller *party, t *transition) {

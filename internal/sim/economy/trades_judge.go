@@ -58,6 +58,16 @@ func (o *oracle) whyEnded(s *share, roster *format.Account, now slip.Time) strin
 	return ""
 }
 
+// whyReleased is whyEnded, except that a desk's offer outlasts its expiry while its teller has lists to read.
+func (j judge) whyReleased(s *share) string {
+	why := j.whyEnded(s, j.facts.Account, j.facts.Now)
+	if why == "its expiry" && s.stamp != nil && j.facts.ListsRead > 0 {
+		j.e.counts["an expiry waits for a list"]++
+		return ""
+	}
+	return why
+}
+
 func (j judge) shareOf(maker format.Address, ref slip.Ref) *share {
 	if i := slices.IndexFunc(j.shares, func(s *share) bool { return s.teller == j.p && s.maker.address == maker && s.Ref == ref }); i >= 0 {
 		return j.shares[i]
@@ -116,7 +126,7 @@ func (j judge) releaseShare(s *share) {
 // endOffers releases those of a maker's that have ended, or all.
 func (j judge) endOffers(maker *party, all bool) {
 	for _, s := range j.sharesOf(maker) {
-		if all || j.whyEnded(s, j.facts.Account, j.facts.Now) != "" {
+		if all || j.whyReleased(s) != "" {
 			j.releaseShare(s)
 		}
 	}
@@ -176,7 +186,7 @@ func (j judge) desksDeal(d slip.Deal) {
 		return
 	}
 	s := &share{*d.(*slip.Offer), j.p, desk, j.arrival.stamp}
-	j.checkAllowed(made, j.whyEnded(s, j.facts.Account, j.facts.Now))
+	j.checkAllowed(made, j.whyReleased(s))
 	j.shares = append(j.shares, s)
 	if !made {
 		j.releaseShare(s)

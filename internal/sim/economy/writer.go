@@ -67,6 +67,9 @@ func (e *economy) draft(p *party) *transition {
 	}
 	facts.Net, facts.Wallet, facts.SignerKey = e.net, p.wallet().address, e.signerKey(p)
 	facts.LowDisks = e.lowDisks
+	if e.hasListsToRead(p) {
+		facts.ListsRead = 1
+	}
 	facts.Bank = e.Banks && p == e.bank
 	if p == e.home.members[0] {
 		facts.Limits = e.limited.Limits
@@ -134,6 +137,8 @@ func (e *economy) answer(p *party, facts *money.Facts, need money.Need) bool {
 			e.counts["a note waits for an estate"]++
 			return false
 		}
+	case money.ListsIn:
+		return false
 	case money.Archived:
 		answer.Value = p.archive[need.Key]
 		e.counts["archive searched"]++

@@ -52,6 +52,21 @@ func TestAFetchFindsWhatAnAwaitHasGiven(t *testing.T) {
 	}
 }
 
+func TestAnAwaitGivesNothingThatOnlyItsOwnOperatorHas(t *testing.T) {
+	s := scene.New(t, sim.Config{})
+	teller, wallet := s.Writer(), s.Writer()
+	s.Claim(s.N[0], teller)
+	paying := withTickets(s, teller, teller.Next(nil, wallet.Address))
+	call := wallet.Call(s.N[0], &wire.Await{Mailbox: wallet.Address, Ticket: format.Ticket{1, 2, 3}})
+	s.Hold(sim.From(s.N[0]), sim.Is[*wire.Append])
+	s.Commit(s.N[0], teller, paying)
+	s.Hold(sim.From(s.N[0]))
+	s.Hold(sim.To(s.N[0]))
+	if page, is := s.Await(call).(*wire.Page); is && len(page.Runs) > 0 {
+		t.Error("the await gave a note that another operator's fetch would miss")
+	}
+}
+
 func withTickets(s *scene.Scene, teller *sim.Writer, paying *format.Transition) *format.Transition {
 	for i := range paying.Outputs {
 		out := &paying.Outputs[i]
