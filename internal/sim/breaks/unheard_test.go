@@ -4,7 +4,7 @@ var lateRows = []breakage{
 	inTrades("a teller releases an offer that an unheard desk may have taken", "paid again after a recovery", "offers.go",
 		"} else if !d.mayHaveSold(o) {", "} else {"),
 	inTrades("such an offer goes back when its note comes again", "paid again after a recovery", "offers.go",
-		" && !d.mayHaveSold(o):", ":"),
+		" && !d.mayHaveSold(o) && ", " && "),
 	inTrades("an unheard desk's take goes back", "paid again after a recovery", "takes.go",
 		"d.awaitRows(note.From) || d.awaitRows(t.Maker)", "false"),
 	inTrades("a take of an unheard desk's offer is refused", "refuses a take that was filled", "takes.go",
