@@ -28,6 +28,9 @@ const (
 	// A write waits for about three ticks, so a longer one costs more than it frees. See journal/peak.md.
 	leastBusy, mostBusy = 0.3, 0.55
 	busyTick            = 2 * time.Millisecond
+	// Unless the majority takes far longer than that to answer anyway. See journal/real-day-faster.md.
+	ticksPerAnswer = 6
+	distantTick    = 4 * time.Millisecond
 
 	// Each tick may write to every sibling.
 	tickPerSibling = 250 * time.Microsecond
@@ -48,11 +51,14 @@ type strain struct {
 	busy     float64 // the share of its cores that it uses, or of the time that its fullest loop works
 	crowding float64 // how long it waits for a core, as a multiple of how long it runs
 	awaited  float64 // writes and calls a second
+
+	answer time.Duration // how long the majority takes
 }
 
 func (s strain) tick() time.Duration {
 	filling := min((s.busy-leastBusy)/(mostBusy-leastBusy), 1)
-	busy := shortestTick + time.Duration(filling*float64(busyTick-shortestTick))
+	fullest := min(max(busyTick, s.answer/ticksPerAnswer), distantTick)
+	busy := shortestTick + time.Duration(filling*float64(fullest-shortestTick))
 	linked := min(time.Duration(s.nodes-1)*tickPerSibling, mostLinkedTick)
 	crowded := time.Duration(s.crowding * float64(crowdedTick) / math.Sqrt(1+s.awaited/quietWrites))
 	crowded = min(crowded, time.Duration(s.nodes)*crowdingPerNode, longestTick)
@@ -64,6 +70,7 @@ type ticker struct {
 	length  atomic.Int64
 	gather  atomic.Int64
 	awaited atomic.Int64 // since the last look
+	answer  atomic.Int64 // the Core's round trip at the last look
 
 	coresPercent atomic.Int64 // that the node uses
 
@@ -97,14 +104,17 @@ func (l *Loop) fitTick(nodes int, busy float64, ownCores int) {
 		return
 	}
 	t.looked = time.Now()
-	s.nodes, s.busy = nodes, busy
+	s.nodes, s.busy, s.answer = nodes, busy, time.Duration(t.answer.Load())
 	s.awaited += (float64(t.awaited.Swap(0))/since.Seconds() - s.awaited) / 4
 	if times := t.sampleThread(); times.ran > 0 {
 		s.crowding += (float64(times.waited)/float64(times.ran) - s.crowding) / 4
 	}
 	t.length.Store(int64(s.tick()))
 	t.gather.Store(int64(s.gather()))
-	l.Post(func(core *protocol.Core) { core.SetBusy(busy, ownCores) })
+	l.Post(func(core *protocol.Core) {
+		core.SetBusy(busy, ownCores)
+		t.answer.Store(int64(core.RoundTrip()))
+	})
 }
 
 // countAwaited counts what clients wait for in a peer's mail: writes, calls and roots.

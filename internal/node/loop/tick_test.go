@@ -26,6 +26,19 @@ func TestEachStrainLengthensTheTickWithinItsLimit(t *testing.T) {
 	}
 }
 
+func TestOnlyABusyNodeWithADistantMajorityTicksMoreSlowly(t *testing.T) {
+	for s, want := range map[strain]time.Duration{
+		{nodes: 1, busy: 0.2, answer: time.Second}:         shortestTick,
+		{nodes: 1, busy: 1, answer: 5 * time.Millisecond}:  busyTick,
+		{nodes: 1, busy: 1, answer: 18 * time.Millisecond}: 3 * time.Millisecond,
+		{nodes: 1, busy: 1, answer: time.Second}:           distantTick,
+	} {
+		if tick := s.tick(); tick != want {
+			t.Errorf("%+v has a tick of %v, and not %v", s, tick, want)
+		}
+	}
+}
+
 func TestOnACrowdedMachineTheNodesThatClientsWaitForTickFastest(t *testing.T) {
 	wallets, desk := strain{nodes: 200, crowding: 3}, strain{nodes: 200, crowding: 3, awaited: 1500}
 	if 5*desk.tick() > wallets.tick() {
