@@ -44,6 +44,7 @@ The rest are for looking up, by subject.
 - [recovery-mark](recovery-mark.md): The mark of a recovery
 - [marks-by-three](marks-by-three.md): Why a mark takes three operators
 - [left-out-copies](left-out-copies.md): How it finds that when no other disk has voted for its operator
+- [eras](eras.md): Why such a copy cannot outrank its restored peers
 - [given-up-copies](given-up-copies.md): How a replica finds that a recovery gave its copy up
 
 ## Money, desks and wallets

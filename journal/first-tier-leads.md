@@ -14,7 +14,6 @@ Five models that wrote none of the code tested real processes, for 20 to 45 minu
 
 ## Leads that nobody has traced
 
-- With two operators left out of a recovery, and two nodes each, notes that were given up came back in 2 of about 35 rounds. Twice an erased node stalled in its catch-up.
 - Two loaded runs that lost loops did not close with the bank's figure.
 - When a recovery lost a taking desk's shard, its leg and change were written off, and the take stayed in doubt.
 - With one operator late for an upgrade, `seat sign` failed in 5 of 6 first tries.

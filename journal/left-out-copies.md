@@ -40,12 +40,7 @@ The nodes then warn that they resumed from disks that may be old.
 
 **It came back before the mark.** It is then merged like any disk. If a payer has gone on meanwhile, that is the harm of a restore that nobody has marked yet.
 
-**It outranks its peers. This one is an open bug,** which a tester showed on separate processes, 9 times of 9. The left-out disk knows the epochs that the restored operators took in the abandoned history.
-Its first message teaches them those, before any verdict. Each that had restarted since its backup turns bad, and its node exits as replaced. With two such, the disks are too few, the left-out one is merged, and 1,000 became 1,300.
-With two nodes for each operator, the same tester saw given-up notes return in 2 of about 35 random rounds with no exit, and an erased node stay behind for a minute in 2. Those were not traced.
-
-No cure was built. One would have three parts. A replica that has voted under a mark believes no other operator's epoch, and no `Stale`, from a copy that is from before it. That copy takes its verdict even from a peer that it holds to be outranked.
-And it then forgets the epochs that it knew. Each weakens how a restored disk is found, so it needs the simulator's recoveries first. The runbook's ban stays for this case, and `TestKnownALeftOutDiskOutranksPeersWithTheirAbandonedLives` shows it.
+**It outranks its peers,** with the epochs that they took in the abandoned history. That was a bug, which [eras](eras.md) have closed.
 
 ## Cost
 

@@ -6,6 +6,6 @@
 
 **Cause.** A disk was suspect only if another had outranked it, or had voted under the mark.
 
-**Fix.** [A disk that missed a resumption and the mark after it is left out](../left-out-copies.md). That entry has a case that is still open, in which the disk outranks its restored peers.
+**Fix.** [A disk that missed a resumption and the mark after it is left out](../left-out-copies.md). It [could still outrank its restored peers](left-out-disk-outranks-its-peers.md).
 
 **Tests.** Ten scenarios in `traps/leftout_test.go` with nine breaks, and `TestADiskThatMissedARestoreAndItsMarkBringsBackNoPayment` on real processes.

@@ -84,17 +84,17 @@ func messagesByName() map[string]Message {
 	second := step(alice, first, 0, 0)
 	vote, batch := ballot(second), format.Hash{1}
 	run := format.Run{Position: format.Position{Lane: format.Lane{Epoch: 1}, Seq: 2}, Notes: []format.Note{note(home, nil)}}
-	chain := func(body codec.Value) Message { return Message{home.ShardOf(alice.Address()), epochs, body} }
+	chain := func(body codec.Value) Message { return Message{home.ShardOf(alice.Address()), epochs, 0, body} }
 	return map[string]Message{
 		"append": {Body: &Append{Runs: []format.Run{run}}},
 		"held":   {Body: &Held{Root: batch, Epochs: []format.Epochs{epochs}, Attestation: attest(0, nil, format.HeldStatement(home, batch))}},
-		"runs":   {home.ShardOf(bob.Address()), epochs, &Runs{After: format.Position{Lane: run.Lane, Seq: 1}, Through: 2, Runs: []format.Run{run}}},
+		"runs":   {home.ShardOf(bob.Address()), epochs, 0, &Runs{After: format.Position{Lane: run.Lane, Seq: 1}, Through: 2, Runs: []format.Run{run}}},
 		"accept": chain(&Accept{Ballot: vote, Entries: []*format.Transition{first, second}}),
 		"vote":   chain(&Vote{Ballot: vote, Attestation: attest(0, epochs, vote.Statement(home))}),
 		"commit": chain(&Commit{Certificate: certify(first), Delivered: []uint64{1}, Entries: []*format.Transition{first}}),
 		"state": chain(&ChainState{Summary: Summary{Tail: vote, Committed: 1}, Entries: []*format.Transition{first},
 			Certificate: certify(first), Uncommitted: []*format.Transition{second}}),
-		"propose": {home.ShardOf(treasury.ID(home)), epochs, &Propose{*accountState()}},
+		"propose": {home.ShardOf(treasury.ID(home)), epochs, 0, &Propose{*accountState()}},
 	}
 }
 

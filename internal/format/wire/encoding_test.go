@@ -106,6 +106,8 @@ func fillFields(t *rapid.T, v reflect.Value) {
 		if m.Peer == nil {
 			m.Handover = nil
 		}
+	case *Envelope:
+		m.Missed = min(m.Missed, m.Mark.Last)
 	case *Problem:
 		if m.WaitMs != 0 {
 			m.Reason = Overloaded

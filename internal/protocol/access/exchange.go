@@ -45,6 +45,7 @@ type question struct {
 	Digest  format.Hash // of the asker's list
 	Has     cursor
 	Mark    wire.RecoveryMark // which an envelope that waits for no disk lacks
+	Missed  uint64            // likewise
 	AskBack bool              // if the lists differ
 
 	WantsMark uint64 // its administrator agrees to a mark of at least this, if it is not 0
@@ -56,6 +57,7 @@ func (q *question) Code(c *codec.Coder) {
 	q.Digest.Code(c)
 	q.Has.Code(c)
 	q.Mark.Code(c)
+	codec.Uint(c, &q.Missed)
 	c.Bool(&q.AskBack)
 	codec.Uint(c, &q.WantsMark)
 }
@@ -89,11 +91,13 @@ func (m *answer) Code(c *codec.Coder) {
 type vote struct {
 	Shard  format.Shard
 	Epochs format.Epochs
+	Era    uint64
 }
 
 func (v *vote) Code(c *codec.Coder) {
 	codec.Uint(c, &v.Shard)
 	v.Epochs.Code(c)
+	codec.Uint(c, &v.Era)
 }
 
 // copyOf is how much this process has of another node's list.
@@ -116,7 +120,7 @@ func (a *Access) copyOf(node wire.NodeID) *copyOf {
 // ask vouches for nothing, so a disk that hangs keeps no revocation from spreading.
 func (a *Access) ask(to wire.NodeID, q question) {
 	q.Session, q.To, q.At, q.Digest, q.Has = a.h.Session, to, a.h.Now, a.h.Revoked, a.copyOf(to).has
-	q.Mark = a.h.Mark()
+	q.Mark, q.Missed = a.h.Mark(), a.h.LastMissed()
 	a.h.SendUnsynced(to, &wire.Notice{Topic: wire.TopicAskRevoked, Data: codec.Encode(&q)})
 }
 
@@ -166,7 +170,7 @@ func (a *Access) OnNotice(from wire.NodeID, notice *wire.Notice) {
 }
 
 func (a *Access) onQuestion(from wire.NodeID, q *question) {
-	a.h.LearnMark(q.Mark)
+	a.h.HearMark(from, q.Session, q.Mark, q.Missed)
 	a.hearConsent(from.Operator, q.WantsMark)
 	m := answer{ticket: q.ticket, Took: a.add(q.Gives) == nil, Mark: a.h.Mark(), Accord: a.accord()}
 	var rest []Revocation
@@ -184,7 +188,7 @@ func (a *Access) onQuestion(from wire.NodeID, q *question) {
 	if m.Last && q.Poll != 0 {
 		for s := range a.h.Shards {
 			if s.Current() {
-				m.Votes = append(m.Votes, vote{s.ID, s.Epochs()})
+				m.Votes = append(m.Votes, vote{s.ID, s.Epochs(), a.h.Era(s)})
 			}
 		}
 	}

@@ -26,12 +26,17 @@ type poll struct {
 	paged   time.Duration                 // when it began, or last got part of a long list
 }
 
-// A tally is the answers of one shard's voters.
-type tally []struct{ voted, newest format.Epoch }
+// A tally is the answers of one shard's voters, in the latest era that any has named.
+type tally struct {
+	era   uint64
+	lives []life // by operator
+}
+
+type life struct{ voted, newest format.Epoch }
 
 // voters leaves out one that answered in an old life: its successor may never have heard what it heard.
 func (t tally) voters() (operators wire.OperatorSet) {
-	for operator, life := range t {
+	for operator, life := range t.lives {
 		if life.voted != 0 && life.voted >= life.newest {
 			operators = operators.With(uint8(operator))
 		}
@@ -92,10 +97,14 @@ func (a *Access) count(p *poll, from wire.NodeID, votes []vote) {
 		if int(v.Shard) >= len(p.tallies) || len(v.Epochs) != int(a.h.Operators()) {
 			return
 		}
-		if p.tallies[v.Shard] == nil {
-			p.tallies[v.Shard] = make(tally, len(v.Epochs))
+		tallied := &p.tallies[v.Shard]
+		if v.Era < tallied.era {
+			continue
 		}
-		t := p.tallies[v.Shard]
+		if tallied.lives == nil || v.Era > tallied.era {
+			*tallied = tally{v.Era, make([]life, len(v.Epochs))}
+		}
+		t := tallied.lives
 		t[from.Operator].voted = max(t[from.Operator].voted, v.Epochs[from.Operator])
 		for operator, epoch := range v.Epochs {
 			t[operator].newest = max(t[operator].newest, epoch)

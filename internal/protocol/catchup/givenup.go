@@ -93,6 +93,17 @@ func (u *CatchUp) giveUp(r *shard) {
 	u.h.Erase(r.Replica)
 }
 
+// succeeds reports whether a replica has just replaced a copy that was given up. It must then claim at once, above
+// that one's epoch. Otherwise its node would take that epoch for a twin's, and wait or end.
+func (u *CatchUp) succeeds(s *host.Replica) bool {
+	erased := u.shards[s.ID]
+	if erased == nil || erased.Replica == s || !u.givenUp.Has(s.ID) {
+		return false
+	}
+	s.LearnEpoch(u.h.Self.Operator, erased.Last())
+	return true
+}
+
 // GivenUp returns the shards whose copies this process has erased, since a recovery had given them up.
 func (u *CatchUp) GivenUp() wire.ShardSet { return wire.ShardSet(nil).Union(u.givenUp) }
 

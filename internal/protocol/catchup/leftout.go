@@ -18,15 +18,50 @@ func (u *CatchUp) dateResumption(r *shard) {
 
 // hearResumed takes a peer's dates, unless they leave this copy out. A suspect takes none until it has been judged.
 func (u *CatchUp) hearResumed(r *shard, from wire.NodeID, told wire.Resumptions) {
-	mark, own := u.h.Mark().Last, r.Lineage()
-	away := u.h.MissedMark(r.Replica, from) || r.Suspect() && r.Before(mark)
-	switch missed := away && told.By(mark) > own.Resumed.Last; {
-	case missed && !own.LeftOut && r.Mine() != 0:
+	if mark := u.h.Mark().Last; !u.leaveOut(r, from, told.By(mark)) && !r.Suspect() {
+		r.HearResumed(told, mark)
+	}
+}
+
+// leaveOut leaves this copy out if it has missed a resumption and the mark after it, and reports whether it has.
+func (u *CatchUp) leaveOut(r *shard, from wire.NodeID, resumed uint64) bool {
+	away := u.h.MissedMark(r.Replica, from) || r.Suspect() && r.Before(u.h.Mark().Last)
+	missed := away && resumed > r.Lineage().Resumed.Last
+	if missed && !r.Lineage().LeftOut && r.Mine() != 0 {
 		r.trusted = false
 		r.LeaveOut()
 		u.Wake()
-	case !missed && !r.Suspect():
-		r.HearResumed(told, mark)
+	}
+	return missed
+}
+
+// SharesEra reports whether a message's epochs compare with the replica's, and so whether it may be read at all.
+// A sender in an earlier era is told. In a later one the replica follows it.
+func (u *CatchUp) SharesEra(s *host.Replica, from wire.NodeID, m *wire.Message) bool {
+	switch era := u.h.Era(s); {
+	case m.Era < era:
+		u.h.SendShard(s, from, &wire.Outranked{})
+		return false
+	case m.Era > u.h.Mark().Last: // urgent mail has overtaken the mark
+		return false
+	case m.Era > era:
+		u.enterEra(u.of(s), from, m)
+	}
+	return true
+}
+
+// enterEra has a copy forget the lives that may be abandoned, if it was left out. A bad one does so too, since it
+// may have heard of them from such a copy, and nobody relies on its memory. Only a frozen source's heir does.
+func (u *CatchUp) enterEra(r *shard, from wire.NodeID, m *wire.Message) {
+	forgets := u.leaveOut(r, from, m.Era) || r.Kind() == wire.Bad && r.Heir() == 0
+	if forgets && r.ForgetLives(m.Epochs) {
+		u.enter(r, 0)
+	}
+	r.EnterEra(m.Era)
+	// Its open questions were ignored.
+	u.release(r, u.h.Self.Operator)
+	if !u.h.Others(from.Operator) {
+		u.dropPage(&r.peers[from.Operator], from.Operator)
 	}
 }
 

@@ -57,7 +57,7 @@ func (u *CatchUp) Wake() {
 				u.ticking = true
 				u.recovering = u.recovering || order.From == nil
 				left++
-				if s := u.h.AddShard(id); s != nil && (i+pass)%turns == 0 {
+				if s := u.h.AddShard(id); s != nil && (u.succeeds(s) || (i+pass)%turns == 0) {
 					u.recover(u.of(s), order)
 				}
 			}

@@ -59,6 +59,7 @@ type Host struct {
 	key             format.Key
 	record          diskRecord
 	mark            wire.RecoveryMark
+	missed          uint64       // the last mark that this process heard of only afterwards
 	clocks          []heardClock // by operator
 	boot            wire.DiskStamp
 	lanes           LaneRecord

@@ -189,7 +189,7 @@ func (h *Host) Ask(s *Replica, wanted func(operator uint8) bool, body codec.Valu
 func (h *Host) AskAhead(s *Replica, wanted func(operator uint8) bool, body codec.Value) {
 	for operator := range h.Operators() {
 		if h.Others(operator) && wanted(operator) && h.offerVote(s, operator) {
-			h.SendAhead(h.Home(operator, s.ID), wire.Message{Shard: s.ID, Epochs: s.Epochs(), Body: body})
+			h.SendAhead(h.Home(operator, s.ID), h.about(s, body))
 		}
 	}
 }

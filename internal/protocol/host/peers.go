@@ -52,7 +52,7 @@ func (h *Host) address(l Letter) {
 	e.Session, e.Boot, e.Stamp = h.Session, h.boot, h.record.Stamp
 	e.Full, e.Lagging, e.Listening, e.Stopping = h.Full, h.LacksRuns(), h.Listening(), h.Stopping
 	e.Clock, e.Echo, e.Unready = h.clock(), h.peer(l.To).clock, h.unready()
-	e.Time, e.Mark = h.wallTime(), h.mark
+	e.Time, e.Mark, e.Missed = h.wallTime(), h.mark, h.missed
 	e.Apart, e.Defers = h.Apart(), h.defers(h.peer(l.To))
 	e.Credit = h.grant(h.peer(l.To))
 	if h.Revoked != (format.Hash{}) {
@@ -65,7 +65,7 @@ func (h *Host) Hear(from wire.NodeID, e *wire.Envelope) bool {
 	if e.Session == 0 { // urgent mail says nothing of its sender
 		return true
 	}
-	h.LearnMark(e.Mark)
+	h.HearMark(from, e.Session, e.Mark, e.Missed)
 	h.hearClock(from, e)
 	p := h.peer(from)
 	if e.Session != p.session && (h.rolledBack(from, p, e) || h.foundedAgain(from, e)) {

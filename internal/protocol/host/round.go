@@ -107,7 +107,7 @@ func (h *Host) SendUnsynced(to wire.NodeID, body codec.Value) {
 // only within its operator: others would take it for the one that has the epoch.
 func (h *Host) SendShard(s *Replica, to wire.NodeID, body codec.Value) {
 	if !s.Erased() && (s.Mine() != 0 || to.Operator == h.Self.Operator) {
-		h.post(&h.round.later, to, wire.Message{Shard: s.ID, Epochs: s.Epochs(), Body: body})
+		h.post(&h.round.later, to, h.about(s, body))
 	}
 }
 

@@ -114,7 +114,7 @@ func (h *Host) loadShards() {
 // and the id are saved in one round, so a second restart cannot launder the disk.
 func (h *Host) Distrust(kind wire.Kind) {
 	for s := range h.Shards {
-		if !s.Renewed() || h.Trusted {
+		if !s.Renewed() || h.Trusted && !s.Settled(h.mark.Last) {
 			s.Distrust(kind)
 		}
 	}

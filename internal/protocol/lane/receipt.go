@@ -162,7 +162,7 @@ func (l *Lanes) confirm(c *confirmation) bool {
 			return false
 		}
 	}
-	if slices.ContainsFunc(c.shards, func(s *host.Replica) bool { return !s.Current() }) {
+	if slices.ContainsFunc(c.shards, func(s *host.Replica) bool { return !s.Current() || l.h.Unjudged(s, c.from) }) {
 		return false
 	}
 	m := &wire.Held{ID: c.id, Root: c.root, Epochs: make([]format.Epochs, len(c.shards))}

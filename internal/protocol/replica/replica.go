@@ -86,9 +86,11 @@ type Replica struct {
 	lineage   lineage
 
 	ticketReferees wire.OperatorSet // that a clean stop named for the ticket; stored only if there are any
+	era            uint64           // that a peer has told; likewise
 
 	claimedSinceStart bool         // by this process, so a catch-up in that epoch owes nothing to the disk's past
 	drewTicket        bool         // in this process, so a move for that ticket owes nothing to it either
+	resumedAtStart    uint64       // the last resumption that the disk knew of
 	renewed           bool         // by such a catch-up or move
 	contests          int          // of rivals' claims, since it last caught up
 	unsaved           int          // epochs taken in rounds that are not durable yet
@@ -130,8 +132,14 @@ func (r *Replica) Code(c *codec.Coder) {
 	} else { // nothing says which recoveries it has been through
 		r.lineage = lineage{suspect: r.kind == wire.Bad}
 	}
-	if r.ticketReferees != 0 || c.Decoding() && c.More() {
+	if r.ticketReferees != 0 || r.era != 0 || c.Decoding() && c.More() {
 		codec.Uint(c, &r.ticketReferees)
+	}
+	if r.era != 0 || c.Decoding() && c.More() {
+		codec.Uint(c, &r.era)
+	}
+	if c.Decoding() {
+		r.resumedAtStart = r.lineage.Resumed.Last
 	}
 }
 

@@ -104,21 +104,6 @@ func (s stage) restoreFour(meanwhile func()) hoard {
 	return h
 }
 
-// Two such disks and the left-out one are more than the shard can do without, so it is then merged.
-func TestKnownALeftOutDiskOutranksPeersWithTheirAbandonedLives(t *testing.T) {
-	s, n := five(t)
-	s.restoreFour(func() {
-		for _, node := range n[1:3] {
-			boot(node)
-			s.untilVoting(node)
-		}
-	})
-	n[0].Start()
-	s.Until("two healthy replicas turn bad", func() bool {
-		return n[1].Replica(0).Kind() == wire.Bad && n[2].Replica(0).Kind() == wire.Bad
-	})
-}
-
 func TestADiskIsLeftOutThoughItHadNoSuccessor(t *testing.T) {
 	s, n := five(t)
 	h := s.restoreFour(func() {})
