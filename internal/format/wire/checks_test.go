@@ -88,7 +88,8 @@ func messagesByName() map[string]Message {
 	return map[string]Message{
 		"append": {Body: &Append{Runs: []format.Run{run}}},
 		"held":   {Body: &Held{Root: batch, Epochs: []format.Epochs{epochs}, Attestation: attest(0, nil, format.HeldStatement(home, batch))}},
-		"runs":   {home.ShardOf(bob.Address()), epochs, 0, &Runs{After: format.Position{Lane: run.Lane, Seq: 1}, Through: 2, Runs: []format.Run{run}}},
+		"runs": {home.ShardOf(bob.Address()), epochs, 0,
+			&Runs{After: format.Position{Lane: run.Lane, Seq: 1}, Through: 2, Runs: []format.Run{run}}},
 		"accept": chain(&Accept{Ballot: vote, Entries: []*format.Transition{first, second}}),
 		"vote":   chain(&Vote{Ballot: vote, Attestation: attest(0, epochs, vote.Statement(home))}),
 		"commit": chain(&Commit{Certificate: certify(first), Delivered: []uint64{1}, Entries: []*format.Transition{first}}),
