@@ -230,6 +230,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [a-fast-clock-makes-islands-need-an-archive](bugs/a-fast-clock-makes-islands-need-an-archive.md): One note from a fast clock made a laggard need an archive
 - [a-killed-collect-never-returns-its-payments](bugs/a-killed-collect-never-returns-its-payments.md): A killed `collect()` never returned its payments
 - [a-long-turn-says-no-majority](bugs/a-long-turn-says-no-majority.md): A node said "no majority" while it was connected to one
+- [a-needed-node-never-gets-over-a-small-gap](bugs/a-needed-node-never-gets-over-a-small-gap.md): A node that the majority needed never got over a small gap
 - [a-replaced-desk-gives-its-old-balance](bugs/a-replaced-desk-gives-its-old-balance.md): A desk that was cut off gave its old balance
 - [a-replaced-host-is-slow-to-take-over](bugs/a-replaced-host-is-slow-to-take-over.md): A teller's host that had been replaced was slow to take over
 - [a-retired-node-is-listed-again](bugs/a-retired-node-is-listed-again.md): A retired node is listed again, and its wiped successor waits for it

@@ -4,3 +4,5 @@
 | --- | --- |
 | `knownbugs/cases/stalls/starved-nodes-with-many-shards-do-not-start.sh`, whose bug is fixed | `TestASlowPeerIsAskedForItsRevocationsOnce` and `TestVeryManyQuietShardsTakeTurnsToGossip` |
 | The breaks "a new holder waits to be spoken to" and "a shard's holders tell each other nothing" | The same breaks, on the lines that have moved |
+| `TestABusyNodeLevelsOneLaggardFirstAndKeepsTheOtherWaiting`, whose rule is gone: only laggards that stay apart have rests now, and the second of those is deferred | `TestBusyNodesSendTwoLaggardsEachPageOnce` |
+| `TestABusyNodeRestsBetweenPagesThatNoClientWaitsFor` and `TestPagesRestWhileWritesWaitInTheMajoritysQueues` had any spare laggard | The same tests, with one that stays apart. The first also checks that another has no rest, and the second wants the longer rest. |

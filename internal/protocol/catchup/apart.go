@@ -16,9 +16,10 @@ const (
 	fetchTrips = 8
 )
 
-// stayApartIfFar is for a comparison that is under way.
+// stayApartIfFar is for a comparison that is under way. At a peak a short stall leaves thousands of entries, and busy
+// peers would never have time for a node that stayed apart over those. So the debt must also be seconds of the traffic.
 func (u *CatchUp) stayApartIfFar() {
-	if u.behind && !u.rejoining && !u.h.Apart() && u.lanes.Lag() >= farBehind {
+	if u.behind && !u.rejoining && !u.h.Apart() && u.lanes.Lag() >= max(farBehind, u.lanes.Lately()) {
 		u.h.StayApart(true)
 	}
 }

@@ -237,53 +237,65 @@ func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 	if u.h.Others(from.Operator) {
 		r.readers.Add(from, q)
 	}
-	if u.h.Votes(from.NodeID, s.ID) && u.h.HoldsUpWrites(from.NodeID) { // it would get few of the chains, and asks again
-		return
-	}
-	if slices.Contains(r.queued, q) || len(r.queued) >= maxQueued { // serving a repeat would only lengthen the wait
-		return
-	}
-	r.queued = append(r.queued, q)
-	u.h.ForPeer(func() (cost int) {
-		r.queued = r.queued[1:]
-		if s.Erased() {
-			return 0
-		}
-		page := &wire.Feed{After: m.After, Through: wire.FeedMark{Epoch: s.Last()}, Nonce: m.Nonce, Lineage: s.Lineage()}
-		if head := u.feeds.Head(s); head > m.After.Seq {
-			page.Chains = make([]wire.Summary, 0, min(head-m.After.Seq, wire.MaxFeedItems))
-		}
-		page.Through.Seq = u.feeds.Read(s, m.After, func(item feed.Item, summary *wire.Summary) bool {
-			switch {
-			case item.Account:
-				page.Accounts = append(page.Accounts, u.accounts.State(s, item.Name))
-			case summary != nil:
-				page.Chains = append(page.Chains, *summary)
-			default:
-				page.Chains = append(page.Chains, u.chains.Summary(item.Name))
-			}
-			return len(page.Chains) < wire.MaxFeedItems && len(page.Accounts) < pageAccounts
+	serve := func() int { return u.serveFeed(r, from.NodeID, m) }
+	switch votes := u.h.Votes(from.NodeID, s.ID); {
+	case votes && u.h.GetsFewPages(from.NodeID): // it would get few of the chains, and asks again
+	case votes && u.h.CanWait(from.NodeID): // a long feed is read from the disk, like the chains that it lists
+		u.h.ServeRanked(from.NodeID, feedAsked{r, q}, host.Growing, serve)
+	case !slices.Contains(r.queued, q) && len(r.queued) < maxQueued: // serving a repeat would only lengthen the wait
+		r.queued = append(r.queued, q)
+		u.h.ForPeer(func() int {
+			r.queued = r.queued[1:]
+			return serve()
 		})
-		page.Last = page.Through.Seq == u.feeds.Head(s)
-		if page.Last {
-			page.Revoked = u.h.Revoked
-			page.Kind, page.Lanes = s.Kind(), u.lanes.Beyond(s, from.Operator)
-			page.Drained = u.lanes.Drained(s, page.Lanes)
-			if u.h.Others(from.Operator) { // a sibling needs the plain epoch, to ask for the freeze
-				page.Through = u.feeds.End(s)
-			}
-			if s.Mine() == 0 {
-				page.Ticket = m.Ticket
-			}
-			if page.Ticket != 0 && page.Ticket == s.Heir() {
-				page.Kind = s.HeirKind()
-			}
+	}
+}
+
+type feedAsked struct {
+	shard *shard
+	question
+}
+
+// serveFeed sends a page, and returns its cost.
+func (u *CatchUp) serveFeed(r *shard, to wire.NodeID, m *wire.AskFeed) int {
+	s := r.Replica
+	if s.Erased() {
+		return 0
+	}
+	page := &wire.Feed{After: m.After, Through: wire.FeedMark{Epoch: s.Last()}, Nonce: m.Nonce, Lineage: s.Lineage()}
+	if head := u.feeds.Head(s); head > m.After.Seq {
+		page.Chains = make([]wire.Summary, 0, min(head-m.After.Seq, wire.MaxFeedItems))
+	}
+	page.Through.Seq = u.feeds.Read(s, m.After, func(item feed.Item, summary *wire.Summary) bool {
+		switch {
+		case item.Account:
+			page.Accounts = append(page.Accounts, u.accounts.State(s, item.Name))
+		case summary != nil:
+			page.Chains = append(page.Chains, *summary)
+		default:
+			page.Chains = append(page.Chains, u.chains.Summary(item.Name))
 		}
-		if !page.Last || !u.h.Others(from.Operator) || u.vouch(r, from.NodeID, page) {
-			u.h.SendShard(s, from.NodeID, page)
-		}
-		return (2 + 2*len(page.Chains) + 32*len(page.Accounts) + len(page.Lanes)/128) * host.KeyCost
+		return len(page.Chains) < wire.MaxFeedItems && len(page.Accounts) < pageAccounts
 	})
+	page.Last = page.Through.Seq == u.feeds.Head(s)
+	if page.Last {
+		page.Revoked = u.h.Revoked
+		page.Kind, page.Lanes = s.Kind(), u.lanes.Beyond(s, to.Operator)
+		page.Drained = u.lanes.Drained(s, page.Lanes)
+		if u.h.Others(to.Operator) { // a sibling needs the plain epoch, to ask for the freeze
+			page.Through = u.feeds.End(s)
+		}
+		if s.Mine() == 0 {
+			page.Ticket = m.Ticket
+		}
+		if page.Ticket != 0 && page.Ticket == s.Heir() {
+			page.Kind = s.HeirKind()
+		}
+	}
+	if !page.Last || !u.h.Others(to.Operator) || u.vouch(r, to, page) {
+		u.h.SendShard(s, to, page)
+	}
+	return (2 + 2*len(page.Chains) + 32*len(page.Accounts) + len(page.Lanes)/128) * host.KeyCost
 }
 
 // OnFeed merges a page, fetches the chains that are ahead in it, and then moves the mark past it.
@@ -303,6 +315,9 @@ func (u *CatchUp) OnFeed(from host.Source, m *wire.Feed) {
 	}
 	if !takes {
 		return
+	}
+	if u.h.Apart() { // so the page has waited among the others
+		u.h.TookPage(from.NodeID)
 	}
 	for i := range m.Accounts {
 		if u.h.ShardOf(m.Accounts[i].Account.ID(u.h.Net)) == r.Replica {

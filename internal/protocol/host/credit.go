@@ -34,12 +34,31 @@ type account struct {
 	written         recent // of the work sent to it, that which is not pages
 	offered         bool   // it has been sent writes in this round
 
+	paged, pagesReturned uint64   // the part of those totals that is pages
+	pagings              []paging // that it may have yet to finish
+
 	received uint64 // its running total
 	finished recent // of that
 }
 
 // owed is the work that the peer has yet to finish.
 func (a *account) owed() int { return int(a.spent - a.returned) }
+
+// A paging is the running totals of all work and of pages, as of one page.
+type paging struct{ spent, pages uint64 }
+
+func (a *account) notePage(cost int) {
+	a.paged += uint64(cost)
+	a.pagings = append(a.pagings, paging{a.spent, a.paged})
+}
+
+// owedPages is the part of what is owed that is pages.
+func (a *account) owedPages() int {
+	for len(a.pagings) > 0 && a.pagings[0].spent <= a.returned {
+		a.pagesReturned, a.pagings = a.pagings[0].pages, a.pagings[1:]
+	}
+	return int(a.paged - a.pagesReturned)
+}
 
 // recent is a sum that forgets over creditSpan.
 type recent struct {

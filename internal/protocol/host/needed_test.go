@@ -87,19 +87,21 @@ func TestABusyNodeRestsBetweenPagesThatNoClientWaitsFor(t *testing.T) {
 	for name, c := range map[string]struct {
 		busy        float64
 		laggards    int
+		far         bool
 		least, most int
 	}{
-		"with time to spare":           {restsFrom, 1, rounds, rounds},
-		"for a peer that is level":     {1, 0, rounds, rounds},
-		"for a laggard that is needed": {1, 2, rounds, rounds},
-		"for one that is not":          {1, 1, rested, rested + 2},
+		"with time to spare":           {restsFrom, 1, true, rounds, rounds},
+		"for a peer that is level":     {1, 0, false, rounds, rounds},
+		"for a laggard that is needed": {1, 2, true, rounds, rounds},
+		"for one with a small debt":    {1, 1, false, rounds, rounds},
+		"for one that stays apart":     {1, 1, true, rested, rested + 2},
 	} {
 		h, peers := firstOfThree(t)
 		h.SetBusy(c.busy, 2)
 		h.flow.pacer = h.peer(peers[1])
 		h.peer(peers[0]).granted = mostCredit
 		for _, id := range peers[:c.laggards] {
-			h.peer(id).lagging = true
+			h.peer(id).lagging, h.peer(id).apart = true, c.far
 		}
 		served := 0
 		for question := range 2 * rounds {
@@ -204,37 +206,12 @@ func TestAPageIsWarmedOnceAndShortlyBeforeItsTurn(t *testing.T) {
 	}
 }
 
-func TestABusyNodeLevelsOneLaggardFirstAndKeepsTheOtherWaiting(t *testing.T) {
-	h, peers := firstOfThree(t)
-	h.SetBusy(1, 1)
-	served := map[wire.NodeID]int{}
-	for _, id := range peers {
-		h.peer(id).lagging, h.peer(id).granted, h.peer(id).asked = true, mostCredit, 0 // no write waits for either
-		for question := range 200 {
-			h.ServePage(id, [2]any{id, question}, func() int {
-				served[id]++
-				return RoundBudget
-			})
-		}
-	}
-	for range 200 {
-		h.RunBackground()
-		h.Close()
-		h.Synced()
-		h.Advance(h.Now + 5*time.Millisecond)
-		h.peer(peers[0]).returned = h.peer(peers[0]).spent
-	}
-	if first, second := served[peers[0]], served[peers[1]]; second < int(time.Second/pagesWithin) || first < 5*second {
-		t.Errorf("in a second it served %d and %d pages", first, second)
-	}
-}
-
 // A full link shows in no core's time.
 func TestPagesRestWhileWritesWaitInTheMajoritysQueues(t *testing.T) {
-	const rounds, gap, backlog = 20, 5 * time.Millisecond, 40 * time.Millisecond
+	const rounds, gap, backlog, rest = 80, 5 * time.Millisecond, 40 * time.Millisecond, 80 * time.Millisecond
 	h, peers := firstOfThree(t)
 	laggard, voter := h.peer(peers[0]), h.peer(peers[1])
-	laggard.lagging, laggard.granted = true, mostCredit
+	laggard.lagging, laggard.apart, laggard.granted = true, true, mostCredit
 	served := 0
 	for question := range rounds {
 		h.ServePage(peers[0], question, func() int {
@@ -243,13 +220,14 @@ func TestPagesRestWhileWritesWaitInTheMajoritysQueues(t *testing.T) {
 		})
 	}
 	for range rounds {
+		h.Beat(peers[1])
 		voter.unechoed, h.flow.stale = []time.Duration{h.Now - backlog}, true
 		h.RunBackground()
 		h.Close()
 		h.Synced()
 		h.Advance(h.Now + gap)
 	}
-	if rests := int(rounds * gap / (backlog / 2)); served < rests || served > rests+2 {
+	if rests := int(rounds * gap / rest); served < rests || served > rests+2 {
 		t.Errorf("it served %d pages in the time of %d rests", served, rests)
 	}
 }

@@ -161,6 +161,9 @@ func (h *Host) Offer(s *Replica, id wire.NodeID) bool {
 		if !reached { // it has a gap now, and may be seconds from finding that out
 			p.lagging, p.fresh, p.leftOut = true, false, h.Now
 		}
+		if p.lagging && s.Current() && h.NeedsVote(s, id) {
+			p.neededUntil = h.Now + silentAfter
+		}
 	}
 	return reached
 }

@@ -14,10 +14,10 @@ const maxPages = 1 << 16
 
 const pagesWithin = 500 * time.Millisecond
 
-// Pages at full speed take half a core, and can fill a link. So a node rests between them: as its cores fill, until
-// they take about a sixth of a loop, and for half as long as its writes wait in the majority's queues, which is how
-// a full link or disk shows.
-// But a debt grows while it is paid, so slow pages cost more in all. See journal/returns.md.
+// A small debt is paid at once, since its peer turns clients away meanwhile. A large one takes what the others can
+// spare. Its pages at full speed take half a core, and can fill a link. So a node rests between those: as its cores
+// fill, until they take about a sixth of a loop, and as its writes wait in the majority's queues, which is how a full
+// link or disk shows. But a debt grows while it is paid, so slow pages cost more in all. See journal/returns.md.
 const (
 	restsFrom   = 0.5 // of its cores in use
 	restsMostAt = 0.85
@@ -70,7 +70,7 @@ func (h *Host) ServeWarmed(to wire.NodeID, question any, warm func(), serve func
 
 // ServeRanked is ServePage for a page that may pass others. It does not if a client may be waiting for those.
 func (h *Host) ServeRanked(to wire.NodeID, question any, rank Rank, serve func() int) {
-	if !h.canWait(h.peer(to)) {
+	if !h.spares(h.peer(to)) {
 		rank = InTurn
 	}
 	h.queuePage(to, page{question: question, serve: serve, rank: rank})
@@ -108,7 +108,24 @@ func (p *peer) warm(place int) {
 }
 
 // PageSize is the cost after which a page for a peer ends. A slow disk gets small ones.
-func (h *Host) PageSize(to wire.NodeID) int { return min(h.pageCredit(h.peer(to)), RoundBudget) }
+func (h *Host) PageSize(to wire.NodeID) int {
+	p := h.peer(to)
+	return min(max(h.pageCredit(p), h.pageShare(p)), RoundBudget)
+}
+
+// pageShare is the part of its credit that a needed peer's pages have, however much is written. In an overload
+// writes would take all of it, and the peer would never get over the smallest gap. A slow disk or link has none, the
+// more so with a large debt.
+func (h *Host) pageShare(p *peer) int {
+	switch share := h.credit(p) / 4; {
+	case !h.needs(p):
+		return 0
+	case p.apart:
+		return max(share-leastCredit, 0)
+	default:
+		return max(share-leastCredit/2, 0)
+	}
+}
 
 // pageCredit is what a peer may owe and still get a page. If the majority waits for that peer, writes come first:
 // pages get half of the credit while there are few, and an eighth at the least, so that the debt is paid.
@@ -124,16 +141,21 @@ func (h *Host) pageCredit(p *peer) int {
 	return credit
 }
 
-// HoldsUpWrites reports whether a node lags, and writes have lately waited for it.
-func (h *Host) HoldsUpWrites(id wire.NodeID) bool { return h.holdsUpWrites(h.peer(id)) }
+// GetsFewPages reports whether a node's pages have nearly stopped, for the sake of the writes that wait for it.
+func (h *Host) GetsFewPages(id wire.NodeID) bool {
+	p := h.peer(id)
+	return h.holdsUpWrites(p) && h.pageShare(p) == 0
+}
 
+// holdsUpWrites reports whether a peer lags, and writes have lately waited for it.
 func (h *Host) holdsUpWrites(p *peer) bool {
 	return p.lagging && h.needs(p) && h.Now < h.flow.shortUntil
 }
 
 // needs reports whether the majority waits for a peer. If it waits for one that lags, any other such may be the one that signs.
 func (h *Host) needs(p *peer) bool {
-	return p == h.flow.pacer || p.lagging && h.flow.pacer != nil && (h.flow.pacer.lagging || h.flow.needsLaggard)
+	pacer := h.flow.pacer
+	return p == pacer || p.lagging && pacer != nil && (pacer.lagging || h.flow.needsLaggard || h.Now < p.neededUntil)
 }
 
 // SetBusy says what share of its cores the node has lately used.
@@ -143,12 +165,20 @@ func (h *Host) SetBusy(share float64, cores int) {
 	h.pages.rest = time.Duration(float64(longestRest) / float64(cores) * h.jobs.shortage)
 }
 
-// canWait reports whether no client waits for a peer's pages. A node that lags serves none.
-func (h *Host) canWait(p *peer) bool { return p.lagging && !h.needs(p) }
+// spares reports whether no client waits for a peer's pages. A node that lags serves none.
+func (h *Host) spares(p *peer) bool { return p.lagging && !h.needs(p) }
 
-// pageRest is how long such pages rest after a round's budget of them.
-// It is short enough that their askers know of no loss.
-func (h *Host) pageRest() time.Duration { return min(max(h.pages.rest, h.Backlog()/2), pagesWithin/4) }
+// CanWait reports whether a node's pages get only the time that this one has left.
+func (h *Host) CanWait(id wire.NodeID) bool { return h.canWait(h.peer(id)) }
+
+func (h *Host) canWait(p *peer) bool { return p.apart && h.spares(p) }
+
+// pageRest is how long such pages rest after a round's budget of them. It grows with the square of the majority's
+// queue, so they have all but stopped before clients notice that. It is short enough that their askers know of no loss.
+func (h *Host) pageRest() time.Duration {
+	queued := min(h.Backlog(), pagesWithin)
+	return min(max(h.pages.rest, queued*queued/(usualQueue/2)), pagesWithin/4)
+}
 
 // restAfter has the pages that can wait do so, for as long as their last one has earned.
 func (h *Host) restAfter(cost int) {
@@ -170,7 +200,7 @@ func (h *Host) takesPage(p *peer) bool {
 		return p.owed() < Overdraft*h.credit(p)
 	}
 	rests := h.Now < h.pages.restUntil && h.canWait(p)
-	return len(p.pages) > 0 && p.owed() < h.pageCredit(p) && !rests
+	return len(p.pages) > 0 && !rests && (p.owedPages() < h.pageShare(p) || p.owed() < h.pageCredit(p))
 }
 
 // wakePages goes on serving, if a peer has both a question and credit.
@@ -181,22 +211,11 @@ func (h *Host) wakePages(p *peer) {
 	}
 }
 
-// givesWay reports whether a busy node's next page is for another laggard. All serve the lowest operator first: it is then level
-// in half the time, and helps with the clients and with the other's pages. That one gets just enough to show that its questions are not lost.
-func (h *Host) givesWay(id wire.NodeID) bool {
-	if p := h.peer(id); h.pageRest() == 0 || !h.canWait(p) || h.Now-p.servedAt >= pagesWithin/2 {
-		return false
-	}
-	return slices.ContainsFunc(h.pages.askers, func(other wire.NodeID) bool {
-		return other.Operator < id.Operator && h.canWait(h.peer(other)) && h.takesPage(h.peer(other))
-	})
-}
-
 // nextAsker returns the peer whose turn it is, and sends it to the back.
 func (h *Host) nextAsker() (id wire.NodeID, found bool) {
 	all := &h.pages
 	all.askers = slices.DeleteFunc(all.askers, func(id wire.NodeID) bool { return len(h.peer(id).pages) == 0 })
-	i := slices.IndexFunc(all.askers, func(id wire.NodeID) bool { return h.takesPage(h.peer(id)) && !h.givesWay(id) })
+	i := slices.IndexFunc(all.askers, func(id wire.NodeID) bool { return h.takesPage(h.peer(id)) })
 	if i < 0 {
 		return id, false
 	}
@@ -219,9 +238,9 @@ func (h *Host) servePages() (spent int) {
 		p.pages[0], p.pages = page{}, p.pages[1:]
 		delete(all.asked, next.question)
 		p.warm(warmAhead - 1)
-		p.servedAt = h.Now
 		cost := max(next.serve(), KeyCost)
 		h.charge(id, p, cost)
+		p.notePage(cost)
 		if next.rank != awaited && h.canWait(p) {
 			h.restAfter(cost)
 			h.deferOthers(id)

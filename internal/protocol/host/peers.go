@@ -11,24 +11,24 @@ import (
 
 // A peer is what is known of another node.
 type peer struct {
-	index     uint32
-	session   uint64
-	stamp     wire.DiskStamp
-	unready   wire.ShardSet
-	full      bool          // its disk stores no more notes
-	lagging   bool          // it is fetching much that it missed
-	fresh     bool          // it has missed no write since this node began new lanes
-	leftOut   time.Duration // when it was last not sent a write
-	listening bool          // it wants to be told of the batches that this node stores
-	stopping  bool          // it has begun a clean stop
-	knowsMore bool          // it may hold revocations that this node lacks
-	clock     uint64        // its latest, to echo
-	owesSince time.Duration // it was probed then, and has sent nothing since; or zero
-	pages     []page        // that it has asked for
-	servedAt  time.Duration // when it was last sent one
-	pagedAt   time.Duration // when it last sent one
-	keeping   keeping
-	meeting   meeting
+	index       uint32
+	session     uint64
+	stamp       wire.DiskStamp
+	unready     wire.ShardSet
+	full        bool          // its disk stores no more notes
+	lagging     bool          // it is fetching much that it missed
+	fresh       bool          // it has missed no write since this node began new lanes
+	leftOut     time.Duration // when it was last not sent a write
+	listening   bool          // it wants to be told of the batches that this node stores
+	stopping    bool          // it has begun a clean stop
+	knowsMore   bool          // it may hold revocations that this node lacks
+	clock       uint64        // its latest, to echo
+	owesSince   time.Duration // it was probed then, and has sent nothing since; or zero
+	pages       []page        // that it has asked for
+	neededUntil time.Duration // a write has lately needed it while it lagged; a level sibling of it would hide that
+	pagedAt     time.Duration // when it last sent a page
+	keeping     keeping
+	meeting     meeting
 	apartness
 	pace
 	account

@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	askAgain  = 100 * time.Millisecond
-	pollSweep = 10 * time.Millisecond // polls that are due this close together share a timer
+	askAgain    = 100 * time.Millisecond
+	askAllAfter = 4 * askAgain          // at the latest
+	pollSweep   = 10 * time.Millisecond // polls that are due this close together share a timer
 )
 
 // A Poll is a read that waits for a majority.
@@ -71,15 +72,19 @@ func (p *Poll[T]) hopeless(h *Host) bool {
 	return !p.Shard.Current() || waited >= wire.DoubtAfter || waited >= wire.DeclineAfter && !h.Reachable(p.Shard)
 }
 
-// again repeats the question to the nodes whose queues do not hold it still.
+// again repeats the question to the nodes whose queues do not hold it still. While all are slow, to ask more of them
+// would only add to that. A node that stays apart is quick, but would read its disk for an answer that is out of date.
 func (p *Poll[T]) again(h *Host) {
 	if p.asked == nil {
 		p.asked = make([]time.Duration, h.Operators())
 	}
 	p.due = h.Now + askAgain
+	if h.Now-p.began < min(2*h.RoundTrip(), askAllAfter) {
+		return
+	}
 	p.ask(p.nonce, func(operator uint8) bool {
 		home := h.Home(operator, p.Shard.ID)
-		if !h.Received(home, max(p.began, p.asked[operator])) || !h.Reach(home) {
+		if h.StaysApart(p.Shard, home) || !h.Received(home, max(p.began, p.asked[operator])) || !h.Reach(home) {
 			return false
 		}
 		p.asked[operator] = h.Now

@@ -79,7 +79,7 @@ func TestOnlyALaggardThatWritesWaitForHoldsThemUp(t *testing.T) {
 	holdsUp := func() bool {
 		h.flow.stale = true
 		h.measure()
-		return h.HoldsUpWrites(peers[0])
+		return h.holdsUpWrites(h.peer(peers[0]))
 	}
 	if holdsUp() {
 		t.Error("it does while the majority can spare it")

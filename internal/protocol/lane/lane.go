@@ -45,6 +45,7 @@ type Lanes struct {
 	repaired   bool // in this round, so some of those may be held now
 	pulls      host.Window
 	earlyBytes int
+	traffic    traffic
 	leftOut    wire.ShardSet // since the disk became full
 	places     places
 	news       news

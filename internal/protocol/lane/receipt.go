@@ -104,6 +104,7 @@ func (l *Lanes) OnAppend(from wire.NodeID, m *wire.Append) {
 		return
 	}
 	l.salts[from] = m.Salt
+	l.traffic.add(l.h.Now, len(m.Runs))
 	c, lagging := &l.confirming, l.h.Lagging()
 	*c = confirmation{from: from, id: m.ID, root: m.Root, shards: c.shards[:0], ends: c.ends[:0]}
 	for i := range m.Runs {

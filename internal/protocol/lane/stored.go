@@ -30,6 +30,7 @@ func (l *Lanes) restore(sl *shardLanes) {
 func (l *Lanes) add(ln *lane, r *format.Run) {
 	ln.length = r.Seq
 	l.boxes.Add(r)
+	l.h.Stir(ln.shard.Replica)
 	l.repaired = l.repaired || len(l.unsigned) > 0 // a repeat may have overtaken its first copy
 	if ln.saved == 0 || ln.length-ln.saved > maxUnsaved {
 		l.grow(ln, r.Seq)

@@ -138,3 +138,29 @@ func TestWritesGoOnSoonWhenAThirdOperatorIsLostWhileTwoStayApart(t *testing.T) {
 	s.want(s.Now-began < wire.DoubtAfter/2, "a note is saved and a transition committed")
 	s.want(!n[3].Core.Voting() && !n[4].Core.Voting(), "both still lag")
 }
+
+// Peers that are full would have no time for it once it stayed apart, and they would keep its clients.
+func TestAShortStallAtAPeakIsNoReasonToStayApart(t *testing.T) {
+	s, n := fiveWith(t, sim.Config{Shards: 16, Trace: io.Discard})
+	s.Trace = nil
+	save := func(count int) {
+		for range count / 20 {
+			var last *sim.Call
+			for range 20 {
+				last = s.Offer(n[0], s.NewNote(s.NewKey().Address(), 0))
+			}
+			s.Await(last)
+		}
+	}
+	save(5000)
+	lost := s.Hold(sim.Is[*wire.Append], sim.To(n[4]))
+	s.Hold(sim.Is[*wire.AskRuns], sim.From(n[4]))
+	save(500)
+	lost.Stop()
+	save(1000)
+	s.Run(moment)
+	s.want(n[4].Core.Health().Lag >= 1500 && !n[4].Core.Voting(), "it lags")
+	writes := s.countWrites(n[4])
+	save(20)
+	s.want(*writes > 0, "it is still sent writes")
+}
