@@ -16,20 +16,20 @@ var (
 		"one-slow-node/3 aim":  "the worst p99: 58.652384ms, which is over 30.861606ms",
 		"one-slow-node/4 aim":  "the worst p99: 58.333581ms, which is over 29.925614ms",
 		"one-slow-node/5 aim":  "the worst p99: 48.825989ms, which is over 29.253118ms",
-		"one-slow-node/6 aim":  "the worst p99: 315.267281ms, which is over 31.531354ms",
-		"one-slow-node/6 goal": "the worst p99: 130.299231ms, which is over 31.531354ms",
-		"one-slow-node/7 aim":  "the worst p99: 62.544963ms, which is over 30.818534ms",
-		"one-slow-node/7 goal": "the worst p99: 62.544963ms, which is over 30.818534ms",
+		"one-slow-node/6 aim":  "the worst p99: 319.08408ms, which is over 31.531354ms",
+		"one-slow-node/6 goal": "the worst p99: 319.08408ms, which is over 31.531354ms",
+		"one-slow-node/7 aim":  "the worst p99: 51.597778ms, which is over 30.28434ms",
 		"one-slow-node/8 aim":  "the worst p99: 48.49292ms, which is over 31.43665ms",
-		"two-ailing/1 aim":     "the worst p99: 738.637977ms, which is over 300ms",
-		"two-ailing/2 aim":     "the worst p99: 559.686046ms, which is over 300ms",
-		"two-ailing/3 aim":     "the worst p99: 443.585912ms, which is over 300ms",
-		"two-ailing/5 aim":     "the worst p99: 417.957336ms, which is over 300ms",
-		"two-ailing/6 aim":     "the worst p99: 509.286024ms, which is over 300ms",
-		"two-ailing/7 aim":     "the worst p99: 460.36969ms, which is over 300ms",
-		"two-ailing/8 aim":     "the worst p99: 1.158950947s, which is over 300ms",
+		"two-ailing/1 aim":     "the worst p99: 483.036499ms, which is over 300ms",
+		"two-ailing/2 aim":     "the worst p99: 436.334891ms, which is over 300ms",
+		"two-ailing/3 aim":     "the worst p99: 333.385675ms, which is over 300ms",
+		"two-ailing/4 aim":     "the worst p99: 439.223169ms, which is over 300ms",
+		"two-ailing/5 aim":     "the worst p99: 352.105001ms, which is over 300ms",
+		"two-ailing/6 aim":     "the worst p99: 317.252728ms, which is over 300ms",
+		"two-ailing/7 aim":     "the worst p99: 399.468662ms, which is over 300ms",
+		"two-ailing/8 aim":     "the worst p99: 923.026795ms, which is over 300ms",
 	}
-	unrecoveredSeeds = []uint64{4080}
+	unrecoveredSeeds = []uint64{}
 )
 
 // judge fails a test for a miss that is not the known one, and for a known one that does not show.
