@@ -60,7 +60,8 @@ func TestALaggardIsNeededThoughItsSiblingIsLevel(t *testing.T) {
 	laggard.lagging = true
 	h.peer(peers[1]).unechoed = []time.Duration{0}
 	h.Offer(s, peers[0])
-	if h.Backlog(); h.flow.pacer != h.peer(sibling) || !h.needs(laggard) {
+	h.measure()
+	if h.flow.pacer != h.peer(sibling) || !h.needs(laggard) {
 		t.Error("the only other voter of a shard passes for a spare")
 	}
 }

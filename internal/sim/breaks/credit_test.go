@@ -21,7 +21,7 @@ var credit = []breakage{
 	broken("a repeat is signed for unseen", "TestARetryIsSignedForOnlyByThoseWhoHoldTheFirstCopy", "",
 		edit{"protocol/lane/repeat.go", "l.confirmSoon(c)", "c.held = len(c.ends)\nl.confirmSoon(c)"}),
 	broken("pages need no credit", "TestPagesWaitForTheAskersCredit", "a stalled disk was sent",
-		edit{"protocol/host/pages.go", " && p.owed() < h.pageCredit(p)", ""}),
+		edit{"protocol/host/pages.go", "p.owed() < h.pageCredit(p)", "true"}),
 	broken("a slow peer is sent everything", "TestASlowPeerIsSentLess", "it was sent",
 		edit{"protocol/host/pace.go", "p.owed() < h.credit(p)", "true"}),
 	broken("an answer is stale before the next can come", "TestPeersThatAreAllSlowAreSentEverything", "a collapse",
