@@ -245,10 +245,3 @@ func TestNoOrderIsLostInAnyRunOfFailovers(t *testing.T) {
 	}
 	d.expectBalance(d.key, 100)
 }
-
-func TestKnownAGoDeskKeepsNoMemoByDefault(t *testing.T) {
-	d := newKeepingDesk(t)
-	d.options.KeepUnhandled = false
-	d.order(d.claim(d.options), "one lamp")
-	d.expectStory(d.claim(d.options), "gap")
-}

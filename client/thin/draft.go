@@ -148,8 +148,12 @@ func (d *draft) End() (*writer.Transition, error) {
 		}
 	}
 	d.Change = noise(min(size.fixed+size.consumed*len(d.Consumed)+size.paid*len(d.Outputs), format.MaxChange))
-	if d.chain.public != nil {
-		d.Change = slices.Concat(d.chain.public, d.Change)
+	if c := d.chain; c.member && !c.teller && d.core.Now.Sub(c.marked) >= time.Second { // as a desk's software does
+		handled := c.number.Load()
+		c.public.Keep, c.marked = &format.Keep{After: handled, Bookmark: handled, Recent: true}, d.core.Now
+	}
+	if public := d.chain.public.Bytes(); public != nil {
+		d.Change = slices.Concat(public, d.Change)
 	}
 	d.lastMade = d.core.Now
 	return &writer.Transition{Content: d.consumed, Signed: d.Transition}, nil

@@ -45,7 +45,8 @@ type Chain struct {
 	key      format.Key
 	member   bool
 	teller   bool
-	public   []byte // that each transition must state again
+	public   format.Public // that each transition must state again
+	marked   time.Time     // when a desk last moved its bookmark
 
 	head   *writer.Transition   // the last that is known to be committed, with only its header
 	number atomic.Uint64        // of head
@@ -64,7 +65,7 @@ func (c *Chain) Adopt(ctx context.Context, through *client.Client) error {
 	head, public, err := conn.LastPublic(ctx, c.key)
 	if err == nil && head.Number > 0 {
 		c.head = &writer.Transition{Signed: &format.Transition{Header: head}, Hash: head.Hash(conn.Net)}
-		c.public = format.Public{Custody: public.Custody, Roster: public.Roster}.Bytes()
+		c.public = format.Public{Custody: public.Custody, Roster: public.Roster}
 	}
 	return err
 }

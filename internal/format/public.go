@@ -27,6 +27,7 @@ const (
 	tagSalt     = 8
 	tagFinal    = 9
 	tagYoung    = 10
+	tagRecent   = 11
 
 	maxPublicFields     = 16
 	maxPublicFieldBytes = 256
@@ -89,6 +90,7 @@ func (j *Junk) Without(first int, ids []NoteID) []NoteID {
 type Keep struct {
 	After    uint64 // keep the notes that later transitions than this one consumed
 	Bookmark uint64 // how far the application has handled; After passes it if too much is unhandled
+	Recent   bool   // a writer may let the oldest go to make room. It has a tag of its own, and operators ignore it.
 }
 
 // Code implements codec.Value.
@@ -141,6 +143,9 @@ func (p Public) Bytes() []byte {
 	if p.Young {
 		fields = append(fields, publicField{tag: tagYoung})
 	}
+	if p.Keep != nil && p.Keep.Recent {
+		fields = append(fields, publicField{tag: tagRecent})
+	}
 	if fields == nil {
 		return nil
 	}
@@ -178,6 +183,8 @@ func SplitChange(change []byte) (_ Public, encrypted []byte, err error) {
 			p.Final = len(f.value) == 0 // likewise
 		case f.tag == tagYoung:
 			p.Young = len(f.value) == 0 // likewise
+		case f.tag == tagRecent && p.Keep != nil:
+			p.Keep.Recent = len(f.value) == 0 // likewise
 		case f.tag == tagJunk:
 			p.Junk.Bits = f.value
 		case f.tag == tagNotJunk:

@@ -7,11 +7,32 @@ import (
 	"noterelay.example/noterelay/internal/format"
 )
 
+// A Mode says how much a chain keeps. It only ever rises, unless the chain is a teller's.
+type Mode uint8
+
+// The modes. They differ in what happens once the kept notes fill their room.
+const (
+	Nothing Mode = iota
+	Recent       // the oldest are let go, unless the program is on its way to them; see recent.go
+	All          // further notes wait until the bookmark moves
+)
+
+// ModeOf returns the mode that a transition states. It may ask for nil.
+func ModeOf(keep *format.Keep) Mode {
+	switch {
+	case keep == nil:
+		return Nothing
+	case keep.Recent:
+		return Recent
+	}
+	return All
+}
+
 // A Keeper decides which consumed notes operators must keep: those past the bookmark. It counts only committed transitions.
 // Later ones are kept in any case, so a transition that is dropped needs nothing undone.
 type Keeper struct {
 	mu    sync.Mutex
-	on    bool
+	mode  Mode
 	limit uint64
 
 	head     uint64
@@ -23,6 +44,8 @@ type Keeper struct {
 	weight uint64      // of kept
 	shared uint64      // likewise
 	news   bool        // notes were handled, and no transition says so yet
+
+	holds holds
 }
 
 type keptEvent struct {
@@ -31,8 +54,8 @@ type keptEvent struct {
 }
 
 // Start comes before any other call. What was consumed up to the transition after is let go already.
-func (k *Keeper) Start(on bool, limit, after uint64) {
-	k.on, k.limit = on, limit
+func (k *Keeper) Start(mode Mode, limit, after uint64) {
+	k.mode, k.limit = mode, limit
 	k.letGo(after)
 }
 
@@ -54,21 +77,28 @@ func (k *Keeper) HasRoom(pending Load) bool {
 func (k *Keeper) IsOn() bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.on
+	return k.mode != Nothing
+}
+
+// Stored returns what a state folder must remember.
+func (k *Keeper) Stored() *Stored {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return &Stored{After: k.after, Recent: k.mode == Recent}
 }
 
 // TurnOn has the chain keep the notes of the transitions that are not committed yet, and of all later ones.
-func (k *Keeper) TurnOn() {
+func (k *Keeper) TurnOn(mode Mode) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.on = true
+	k.mode = max(k.mode, mode)
 }
 
 // TurnOff has the chain keep no more.
 func (k *Keeper) TurnOff() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.on = false
+	k.mode = Nothing
 }
 
 // MaxHeld bounds all that operators hold for a chain, junk included. It leaves them room for the transition that passes it.
@@ -76,8 +106,12 @@ const MaxHeld = format.MaxKeptBytes / 2
 
 // full reports whether notes must wait in the mailbox, given the load of the transitions that are not committed yet.
 func (k *Keeper) full(more Load) bool {
+	return k.mode != Nothing && k.overflows(more) && !k.maySlide()
+}
+
+func (k *Keeper) overflows(more Load) bool {
 	weight := k.weight + more.Weight
-	return k.on && (weight > k.limit || weight+k.shared+more.Shared > MaxHeld)
+	return weight > k.limit || weight+k.shared+more.Shared > MaxHeld
 }
 
 // letGo moves after on, and returns how many notes that frees.
@@ -95,7 +129,7 @@ func (k *Keeper) letGo(number uint64) (notes uint64) {
 func (k *Keeper) Committed(number uint64, rebuilt bool, weigh func() Load) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if !k.on || rebuilt && len(k.kept) == 0 { // a gap must not take earlier notes with it
+	if k.mode == Nothing || rebuilt && len(k.kept) == 0 { // a gap must not take earlier notes with it
 		k.letGo(number)
 		return
 	}
@@ -104,6 +138,7 @@ func (k *Keeper) Committed(number uint64, rebuilt bool, weigh func() Load) {
 		k.kept, k.notes, k.weight = append(k.kept, keptEvent{number, load}), k.notes+load.Notes, k.weight+load.Weight
 		k.shared += load.Shared
 	}
+	k.slide()
 	// A takeover reads all transitions past after. So those with nothing kept are let go too, but never take a note with them.
 	old := k.head - min(k.head, k.limit/TransitionWeight)
 	if len(k.kept) > 0 {
@@ -135,10 +170,10 @@ func (k *Keeper) Ask() *format.Keep {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.news = false
-	if !k.on {
+	if k.mode == Nothing {
 		return nil
 	}
-	return &format.Keep{After: k.after, Bookmark: k.bookmark}
+	return &format.Keep{After: k.after, Bookmark: k.bookmark, Recent: k.mode == Recent}
 }
 
 // Inherit takes on what another writer last asked for, so that a writer which only pays lets go of nothing.
@@ -146,7 +181,7 @@ func (k *Keeper) Ask() *format.Keep {
 func (k *Keeper) Inherit(keep *format.Keep) (bookmark uint64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.on = true
+	k.mode = max(k.mode, ModeOf(keep))
 	k.bookmark = max(k.bookmark, keep.Bookmark)
 	k.letGo(max(keep.After, k.bookmark))
 	return k.bookmark

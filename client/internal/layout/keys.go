@@ -27,10 +27,10 @@ const (
 	CursorKey = "c"
 
 	// KeptKey is present once the chain keeps notes, or this folder has claimed it to have them kept.
-	// It holds the After of this folder's last transition.
+	// It holds a kept.Stored, as of this folder's last transition.
 	KeptKey = "u"
 
-	// KeepStatedKey is present once a committed transition is known to have asked for that.
+	// KeepStatedKey is present once a committed transition is known to have asked that all unhandled notes be kept.
 	KeepStatedKey = "U"
 
 	// LinesKey is where a wallet's store has the lines of its last visits.

@@ -165,7 +165,9 @@ func firstTransitionOf(ctx context.Context, c *remote.Conn, key format.Key) (*fo
 	}
 	public.Custody = key.Custody()
 	if public.Keep != nil { // a thief's bookmark may lie past the chain's end
-		public.Keep = &format.Keep{After: min(public.Keep.After, head.Number), Bookmark: min(public.Keep.Bookmark, head.Number)}
+		keep := *public.Keep
+		keep.After, keep.Bookmark = min(keep.After, head.Number), min(keep.Bookmark, head.Number)
+		public.Keep = &keep
 	}
 	t := &format.Transition{Change: public.Bytes()}
 	t.Header = format.Header{Partition: head.Partition, Number: head.Number + 1, Previous: head.Hash(c.Net), Account: head.Account, Marks: head.Marks}

@@ -22,6 +22,7 @@ func (w *Writer) SetBookmark(number uint64) error {
 	if err := w.setPlace(layout.BookmarkKey, number); err != nil {
 		return err
 	}
+	w.keeper.AwaitBookmarks()
 	w.keeper.Handled(number)
 	w.Post(nil)
 	return nil

@@ -140,7 +140,7 @@ func (d drafting) End() (*writer.Transition, error) {
 		p.Signed.Binding = d.draft.Account
 	}
 	keep := w.askToKeep(d.draft)
-	p.StatesKeep = keep != nil
+	p.StatesKeep = keep != nil && !keep.Recent
 	p.Signed.Change = format.Public{
 		Keep: keep, Junk: w.leaveOutJunk(p), Custody: api.ExtrasOf(p.Event).Custody, Roster: api.ExtrasOf(p.Event).Roster, Leaving: p.Leaving, Final: p.Final, Snapshot: snapshot,
 		Young: carries && w.Tip().Number == 0,

@@ -49,11 +49,20 @@ func (w *Writer) Watch(ctx context.Context, after uint64) iter.Seq2[*api.Event, 
 			yield(nil, err)
 			return
 		}
+		reader := w.keeper.NewReader(after, func() { w.Post(nil) })
+		defer reader.Close()
+		handle := func(e *api.Event, err error) bool {
+			more := yield(e, err)
+			if more && err == nil {
+				reader.Passed(e.Number)
+			}
+			return more
+		}
 		for after := after; ; {
 			var more bool
 			_, advanced := w.Book.Head()
 			ended := cmp.Or(context.Cause(ctx), w.Err())
-			after, more = w.replay(after, yield)
+			after, more = w.replay(after, handle)
 			if !more {
 				return
 			}

@@ -12,8 +12,8 @@ import (
 	"noterelay.example/noterelay/client/internal/folder"
 	"noterelay.example/noterelay/client/internal/kept"
 	"noterelay.example/noterelay/client/internal/layout"
+	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/codec"
 )
 
 // DefaultMaxUnhandled is the default of WriterOptions.MaxUnhandled. It holds about 200,000 short notes.
@@ -25,7 +25,7 @@ type Unhandled struct {
 	Bytes uint64 // as they count toward Limit
 	Limit uint64
 	Junk  uint64 // bytes that operators hold besides, since they arrived together with those notes
-	Full  bool   // the writer consumes no more until the bookmark moves
+	Full  bool   // the writer consumes no more until the program has handled some
 }
 
 // Unhandled returns what operators keep for this writer's chain.
@@ -46,8 +46,8 @@ func (o *WriterOptions) checkKeep() error {
 // openKeeper works out from the stored events what is kept.
 func (w *Writer) openKeeper() error {
 	k, head := &w.keeper, w.State().Number
-	after := head
-	keeping, err := layout.Get(w.Book.Store, layout.KeptKey, func(c *codec.Coder) { codec.Uint(c, &after) })
+	stored := kept.Stored{After: head}
+	keeping, err := layout.Get(w.Book.Store, layout.KeptKey, stored.Code)
 	if err != nil {
 		return err
 	}
@@ -56,8 +56,13 @@ func (w *Writer) openKeeper() error {
 		return err
 	}
 	w.duties.keepStated = stated != nil
-	after = min(max(after, w.Trimmed()), head)
-	k.Start(keeping || w.options.KeepUnhandled, cmp.Or(w.options.MaxUnhandled, DefaultMaxUnhandled), after)
+	after, mode := min(max(stored.After, w.Trimmed()), head), kept.Nothing
+	if w.options.KeepUnhandled || keeping && !stored.Recent {
+		mode = kept.All
+	} else if keeping {
+		mode = kept.Recent
+	}
+	k.Start(mode, cmp.Or(w.options.MaxUnhandled, DefaultMaxUnhandled), after)
 	for e, err := range w.Events(after) {
 		if err != nil {
 			return err
@@ -74,16 +79,19 @@ func (w *Writer) rememberKeeping() {
 	if !w.options.KeepUnhandled || w.Core.Err() != nil {
 		return
 	}
-	stored, err := w.Book.Store.Get(layout.KeptKey)
-	if err == nil && stored == nil {
-		err = w.Book.Write(layout.PutNumber(layout.KeptKey, w.State().Number))
+	var stored kept.Stored
+	keeping, err := layout.Get(w.Book.Store, layout.KeptKey, stored.Code)
+	if err == nil && (!keeping || stored.Recent) {
+		err = w.Book.Write(w.putKept())
 	}
 	if err != nil {
 		w.Core.Stop(err)
 	}
 }
 
-// mustStateKeep reports whether no transition says yet that the chain keeps notes. Other folders learn that only from one.
+func (w *Writer) putKept() statestore.Edit { return layout.Put(layout.KeptKey, w.keeper.Stored().Code) }
+
+// mustStateKeep reports whether no transition says yet that the chain keeps all. Other folders learn that only from one.
 // A desk that is leaving takes no payments.
 func (w *Writer) mustStateKeep() bool {
 	stated := w.duties.keepStated || w.anyPending(func(p *folder.Pending) bool { return p.StatesKeep })
@@ -115,11 +123,17 @@ func (w *Writer) untilBookmark(now time.Time) time.Duration {
 // askToKeep returns what the next transition asks of operators, or nil, and has that stored with it.
 func (w *Writer) askToKeep(d *booking.Draft) *format.Keep {
 	if d.Account == nil && hasPayout(d.Event.Received) { // its memo says whom to pay outside, and nothing else has that
-		w.keeper.TurnOn()
+		w.keeper.TurnOn(kept.All)
+	} else if d.Account != nil && !d.Teller && len(d.Event.Received) > 0 && !w.options.KeepNothing {
+		w.keeper.TurnOn(kept.Recent)
+	}
+	if d.LowDisks { // which take only transitions that free room
+		w.keeper.Shed()
 	}
 	keep := w.keeper.Ask()
 	if keep != nil {
-		w.Unstored = append(w.Unstored, layout.PutNumber(layout.KeptKey, keep.After))
+		stored := kept.Stored{After: keep.After, Recent: keep.Recent}
+		w.Unstored = append(w.Unstored, layout.Put(layout.KeptKey, stored.Code))
 	}
 	return keep
 }
@@ -134,8 +148,8 @@ func hasPayout(booked []api.Incoming) bool {
 	return false
 }
 
-// An unhandled note is never let go to make room. Once operators keep as much as they may,
-// the writer consumes nothing more, and notes wait in the mailbox until the bookmark moves.
+// Once operators keep as much as they may, and the keeper lets none of it go,
+// the writer consumes nothing more, and notes wait in the mailbox.
 
 // pendingLoad returns what operators will keep for the transitions that are not committed yet.
 func (w *Writer) pendingLoad() (load kept.Load) {
@@ -156,8 +170,9 @@ func (w *Writer) roomToKeep() bool {
 // whileRoom returns a context that ends with ErrUnhandled once notes wait for room. Only the call that has the mailbox may use it.
 func (w *Writer) whileRoom(ctx context.Context) (_ context.Context, release func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
+	w.keeper.Insist(true)
 	w.Post(func() { w.outOfRoom = cancel })
-	return ctx, func() { cancel(nil) }
+	return ctx, func() { w.keeper.Insist(false); cancel(nil) }
 }
 
 // endReceiveIfFull ends the context of whileRoom, once all that fits is committed.

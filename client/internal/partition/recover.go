@@ -199,8 +199,12 @@ func (w *Writer) adoptRecovered(r *recovered, edits []statestore.Edit) error {
 		edits = append(edits, layout.Put(layout.Numbered(layout.EventPrefix, e.Number), func(c *codec.Coder) { api.CodeEvent(e, c) }))
 	}
 	if r.keep != nil {
+		edits = append(edits, layout.PutNumber(layout.BookmarkKey, w.keeper.Inherit(r.keep)))
+		edits = append(edits, w.putKept())
+	}
+	if r.keep != nil && !r.keep.Recent {
 		w.duties.keepStated = true
-		edits = append(edits, layout.PutNumber(layout.KeepStatedKey, 1), layout.PutNumber(layout.KeptKey, r.keep.After), layout.PutNumber(layout.BookmarkKey, w.keeper.Inherit(r.keep)))
+		edits = append(edits, layout.PutNumber(layout.KeepStatedKey, 1))
 	}
 	if err := w.Book.Write(edits...); err != nil {
 		return err

@@ -83,20 +83,23 @@ type WriterOptions struct {
 	// Opaque neither seals nor opens: a Memo is a note's raw bytes. Accept sees
 	// them and may set Asset and Amount. The event log does not keep them.
 	Opaque bool
-	// KeepUnhandled has operators keep a desk's consumed notes until SetBookmark passes them,
-	// so that a writer which takes over has their events. All later writers of the chain go on doing so.
-	// It is off by default, since it costs operators a second write of each note and needs a bookmark.
-	// Turn it on unless a note is safe once OnCommit has seen it. See journal/unhandled-notes.md.
-	// A bank needs no option: its notes are kept from the transition that credits its first payout.
+	// Operators keep a desk's consumed notes until SetBookmark passes them, so that a writer which takes over has
+	// their events. Once those fill MaxUnhandled, Follow waits for each running Watch, and for the bookmark if this
+	// writer has set one. With neither, and in Receive, the oldest are let go. Low disks let go of all but those.
+	//
+	// KeepUnhandled lets nothing go that is past the bookmark, and Receive then returns ErrUnhandled. It holds for all
+	// later writers of the chain. A bank has it without the option, from the transition that credits its first payout.
 	KeepUnhandled bool
+	// KeepNothing is for a program that has no use for notes once they are consumed. It does not begin to keep
+	// a desk's notes, but goes on if another writer has begun. KeepUnhandled overrides it.
+	KeepNothing bool
 	// KeepPayouts has a bank's chain record each payout, so that it can be settled or returned.
 	// It changes nothing for a wallet or a desk.
 	KeepPayouts bool
 	// Bank is for a bank's long-lived writer. It is KeepPayouts and KeepUnhandled, and archives the
 	// chain as a desk's writer does. The chain must have no account.
 	Bank bool
-	// MaxUnhandled bounds what is kept, in bytes. Past it further notes wait in the mailbox until the
-	// bookmark moves, and Receive returns ErrUnhandled. 0 means DefaultMaxUnhandled.
+	// MaxUnhandled bounds what is kept, in bytes. 0 means DefaultMaxUnhandled.
 	MaxUnhandled uint64
 	// MaxNotes caps the notes that one transition consumes, and those that it pays.
 	MaxNotes int
