@@ -126,6 +126,7 @@ func (w *Writer) Events(after uint64) iter.Seq2[*Event, error] {
 }
 
 // Watch is Events that waits for more, until ctx ends or the writer stops, which it yields as an error.
+// While the loop is WriterOptions.MaxUnhandled behind, a desk's Follow waits for it.
 func (w *Writer) Watch(ctx context.Context, after uint64) iter.Seq2[*Event, error] {
 	return w.writer.Watch(ctx, after)
 }

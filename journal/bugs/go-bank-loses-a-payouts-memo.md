@@ -10,4 +10,4 @@
 
 **Cost.** A Go bank that never calls `SetBookmark` stops consuming after 128 MiB, with `ErrUnhandled`.
 
-**Left.** A Go desk still needs `KeepUnhandled`. The same default would stop each desk that sets no bookmark after about 200,000 notes, which is seconds at the peak.
+**Left.** A Go desk was [mended later](go-desk-loses-its-memos.md).

@@ -43,6 +43,7 @@ func (w *Writer) replay(after uint64, yield func(*api.Event, error) bool) (uint6
 }
 
 // Watch is Events that waits for more, until ctx ends or the writer stops, which it yields as an error.
+// While the loop is WriterOptions.MaxUnhandled behind, a desk's Follow waits for it.
 func (w *Writer) Watch(ctx context.Context, after uint64) iter.Seq2[*api.Event, error] {
 	return func(yield func(*api.Event, error) bool) {
 		if err := w.Client.CheckCursor(ctx, w.Key, after, w.State().Number); err != nil {

@@ -140,7 +140,8 @@ type chain struct {
 	pull     host.Slot
 	pace     *pace // nil unless somebody has awaited the owner's answer
 
-	released uint64 // no sources are stored up to this transition; it only shortens a search
+	released  uint64      // no sources are stored up to this transition; it only shortens a search
+	keptWhole []keptWhole // some of the later ones, in order
 
 	callBytes int           // of the transitions in queue and waiters
 	restUntil time.Duration // after a costly check that failed

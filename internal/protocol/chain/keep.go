@@ -95,14 +95,50 @@ func (c *chain) nextKept(from uint64) (number uint64, sources sourceList) {
 func (c *chain) keep(e *entry) {
 	if keeps(e.Transition) && len(e.Sources) > 0 {
 		c.Kept.Last = e.Number
-		for i := range keptIDs(e.Transition, e.Sources) {
-			c.Kept.Bytes += c.boxes.Keep(c.name, e.Sources[i].Position, e.Number, c.allConsumed)
-		}
+		c.keepRuns(e)
 	}
 	if c.Kept.Last > 0 {
 		c.Kept.After = max(c.Kept.After, e.KeepsAfter())
 		c.sweepSoon()
 	}
+}
+
+// mostRemembered bounds a chain's keptWhole. A desk makes fewer transitions between two bookmarks.
+const mostRemembered = 256
+
+func (c *chain) keepRuns(e *entry) {
+	whole, before := 0, c.Kept.Bytes
+	for i, ids := range keptIDs(e.Transition, e.Sources) {
+		at := e.Sources[i].Position
+		added := c.boxes.KeepWhole(c.name, at, e.Number, ids)
+		if added > 0 {
+			whole++
+		} else {
+			added = c.boxes.Keep(c.name, at, e.Number, c.allConsumed)
+		}
+		c.Kept.Bytes += added
+	}
+	if whole == len(e.Sources) && len(c.keptWhole) < mostRemembered {
+		c.keptWhole = append(c.keptWhole, keptWhole{e.Number, c.Kept.Bytes - before})
+	}
+}
+
+// A keptWhole is a transition that had each of its runs to itself, and their size. So its release need read nothing.
+type keptWhole struct{ number, bytes uint64 }
+
+// releaseRuns returns the bytes that it freed. The numbers must ascend from call to call.
+func (c *chain) releaseRuns(number uint64, sources []format.Source) (freed uint64) {
+	if len(c.keptWhole) > 0 && c.keptWhole[0].number == number {
+		for _, source := range sources {
+			c.boxes.ReleaseWhole(c.name, source.Position)
+		}
+		freed, c.keptWhole = c.keptWhole[0].bytes, c.keptWhole[1:]
+		return freed
+	}
+	for _, source := range sources {
+		freed += c.boxes.Release(c.name, source.Position, number)
+	}
+	return freed
 }
 
 // letsGo reports whether a transition would free some of what is kept.
@@ -140,10 +176,8 @@ func (c *chain) release() (cost int, more bool) {
 		if cost >= host.RoundBudget {
 			return cost, true
 		}
-		for _, source := range sources {
-			c.Kept.Bytes -= c.boxes.Release(c.name, source.Position, number)
-			cost += host.KeyCost
-		}
+		c.Kept.Bytes -= c.releaseRuns(number, sources)
+		cost += len(sources) * host.KeyCost
 		c.h.Disk.Delete(c.sourcesKey(c.name, number))
 		c.released = number
 		if number == c.Kept.Last {

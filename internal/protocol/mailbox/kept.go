@@ -2,6 +2,7 @@ package mailbox
 
 import (
 	"math"
+	"slices"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -59,13 +60,36 @@ func (b *Boxes) Keep(mailbox format.Address, p format.Position, number uint64, c
 	case found && r.SetAside():
 		k.Notes = r.Notes
 	case found && consumed(&r):
-		k.Notes, added = r.Notes, uint64(format.SizeOf(r.Notes))
-		b.Remove(mailbox, []Ref{r.Ref()}, 0)
-		b.shardOf(mailbox).hasKeys = true
-		b.h.Disk.Insert(entryKey(b.h.Net.ShardOf(mailbox), p), &slot{mailbox, setAside})
+		k.Notes, added = r.Notes, b.leaveInLane(mailbox, &r)
 	}
 	b.h.Disk.Save(b.keptKey(mailbox, p), &k)
 	return added
+}
+
+// KeepWhole is Keep for the usual run, which is here and has just these ids. It does nothing for any other.
+// No other transition can want such a run. So its record is new, and never reaches the tables if it is released soon.
+func (b *Boxes) KeepWhole(mailbox format.Address, p format.Position, number uint64, ids []format.NoteID) (added uint64) {
+	r, found := b.Find(mailbox, p)
+	hasID := func(n format.Note, id format.NoteID) bool { return n.ID == id }
+	if !found || r.SetAside() || !slices.EqualFunc(r.Notes, ids, hasID) {
+		return 0
+	}
+	b.h.Disk.Insert(b.keptKey(mailbox, p), &Kept{number, r.Notes})
+	return b.leaveInLane(mailbox, &r)
+}
+
+// ReleaseWhole undoes KeepWhole, and reads nothing.
+func (b *Boxes) ReleaseWhole(mailbox format.Address, p format.Position) {
+	b.h.Disk.Delete(b.keptKey(mailbox, p))
+	b.h.Disk.Delete(entryKey(b.h.Net.ShardOf(mailbox), p))
+}
+
+// leaveInLane takes a run out of its mailbox, and returns the bytes that its record must hold.
+func (b *Boxes) leaveInLane(mailbox format.Address, r *Stored) uint64 {
+	b.Remove(mailbox, []Ref{r.Ref()}, 0)
+	b.shardOf(mailbox).hasKeys = true
+	b.h.Disk.Insert(entryKey(b.h.Net.ShardOf(mailbox), r.Position), &slot{mailbox, setAside})
+	return uint64(format.SizeOf(r.Notes))
 }
 
 // Release undoes Keep, unless a later transition wants the run too. It returns the bytes that it freed.

@@ -46,7 +46,8 @@ func (b *Boxes) loadShards() {
 			from := table.Key(format.Shard(next))
 			next = len(b.shards)
 			b.h.Disk.Scan(from, end, func(key, _ []byte) bool {
-				b.shards[host.ShardOfKey(key)].hasKeys = true
+				s := &b.shards[host.ShardOfKey(key)]
+				s.hasKeys, s.hasWaiting = true, s.hasWaiting || table == host.TableMailbox
 				next = int(host.ShardOfKey(key)) + 1
 				return false
 			})
@@ -57,7 +58,7 @@ func (b *Boxes) loadShards() {
 // giveKeys reads nothing, since most mailboxes are in no cache.
 func (b *Boxes) giveKeys(mailbox format.Address, r Ref, value codec.Value) {
 	s := b.shardOf(mailbox)
-	s.hasKeys = true
+	s.hasKeys, s.hasWaiting = true, true
 	b.quota.most[s.id] += r.Bytes
 	b.h.Disk.Add(b.key(host.TableMailbox, mailbox), &Usage{r.Arrival, r.Arrival + 1, r.Notes, r.Bytes})
 	b.h.Disk.Insert(b.key(host.TableRun, mailbox).Uint(r.Arrival), value)
@@ -66,7 +67,7 @@ func (b *Boxes) giveKeys(mailbox format.Address, r Ref, value codec.Value) {
 
 // keyed returns the usage of a mailbox's runs that have keys. They arrived before all others.
 func (b *Boxes) keyed(s *shard, mailbox format.Address) Usage {
-	if !s.hasKeys {
+	if !s.hasWaiting {
 		return Usage{}
 	}
 	var u Usage

@@ -80,6 +80,7 @@ type shard struct {
 
 	spilled    host.Count // the runs that arrived before this have keys
 	hasKeys    bool       // it may have runs with keys
+	hasWaiting bool       // and some of those may be in mailboxes, and not only set aside
 	keyedBytes uint64     // about their size
 	evicting   host.Key   // where evict goes on among those, or zero
 }
