@@ -232,6 +232,7 @@ func TestAnEarlierReturnIsJudgedByItsArchivedTag(t *testing.T) {
 		standby := w.skipper(desk, "")
 		try.OK(t, standby.Receive(ctx))
 		events := try.All(standby.Events(0))
+		slices.Reverse(events)
 		back := events[slices.IndexFunc(events, func(e *client.Event) bool { return len(e.Received) > 0 })].Received[0]
 		if back.PassedOn() != proved || back.Suspended() == proved {
 			t.Fatalf("a return was misjudged: %s", back.Discarded)

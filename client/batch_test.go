@@ -15,7 +15,7 @@ import (
 func (w *world) fundedDesk(amount uint64) client.Key {
 	key := client.GenerateKey()
 	w.send(usd(key, amount))
-	writer := w.writer(w.client, key, client.WriterOptions{Account: soleDesk(key)})
+	writer := w.writer(w.client, key, client.WriterOptions{Account: soleDesk(key), KeepNothing: true})
 	try.OK(w.t, errors.Join(writer.Receive(w.t.Context()), writer.Close()))
 	return key
 }

@@ -78,7 +78,9 @@ func TestATallyNeedsEachTransitionThatMayCount(t *testing.T) {
 	for name, elsewhere := range map[string]func(*uncarried){
 		"consumed": func(u *uncarried) {
 			u.sendFrom(u.bank, usd(u.desk, 1))
-			u.receive(u.desk, 1)
+			other := u.open(u.client, u.desk, client.WriterOptions{})
+			try.OK(u.t, other.Receive(u.t.Context()))
+			try.OK(u.t, errors.Join(other.SetBookmark(other.State().Number), other.Close())) // so operators keep no note
 		},
 		"paid under the first release": func(u *uncarried) { u.payAsFirstRelease(u.desk, u.wallet) },
 	} {

@@ -203,7 +203,8 @@ func foundAs(w *world, account *client.Account, desks int, keys ...client.Key) *
 	}
 	for _, key := range tr.desks {
 		w.sendFrom(tr.bank, usd(key, deposit))
-		tr.receiveWith(key, client.WriterOptions{Account: tr.account, Credit: &client.Policy{Senders: []client.Address{tr.bank.Address()}}}, 1)
+		credit := &client.Policy{Senders: []client.Address{tr.bank.Address()}}
+		tr.receiveWith(key, client.WriterOptions{Account: tr.account, Credit: credit, KeepNothing: true}, 1)
 	}
 	return tr
 }

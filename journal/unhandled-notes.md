@@ -51,3 +51,38 @@ That is what bounds the limit: software that never sets the bookmark pays it at 
 `peak.json` for 8 s, in turn with its desks as they are and patched to keep notes and bookmark each event: the nodes took 152 and 141 µs of CPU a note
 without, and 141 and 177 µs with. No run had a violation. The machine's load moved the ack p99 from 0.2 to 5.7 s, so these runs do not settle the cost.
 If it matters, leave a kept run in memory until it would be filed: software that bookmarks promptly would then cause no second write.
+
+## Keeping by default
+
+A Go desk kept nothing without `KeepUnhandled`. To turn that on for all would stop, at 128 MiB, each program that follows release 0.7's manual, which sets no bookmark.
+
+| option | verdict |
+| --- | --- |
+| `OpenWriter` demands a choice | Every such program stops at once. |
+| A `Watch` loop that goes on has handled the event, and moves the bookmark | A loop that only queues events, or a second one for a display, would let go of what nobody has handled. |
+| A window of the newest 128 MiB | The manual's own loop falls further behind whenever its desk drains a backlog, and would lose memos then. |
+| The window, until the chain's first bookmark | A program that calls `Receive`, then handles and bookmarks, would get `ErrUnhandled` behind a backlog. One `receive --handled` would change its desk for good. |
+| **The window, and `Follow` waits for a running `Watch` or a bookmark that this run moves** | Chosen. |
+
+So evidence that a program reads events only ever keeps more, and only a bookmark lets go early. `Receive` never waits, since its caller may be the one that would handle the notes.
+Tag 11 tells later writers that they may slide too. Without it a standby would take the window for `KeepUnhandled`, and stop.
+Low disks take only transitions that free room, so there the window shrinks to what is held. The commands set `KeepNothing`: they print what they consume, and would print it again from each new folder.
+
+**What is left.** A program that neither watches nor bookmarks while it follows, or that calls `Receive`, has only the newest 128 MiB. So has one between its `Follow` and its `Watch`.
+A program that takes every event of a new folder for new now sees old notes again, which nine of our own tests did. A repeat is within the promises and a loss is not, so the changelog has that step.
+
+**Cost.** The benchmark's desks now move their bookmarks once a second. Three nodes took 162,000 notes for six desks, on two busy cores. This is the CPU of `commit` and `sweep` in their profiles:
+
+| | for a note at one node | over keeping nothing |
+| --- | --- | --- |
+| Nothing kept | 1.1 µs | |
+| Kept, as it was | 2.9 µs | 1.8 µs |
+| Kept, with `KeepWhole` | 1.9 µs | 0.8 µs |
+
+That is 4 µs for a purchase at five nodes, or 1% of a payment. The nodes' whole CPU, 141 to 156 µs a note, did not tell the three apart. The desks' share was under 0.1 µs a note.
+Each node also logs a kept note a second time: 80 MiB more in those runs, or the notes' size. A transition that keeps takes at most 2,048 notes, as at `desk run`.
+
+A run that one transition consumes whole is nobody else's. So its record is inserted and not put, and its deletion leaves no marker for the tables. Its release reads nothing.
+Kept runs also made every wallet of their shard look for keys of an earlier format, and no longer do.
+
+Leaving a kept run in its fresh block would save the second write. It was not built: blocks would stay in memory three times as long, which at the peak is about all the room that they have.

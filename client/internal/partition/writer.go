@@ -49,7 +49,8 @@ func openWriterStore(ctx context.Context, c *remote.Conn, key format.Key, option
 // WriterOptions adjust a Writer. Callbacks must not wait for the Writer's methods.
 type WriterOptions struct {
 	// State is a folder that keys, networks and outboxes may share. With "" the
-	// state is in memory: balances survive at the operators with the idempotency keys, but events do not.
+	// state is in memory: balances survive at the operators with the idempotency keys, but events do not,
+	// except those of a desk's or a bank's notes that are past the bookmark.
 	State string
 	// Memory takes the place of State, and keeps the state for the next writer of this process.
 	Memory *folder.Memory
@@ -78,7 +79,7 @@ type WriterOptions struct {
 	// It is not asked about returns, nor about a wallet's advices, whose money a teller has credited already.
 	// Only the account's banks and the list in the chain make a payment a payout.
 	// It may change Memo, say to drop it from the event log, and the Asset and Amount of a direct note.
-	// It may see a note again that was not committed, so act on events instead.
+	// It may see a note again that was not committed, or that a takeover finds unhandled, so act on events instead.
 	Accept func(*api.Incoming) bool
 	// Opaque neither seals nor opens: a Memo is a note's raw bytes. Accept sees
 	// them and may set Asset and Amount. The event log does not keep them.
@@ -109,7 +110,8 @@ type WriterOptions struct {
 	Draining func(done, total uint64)
 	// OnSign sees each transition before it is stored or sent. It may never commit.
 	OnSign func(*api.Event)
-	// OnCommit sees each commit that the writer learns of, in order; after a crash, some again.
+	// OnCommit sees each commit that the writer learns of, in order; after a crash, some again,
+	// and after a takeover those with unhandled notes.
 	OnCommit func(*api.Event)
 }
 
