@@ -12,7 +12,7 @@ import (
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-// newPlainDesk returns a desk whose program sets no option about keeping, but for room for three transitions of one note.
+// newPlainDesk returns a desk that keeps as by default, with room for three transitions of one note.
 func newPlainDesk(t *testing.T) *keepingDesk {
 	d := newKeepingDesk(t)
 	d.options.KeepUnhandled, d.options.MaxUnhandled = false, 9<<10

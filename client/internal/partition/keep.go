@@ -91,7 +91,7 @@ func (w *Writer) rememberKeeping() {
 
 func (w *Writer) putKept() statestore.Edit { return layout.Put(layout.KeptKey, w.keeper.Stored().Code) }
 
-// mustStateKeep reports whether no transition says yet that the chain keeps all. Other folders learn that only from one.
+// mustStateKeep reports whether no transition says yet that the chain keeps all. Other folders learn it only so.
 // A desk that is leaving takes no payments.
 func (w *Writer) mustStateKeep() bool {
 	stated := w.duties.keepStated || w.anyPending(func(p *folder.Pending) bool { return p.StatesKeep })

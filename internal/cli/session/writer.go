@@ -22,7 +22,8 @@ func (s *Session) WriterOptions() (options client.WriterOptions, err error) {
 		options.State, err = filepath.Abs(options.State)
 	}
 	options.EarlierStates, _ = s.Cmd.Flags().GetStringArray(earlierStateFlag) // not every command has it
-	options.KeepNothing = true                                                // a command prints what it consumes, and would print it again from each new folder
+	// A command prints what it consumes, and would print it again from each new folder.
+	options.KeepNothing = true
 	options.Progress = command.NewMeter(s.Cmd, "Rebuilding from the chain")
 	options.Draining = command.NewMeter(s.Cmd, "Draining the mailbox")
 	return options, err

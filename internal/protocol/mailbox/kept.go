@@ -68,7 +68,7 @@ func (b *Boxes) Keep(mailbox format.Address, p format.Position, number uint64, c
 
 // KeepWhole is Keep for the usual run, which is here and has just these ids. It does nothing for any other.
 // No other transition can want such a run. So its record is new, and never reaches the tables if it is released soon.
-func (b *Boxes) KeepWhole(mailbox format.Address, p format.Position, number uint64, ids []format.NoteID) (added uint64) {
+func (b *Boxes) KeepWhole(mailbox format.Address, p format.Position, number uint64, ids []format.NoteID) uint64 {
 	r, found := b.Find(mailbox, p)
 	hasID := func(n format.Note, id format.NoteID) bool { return n.ID == id }
 	if !found || r.SetAside() || !slices.EqualFunc(r.Notes, ids, hasID) {
