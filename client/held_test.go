@@ -34,8 +34,7 @@ func TestAFullPayerBlocksNoMailboxAndLosesNothing(t *testing.T) {
 		for range count {
 			expect(t, <-results, client.Saved)
 		}
-		onCommit := func(e *client.Event) { held += len(e.Received) - len(e.Relayed) }
-		tr.receiveWith(desk, client.WriterOptions{OnCommit: onCommit, KeepNothing: true}, count)
+		tr.receiveWith(desk, client.WriterOptions{OnCommit: func(e *client.Event) { held += len(e.Received) - len(e.Relayed) }}, count)
 	}
 	if waiting := try.All(tr.client.Inbox(t.Context(), desk)); len(waiting) > 0 {
 		t.Fatalf("%d notes were left in the desk's mailbox", len(waiting))

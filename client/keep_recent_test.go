@@ -44,6 +44,30 @@ func TestAGoDeskKeepsItsMemosByDefault(t *testing.T) {
 	d.expectStory(d.claim(d.options), "one lamp")
 }
 
+func TestOnCommitSeesOldNotesOnlyPastABookmark(t *testing.T) {
+	d := newPlainDesk(t)
+	d.order(d.claim(d.options), "a")
+	var seen []string
+	counting := d.options
+	counting.OnCommit = func(e *client.Event) {
+		if e.Rebuilt {
+			seen = append(seen, "gap")
+		}
+		for _, note := range e.Received {
+			seen = append(seen, string(note.Memo))
+		}
+	}
+	second := d.claim(counting)
+	d.expectStory(second, "gap", "a")
+	try.OK(t, second.SetBookmark(second.State().Number))
+	d.order(second, "b")
+	second.Crash()
+	d.claim(counting).Crash()
+	if want := []string{"gap", "b", "gap", "b"}; !slices.Equal(seen, want) {
+		t.Errorf("OnCommit saw %q, want %q", seen, want)
+	}
+}
+
 func TestADeskThatSetsNoBookmarkIsNeverStopped(t *testing.T) {
 	d := newPlainDesk(t)
 	home := d.options

@@ -69,7 +69,8 @@ Tag 11 tells later writers that they may slide too. Without it a standby would t
 Low disks take only transitions that free room, so there the window shrinks to what is held. The commands set `KeepNothing`: they print what they consume, and would print it again from each new folder.
 
 **What is left.** A program that neither watches nor bookmarks while it follows, or that calls `Receive`, has only the newest 128 MiB. So has one between its `Follow` and its `Watch`.
-A program that takes every event of a new folder for new now sees old notes again, which nine of our own tests did. A repeat is within the promises and a loss is not, so the changelog has that step.
+At first `OnCommit` was given all that a takeover found. That broke the demo and five tests, which count there and set no bookmark. So until the chain has a bookmark, it is told of a gap as before.
+A program that reads a new folder's `Events` from 0 still sees old notes again, and so does `Accept`, which may set a direct note's amount. A repeat is within the promises and a loss is not, so the changelog has that step.
 
 **Cost.** The benchmark's desks now move their bookmarks once a second. Three nodes took 162,000 notes for six desks, on two busy cores. This is the CPU of `commit` and `sweep` in their profiles:
 

@@ -92,8 +92,7 @@ func (r realPrograms) forge(ctx context.Context, w *wallet) error {
 
 // empty starts from the wallet's key alone.
 func (r realPrograms) empty(ctx context.Context, c *client.Client, w *wallet) error {
-	_, err := receive(ctx, c, w.key, r.recording(w.key, ""))
-	return err
+	return receive(ctx, c, w.key, r.recording(w.key, ""))
 }
 
 func (r realPrograms) inbox(ctx context.Context, c *client.Client, key client.Key, visit func(client.NoteID)) error {

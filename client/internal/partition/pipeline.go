@@ -56,7 +56,7 @@ func (w host) Committed(t *writer.Transition) {
 	w.intake.Committed(t.Signed.Number, t.Signed.Consumed)
 	w.Book.Unarchived.Add(history.WeightOf(t.Signed.Change))
 	w.noteKeepStated(PendingOf(t))
-	w.announce(PendingOf(t).Event)
+	w.announce(PendingOf(t).Event, PendingOf(t).Event)
 	w.settleErrands(PendingOf(t).Event, true)
 	if slices.ContainsFunc(PendingOf(t).Received, func(note api.Incoming) bool { return note.Debts }) {
 		w.RetryPostponed() // they may have waited for that estate
@@ -64,10 +64,11 @@ func (w host) Committed(t *writer.Transition) {
 	w.archiveIfDue()
 }
 
-func (w *Writer) announce(e *api.Event) {
+// announce takes a committed event, and what OnCommit is to see of it, which may be nil.
+func (w *Writer) announce(e, told *api.Event) {
 	w.keeper.Committed(e.Number, e.Rebuilt, func() kept.Load { return keptLoad(e) })
-	if w.options.OnCommit != nil {
-		w.options.OnCommit(e)
+	if w.options.OnCommit != nil && told != nil {
+		w.options.OnCommit(told)
 	}
 	w.flushSoon(e.Number)
 	w.Book.Advance(e)

@@ -27,15 +27,28 @@ import (
 type recovered struct {
 	keep   *format.Keep // that the last of them asked for, or nil
 	events []*api.Event // in order, up to the chain's head
+	head   *api.Event   // the last of those as a gap, if there may be others
+}
+
+// forCallback returns what OnCommit sees of an event, or nil. A program that has never said what it has handled
+// would take all that is kept for new. So it is told of a gap, and finds the notes among the events.
+func (r *recovered) forCallback(e *api.Event) *api.Event {
+	switch {
+	case r.head == nil || !r.keep.Recent || r.keep.Bookmark > 0:
+		return e
+	case e.Number == r.head.Number:
+		return r.head
+	}
+	return nil
 }
 
 // recoverEvents returns the events after base, given the chain's head as rebuilt. It runs outside the loop.
 func (w *Writer) recoverEvents(base uint64, head *api.Event) (*recovered, error) {
 	keep := api.ExtrasOf(head).Keep
 	if keep == nil || max(base, keep.After) >= head.Number {
-		return &recovered{keep, []*api.Event{head}}, nil
+		return &recovered{keep: keep, events: []*api.Event{head}}, nil
 	}
-	r, from := &recovered{keep: keep}, max(base, keep.After)
+	r, from := &recovered{keep: keep, head: head}, max(base, keep.After)
 	start := new(api.Event)
 	if from > 0 {
 		var err error
@@ -210,7 +223,7 @@ func (w *Writer) adoptRecovered(r *recovered, edits []statestore.Edit) error {
 		return err
 	}
 	for _, e := range events {
-		w.announce(e)
+		w.announce(e, r.forCallback(e))
 	}
 	return nil
 }

@@ -96,7 +96,7 @@ func (w *Writer) takeOver(base, head uint64, account *format.Account) (*recovere
 	}
 	found, err := w.recoverEvents(base, e)
 	if history.Spoiled(w.Key, err) {
-		return &recovered{api.ExtrasOf(e).Keep, []*api.Event{e}}, nil
+		return &recovered{keep: api.ExtrasOf(e).Keep, events: []*api.Event{e}}, nil
 	}
 	return found, err
 }

@@ -110,8 +110,8 @@ type WriterOptions struct {
 	Draining func(done, total uint64)
 	// OnSign sees each transition before it is stored or sent. It may never commit.
 	OnSign func(*api.Event)
-	// OnCommit sees each commit that the writer learns of, in order; after a crash, some again,
-	// and after a takeover those with unhandled notes.
+	// OnCommit sees each commit that the writer learns of, in order; after a crash, some again.
+	// A takeover gives it the unhandled notes if the chain has a bookmark or KeepUnhandled, and otherwise a Rebuilt event.
 	OnCommit func(*api.Event)
 }
 
