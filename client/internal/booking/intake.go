@@ -62,6 +62,8 @@ type Arrivals struct {
 	Last   bool // no backlog was behind them
 	Whole  bool // no old note is still to come
 
+	Awaited bool // customers may be waiting for them, so opening them gives way to nothing
+
 	// For an Usher.
 	From    wire.Cursor // that fetched them
 	Partial bool        // their pass goes on

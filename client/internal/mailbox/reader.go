@@ -71,15 +71,23 @@ func (r *Reader) fetch(ctx context.Context, wait bool, floor uint64) (*wire.Page
 	if !wait && r.getsNowhere(page) {
 		return nil, r.whyStuck()
 	}
-	r.Whole = !page.More || page.Cursor.Session == r.cursor.Session
-	r.Operator, r.From, r.cursor = operator, r.cursor, page.Cursor
 	size := SizeOf(page)
-	r.Behind = page.More && (size == 0 || size >= r.size.Bytes()/4)
+	r.Operator = operator
+	r.movePast(page, size, wait)
 	r.size.Observe(size, time.Since(began))
-	if page.More && size >= wire.MaxPageBytes/4 && r.drain == nil {
+	if r.Behind && size >= wire.MaxPageBytes/4 && r.drain == nil {
 		r.drain = r.pool.Aside(r.pool.Operators...)
 	}
 	return page, nil
+}
+
+// movePast takes a page's cursor, and what that says of the notes behind it.
+func (r *Reader) movePast(page *wire.Page, size int, follows bool) {
+	r.Whole = !page.More || page.Cursor.Session == r.cursor.Session
+	r.From, r.cursor = r.cursor, page.Cursor
+	// A busy mailbox's pass nearly always ends at a note that is still on its way, however large its page.
+	caughtUp := follows && size > 0 && r.Whole && !r.InBacklog()
+	r.Behind = page.More && !caughtUp && (size == 0 || size >= r.size.Bytes()/4)
 }
 
 // reread is a pass that is being read a second time.

@@ -92,6 +92,8 @@ func (l *passingLane) steer(ctx, pass context.Context, w *Writer, box *mailbox.R
 	l.wasBehind = box.InBacklog()
 }
 
+func (l *passingLane) runs() bool { return l.stop != nil }
+
 func (l *passingLane) close() {
 	if l.stop != nil {
 		l.stop()

@@ -228,6 +228,8 @@ func (w *Writer) fetch(
 			box.Found()
 		}
 		a.Last, a.Whole = !box.Behind, box.Whole
+		// New orders wait for a teller's backlog, and new purchases for a shop's until they can pass it.
+		a.Awaited = a.Last || w.IsTeller() || follow && w.isShop() && !lane.runs()
 		if w.options.Draining != nil {
 			w.options.Draining(box.Progress(page))
 		}
@@ -309,7 +311,7 @@ func (w *Writer) unseal(a *booking.Arrivals, opener *api.NoteOpener) {
 		for i, note := range a.Sealed {
 			a.Opened[i] = api.Incoming{ID: note.ID, Stamp: note.Stamp, Memo: note.Sealed}
 		}
-	case a.Last, w.IsTeller(): // new orders wait for a teller's backlog
+	case a.Awaited:
 		a.Opened = api.OpenAwaited(opener, a.Sealed)
 	default:
 		a.Opened = api.OpenAll(opener, a.Sealed)
