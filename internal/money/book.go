@@ -23,6 +23,8 @@ type Note struct {
 	Enclosed []byte
 	// Tagged says that the chain's old tags show the earlier payment that this note returns, and that it has not come back yet.
 	Tagged bool
+	// MayBeEarly says that a teller may not have been given all the notes that were saved before this one was sent.
+	MayBeEarly bool
 	// Doubt, if set, judges a return that no debt or sum covers, from what else is known of earlier releases. It says
 	// Credited if the return is proved, Suspended if it has kept that for a person, and otherwise Read. It may edit the draft.
 	Doubt func() Outcome
@@ -55,6 +57,7 @@ func (d *Draft) Book(note *Note) Verdict {
 	d.noteTime = slip.At(note.ID.Time())
 	defer func() { d.noteTime = 0 }()
 	return d.step(limit, func() Verdict {
+		d.awaitPrices(note)
 		verdict := d.book(note)
 		d.flowsIn(note) // second, since booking opens a bounce
 		d.keepParcel(note)

@@ -101,6 +101,9 @@ const (
 	MoneyIn
 	// ListsIn has no answer. Try the step again with a later Facts.ListsRead.
 	ListsIn
+	// PricesIn has no content. Give it once the lists and offers that the mailbox had when it was asked are booked.
+	// It holds for that note.
+	PricesIn
 )
 
 // An Answer is what the operators said to a Need.

@@ -24,6 +24,20 @@ func WaitsItsTurn(s slip.Slip, isOutput bool) bool {
 	return false
 }
 
+// awaitPrices keeps a take from passing a price or an offer that its pass lacks.
+func (d *Draft) awaitPrices(note *Note) {
+	if !note.MayBeEarly {
+		return
+	}
+	s := note.Slip
+	if m, is := s.(*slip.Mandate); is {
+		s = m.Slip
+	}
+	if _, takes := s.(*slip.Take); takes {
+		d.ask(Need{Question: PricesIn})
+	}
+}
+
 // lacksMoney is the reason for an order that its account does not cover. A payment is saved before it reaches the
 // payee's teller, and its payee may spend it at once. So that refusal waits for whatever is on its way.
 func (d *Draft) lacksMoney() slip.Reason {

@@ -47,14 +47,16 @@ const StandingQuestion: Codec<{ flags: number; about?: Uint8Array }> = {
 const FlaggedPage = struct({ runs: list(f.Run, 4096), cursor: Cursor, flags: u8, number: u64 });
 
 /**
- * `crowded` says that an output has lately waited for room in the mailbox. `recovered` is as in a standing.
+ * `crowded` says that an output has lately waited for room in the mailbox. `recovered` is as in a standing. `mixed` is for tellers.
  * `skipped` has a bit for each of the fetch's marks whose note is in the mailbox, and is left out.
  */
-const Page: Codec<Omit<Of<typeof FlaggedPage>, "flags"> & { more: boolean; crowded?: boolean; recovered?: bigint; skipped?: bigint }> = {
+const Page: Codec<
+  Omit<Of<typeof FlaggedPage>, "flags"> & { more: boolean; crowded?: boolean; mixed?: boolean; recovered?: bigint; skipped?: bigint }
+> = {
   write(out, page) {
     FlaggedPage.write(out, {
       ...page,
-      flags: Number(page.more) + (page.crowded ? 2 : 0) + (page.recovered ? 4 : 0) + (page.skipped ? 8 : 0),
+      flags: Number(page.more) + (page.crowded ? 2 : 0) + (page.recovered ? 4 : 0) + (page.skipped ? 8 : 0) + (page.mixed ? 16 : 0),
     });
     if (page.recovered) u64.write(out, page.recovered);
     if (page.skipped) u64.write(out, page.skipped);
@@ -62,9 +64,16 @@ const Page: Codec<Omit<Of<typeof FlaggedPage>, "flags"> & { more: boolean; crowd
   read(input) {
     const { flags, ...page } = FlaggedPage.read(input);
     const [recovered, skipped] = [4, 8].map((flag) => (flags & flag ? u64.read(input) : undefined));
-    check(flags < 16 && recovered !== 0n && skipped !== 0n, "malformed", "a page has an unknown flag, or a number of 0");
+    check(flags < 32 && recovered !== 0n && skipped !== 0n, "malformed", "a page has an unknown flag, or a number of 0");
     const more = (flags & 1) > 0;
-    return { ...page, more, ...((flags & 2) > 0 && { crowded: true }), ...(recovered && { recovered }), ...(skipped && { skipped }) };
+    return {
+      ...page,
+      more,
+      ...((flags & 2) > 0 && { crowded: true }),
+      ...((flags & 16) > 0 && { mixed: true }),
+      ...(recovered && { recovered }),
+      ...(skipped && { skipped }),
+    };
   },
 };
 

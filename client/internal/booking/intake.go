@@ -67,6 +67,7 @@ type Arrivals struct {
 	// For an Usher.
 	From    wire.Cursor // that fetched them
 	Partial bool        // their pass goes on
+	mixed   bool        // as in a wire.Page
 }
 
 // A place is where a page showed a note. Pages show different parts of a run, so only one page's indexes compare.
@@ -138,7 +139,7 @@ func (in *Intake) sift(pass context.Context, page *wire.Page) *Arrivals {
 	for i := range page.Runs {
 		total += len(page.Runs[i].Notes)
 	}
-	a := &Arrivals{Sealed: make([]*format.Note, 0, total), places: make([]place, 0, total)}
+	a := &Arrivals{Sealed: make([]*format.Note, 0, total), places: make([]place, 0, total), mixed: page.Mixed}
 	in.pages++
 	fresh := make([][]int, len(page.Runs))
 	mailbox.Unseen(page, in.Seen, func(run int, note *format.Note) {

@@ -32,6 +32,11 @@ func goesFirst(n *api.Incoming) bool { return !waitsItsTurn(n) }
 // Admit takes a page's opened notes, and returns those that may be booked now. After the last page of a pass it
 // may also return a cursor. The rest of that pass must then be read again from there.
 func (u *Usher) Admit(a *Arrivals) (now *Arrivals, again *wire.Cursor) {
+	for i := 0; a.mixed && i < len(a.Opened); i++ {
+		if opened := api.BookingOf(&a.Opened[i]).Opened; opened != nil {
+			opened.MayBeEarly = true
+		}
+	}
 	if !a.Partial && u.held == nil && inOrder(a.Opened) {
 		return a, nil
 	}

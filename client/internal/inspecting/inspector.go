@@ -2,6 +2,7 @@
 //
 // A teller refuses an order for a low balance only once it has booked all that was paid to that wallet before.
 // It asks each member and bank of its treasury what is on its way, and then looks in its own mailbox.
+// It looks there too before it fills a take that a replica under repair has served, or releases a desk's expired offer.
 // Anyone can send such orders. So one inspection serves all that wait, and the inspections are paced.
 package inspecting
 
@@ -33,9 +34,9 @@ const (
 	longestGap     = 250 * time.Millisecond
 )
 
-var errMoneyOnItsWay = fmt.Errorf("%w: a payment to the wallet is still on its way", link.ErrTimeout)
+var errOnItsWay = fmt.Errorf("%w: a note that an order must not pass is still on its way", link.ErrTimeout)
 
-// An inspection answers money.MoneyIn for some wallets.
+// An inspection answers one question for the notes of some wallets.
 type inspection struct {
 	wallets map[slip.Wallet]bool
 	done    chan struct{}
@@ -46,9 +47,16 @@ type inspection struct {
 type Inspector struct {
 	Client *remote.Conn
 	Key    format.Key
-	Life   context.Context                                // the writer's
-	Roster func(context.Context) (*format.Account, error) // reads it afresh
+	// These are the writer's.
+	Life    context.Context
+	Account func() *format.Account
+	Refresh func(ctx context.Context, known *format.Account) (*format.Account, error)
 
+	money, prices queue
+}
+
+// A queue has the inspections for one question.
+type queue struct {
 	mu   sync.Mutex
 	next *inspection // which has not begun
 
@@ -57,18 +65,25 @@ type Inspector struct {
 	owed int // calls that the last has cost
 }
 
-// AwaitMoney answers money.MoneyIn for some notes.
-func (in *Inspector) AwaitMoney(ctx context.Context, notes []api.Incoming) error {
-	in.mu.Lock()
-	if in.next == nil {
-		in.next = &inspection{wallets: map[slip.Wallet]bool{}, done: make(chan struct{})}
-		go in.inspectInTurn(in.next)
+// An inspect returns about how many calls it has cost.
+type inspect func(ctx context.Context, wallets map[slip.Wallet]bool) (calls int, _ error)
+
+// Await answers money.MoneyIn or money.PricesIn for some notes.
+func (in *Inspector) Await(ctx context.Context, question money.Question, notes []api.Incoming) error {
+	q, run := &in.money, in.inspectMoney
+	if question == money.PricesIn {
+		q, run = &in.prices, in.inspectPrices
 	}
-	joined := in.next
+	q.mu.Lock()
+	if q.next == nil {
+		q.next = &inspection{wallets: map[slip.Wallet]bool{}, done: make(chan struct{})}
+		go in.runInTurn(q, q.next, run)
+	}
+	joined := q.next
 	for i := range notes {
 		joined.wallets[money.Orderer(api.BookingOf(&notes[i]).Opened)] = true
 	}
-	in.mu.Unlock()
+	q.mu.Unlock()
 	select {
 	case <-joined.done:
 		return joined.err
@@ -77,27 +92,33 @@ func (in *Inspector) AwaitMoney(ctx context.Context, notes []api.Incoming) error
 	}
 }
 
-func (in *Inspector) inspectInTurn(this *inspection) {
+func (in *Inspector) runInTurn(q *queue, this *inspection, run inspect) {
 	defer close(this.done)
-	in.turn.Lock()
-	defer in.turn.Unlock()
-	if in.pace == nil {
+	q.turn.Lock()
+	defer q.turn.Unlock()
+	if q.pace == nil {
 		share := max(int(in.Client.Pool.Rate()/tokenShare), 1)
-		in.pace = rate.NewLimiter(rate.Limit(min(share, callsPerSecond)), callsBurst)
+		q.pace = rate.NewLimiter(rate.Limit(min(share, callsPerSecond)), callsBurst)
 	}
-	_ = in.pace.WaitN(in.Life, min(in.owed, callsBurst)) // if the writer has stopped, the calls fail
-	in.mu.Lock()
-	in.next = nil
-	in.mu.Unlock()
+	_ = q.pace.WaitN(in.Life, min(q.owed, callsBurst)) // if the writer has stopped, the calls fail
+	q.mu.Lock()
+	q.next = nil
+	q.mu.Unlock()
 
-	ctx, cancel := context.WithTimeoutCause(in.Life, in.Client.Pool.Timeout, errMoneyOnItsWay)
+	ctx, cancel := context.WithTimeoutCause(in.Life, in.Client.Pool.Timeout, errOnItsWay)
 	defer cancel()
-	in.owed, this.err = in.inspect(ctx, this.wallets)
+	q.owed, this.err = run(ctx, this.wallets)
 }
 
-// inspect returns about how many calls it has cost.
-func (in *Inspector) inspect(ctx context.Context, wallets map[slip.Wallet]bool) (calls int, _ error) {
-	account, err := in.Roster(ctx)
+func (in *Inspector) inspectPrices(ctx context.Context, _ map[slip.Wallet]bool) (calls int, _ error) {
+	opened, err := in.awaitBooked(ctx, in.Account(), func(n *api.Incoming) bool {
+		return n.Kind == api.KindList || n.Kind == api.KindOffer
+	})
+	return 1 + opened/notesPerCall, err
+}
+
+func (in *Inspector) inspectMoney(ctx context.Context, wallets map[slip.Wallet]bool) (calls int, _ error) {
+	account, err := in.Refresh(ctx, in.Account())
 	if err != nil {
 		return 1, err
 	}
@@ -120,12 +141,12 @@ func (in *Inspector) inspect(ctx context.Context, wallets map[slip.Wallet]bool) 
 }
 
 // AwaitLists lets the grace of the offers that have expired pass. It returns a money.Facts.ListsRead from after that.
-func (in *Inspector) AwaitLists(account *format.Account) (slip.Time, error) {
+func (in *Inspector) AwaitLists() (slip.Time, error) {
 	pause.For(in.Life, time.Duration(money.ExpiryGrace)*time.Millisecond)
 	ctx, cancel := context.WithTimeout(in.Life, in.Client.Pool.Timeout)
 	defer cancel()
 	began := slip.At(in.Client.Now())
-	_, err := in.awaitBooked(ctx, account, func(n *api.Incoming) bool { return n.Kind == api.KindList })
+	_, err := in.inspectPrices(ctx, nil)
 	return began, err
 }
 

@@ -66,7 +66,7 @@ func (w *Writer) draftExpired(d *booking.Draft) (done bool) {
 			if verdict.Need.Question != money.ListsIn {
 				return verdict
 			}
-			w.readLists(d.Account)
+			w.readLists()
 			return money.Verdict{} // which holds up no other maker's
 		}).Done()
 	}
@@ -80,14 +80,14 @@ func (w *Writer) draftExpired(d *booking.Draft) (done bool) {
 }
 
 // readLists has the expiries looked at again, once the lists that the mailbox has now are booked.
-func (w *Writer) readLists(account *format.Account) {
+func (w *Writer) readLists() {
 	e := &w.duties.teller.expiring
 	if e.reading {
 		return
 	}
 	e.reading = true
 	go func() {
-		read, err := w.inspector().AwaitLists(account)
+		read, err := w.inspector().AwaitLists()
 		w.Post(func() {
 			e.reading = false
 			if err == nil { // or else the next look tries again

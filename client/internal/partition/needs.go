@@ -202,8 +202,8 @@ func (w *Writer) askForAside(pass context.Context, need money.Need, waiting *boo
 }
 
 func (w *Writer) answerAside(ctx context.Context, need money.Need, waiting *booking.Aside) (money.Answer, error) {
-	if need.Question == money.MoneyIn {
-		return money.Answer{}, w.inspector().AwaitMoney(ctx, waiting.Opened)
+	if need.Question == money.MoneyIn || need.Question == money.PricesIn {
+		return money.Answer{}, w.inspector().Await(ctx, need.Question, waiting.Opened)
 	}
 	if need.Question != money.Archived {
 		return w.answer(ctx, need)

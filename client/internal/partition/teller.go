@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"context"
 	"sync/atomic"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/clientcore/standby"
 	"noterelay.example/noterelay/internal/clientcore/writer"
-	"noterelay.example/noterelay/internal/format"
 )
 
 // What a teller's writer does unlike a desk's. Wallets wait for it, a standby watches it, and all that it knows is in its chain.
@@ -66,9 +64,10 @@ func (w *Writer) strangers() *rate.Limiter {
 
 // inspector may be called by any goroutine.
 func (w *Writer) inspector() *inspecting.Inspector {
-	roster := func(ctx context.Context) (*format.Account, error) { return w.RefreshAccount(ctx, w.Account()) }
 	own := &w.duties.teller.inspector
-	own.CompareAndSwap(nil, &inspecting.Inspector{Client: w.Client, Key: w.Key, Life: w.Life, Roster: roster})
+	own.CompareAndSwap(nil, &inspecting.Inspector{
+		Client: w.Client, Key: w.Key, Life: w.Life, Account: w.Account, Refresh: w.RefreshAccount,
+	})
 	return own.Load()
 }
 

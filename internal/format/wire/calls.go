@@ -171,6 +171,10 @@ type Page struct {
 	// A fetch's page spares its reader an AskStanding.
 	Crowded   bool   // an output has lately waited for room in the mailbox, so Standing.Blocked may be set
 	Recovered uint64 // as in a Standing
+
+	// Mixed tells a follower that its replica is being repaired.
+	// So this pass may lack a note that was saved before one of this page's was sent.
+	Mixed bool
 }
 
 // MaxPageRuns is the most runs in a Page.
@@ -181,7 +185,7 @@ func (m *Page) Code(c *codec.Coder) {
 	codec.List(c, &m.Runs, MaxPageRuns)
 	m.Cursor.Code(c)
 	recovered, skipped := m.Recovered > 0, m.Skipped > 0
-	codeFlags(c, &m.More, &m.Crowded, &recovered, &skipped)
+	codeFlags(c, &m.More, &m.Crowded, &recovered, &skipped, &m.Mixed)
 	codec.Uint(c, &m.Number)
 	codeFlaggedNumber(c, recovered, &m.Recovered)
 	codeFlaggedNumber(c, skipped, &m.Skipped)

@@ -33,6 +33,12 @@ func (l *Lanes) Surveyed(s *host.Replica) bool {
 	return sl.surveyed.repairs == sl.repairs && sl.surveyed.at >= l.h.InTouchSince(s)
 }
 
+// MayLack reports whether the arrivals before end may lack a run that was saved before one of them was sent.
+// A barrier vouches only for what was saved before it began, and later runs arrive while it repairs.
+func (l *Lanes) MayLack(s *host.Replica, end uint64) bool {
+	return !l.Surveyed(s) || l.MixedBefore(s) > end
+}
+
 // recordSurvey returns done for a barrier that begins now.
 func (l *Lanes) recordSurvey(sl *shardLanes, done func(ok bool)) func(ok bool) {
 	began := moment{l.h.Now, sl.repairs}

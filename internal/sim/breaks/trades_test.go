@@ -86,6 +86,8 @@ var tradeRules = []breakage{
 	inPasses("an order does not wait its turn", "a later order passes", "order.go", "*slip.Order, ", ""),
 	inPasses("a refusal waits for no money", "refused past its money", "order.go", "d.ask(Need{Question: MoneyIn})", ""),
 	inPasses("an expiry waits for no list", "both or neither", "offers.go", " || d.mayBeProlonged(o, reason)", ""),
+	inPasses("a take on a mixed page waits for no price", "a later order passes", "order.go",
+		"d.ask(Need{Question: PricesIn})", ""),
 	inPasses("a desk's offer waits with the takes", "a later order passes", "order.go",
 		"return !isOutput", "return true"),
 	inPasses("a freeze waits with the orders", "a later order passes", "order.go",

@@ -64,6 +64,13 @@ func (e *economy) readPass(waiting []arrival) []arrival {
 			first = append(first, a)
 		}
 	}
+	if e.trouble(0.2) { // the replica is being repaired, and has only the takes
+		last = slices.DeleteFunc(last, func(a arrival) bool { _, takes := a.slip.(*slip.Take); return !takes })
+		first = slices.DeleteFunc(first, func(a arrival) bool { return isPrice(a.letter) })
+		for i := range last {
+			last[i].note.MayBeEarly = true
+		}
+	}
 	pass := append(first, last...)
 	if e.trouble(0.3) { // the transition is full
 		return pass[:e.rand.IntN(len(pass)+1)]
@@ -111,14 +118,25 @@ func (e *economy) oweLists() {
 	s.teller.full = false
 }
 
-// hasMoneyIn reports whether a teller has booked all that was paid to an order's wallet.
-// In the other runs, where it skips any note, it takes that for granted.
-func (e *economy) hasMoneyIn(teller *party, order *money.Note) bool {
+func isPrice(l *letter) bool {
+	switch l.slip.(type) {
+	case *slip.List, *slip.Offer:
+		return l.stamp != nil
+	}
+	return false
+}
+
+// inspect answers MoneyIn or PricesIn for an order, and reports whether that is booked yet.
+// In the other runs, where a teller skips any note, it takes that for granted.
+func (e *economy) inspect(teller *party, question money.Question, order *money.Note) bool {
 	waits := e.Passes && slices.ContainsFunc(e.lettersFor(teller), func(l *letter) bool {
+		if question == money.PricesIn {
+			return isPrice(l) && l.saved > 0
+		}
 		return l.stamp != nil && slices.Contains(money.Credits(l.slip), money.Orderer(order))
 	})
 	if waits {
-		e.counts["an order waits for money"]++
+		e.counts["an order waits for "+map[bool]string{false: "money", true: "a price"}[question == money.PricesIn]]++
 	}
 	return !waits
 }

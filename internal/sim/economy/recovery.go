@@ -254,6 +254,7 @@ func (w *twin) step(lost *transition, rule func(*money.Draft) money.Verdict) mon
 	facts.Full, facts.MayReturn = func(format.Address) bool { return false }, func(format.Address, bool) bool { return true }
 	facts.Answers = maps.Clone(facts.Answers)
 	facts.Answers[money.Need{Question: money.MoneyIn}] = money.Answer{}
+	facts.Answers[money.Need{Question: money.PricesIn}] = money.Answer{}
 	d := money.NewDraft(&facts, w.register, w.balances)
 	verdict := rule(d)
 	for _, out := range d.Outputs {

@@ -28,7 +28,7 @@ func TestTradesBreakNoRule(t *testing.T) {
 func TestNoLaterOrderPassesAPrice(t *testing.T) {
 	report(t, runModel(t, max(*seeds/5, 1), func(c *Config) { withTrades(c); c.Passes = true }),
 		[]string{"an output is late", "an owed list is sent", "an order waits for money", "an expiry waits for a list",
-			"a wallet fills a desk's offer"})
+			"an order waits for a price", "a wallet fills a desk's offer"})
 }
 
 func TestTradesBreakNoRuleWhileKeysChangeTheirRoles(t *testing.T) {

@@ -101,12 +101,13 @@ func (e *economy) take(p *party, t *transition, s step, rule func() money.Verdic
 		if len(t.steps) == 0 {
 			e.oracle.checkNeed(p, s)
 		}
-		if need := s.verdict.Need; need.Question == money.MoneyIn && e.hasMoneyIn(p, &s.arrival.note) {
+		if need := s.verdict.Need; need.Question == money.MoneyIn || need.Question == money.PricesIn {
+			if !e.inspect(p, need.Question, &s.arrival.note) {
+				return s.verdict
+			}
 			t.facts.Answers[need] = money.Answer{}
 			defer delete(t.facts.Answers, need)
 			continue
-		} else if need.Question == money.MoneyIn {
-			return s.verdict
 		}
 		if s.verdict.Outcome != money.Waits || e.trouble(0.2) || !e.answer(p, t.facts, s.verdict.Need) {
 			return s.verdict

@@ -81,3 +81,41 @@ func TestAPassIsNotCutShortAmongRepairedRuns(t *testing.T) {
 	s.After(50*time.Millisecond, pages.Release)
 	s.wantsInOrder(n[4], w, cursor, price, order, answers.Release)
 }
+
+func TestAPageSaysThatItsBarrierMayHaveMissedAnEarlierPrice(t *testing.T) {
+	s, n := five(t)
+	w := s.Writer()
+	cursor := s.cutOffFollower(n[4], w)
+	s.Hold(isGossip)
+	lost := s.Hold(sim.To(n[4]))
+	s.Save(n[1], w.Address)
+	s.Run(2 * time.Second)
+	lost.Stop()
+	s.Heal()
+	s.Run(3 * time.Second)
+
+	// Both notes are saved while the barrier repairs, and only the later one arrives.
+	repair := s.Hold(sim.To(n[4]), sim.Is[*wire.Runs])
+	s.Hold(sim.From(n[3]), sim.To(n[4]), sim.Is[*wire.Append])
+	fetch := w.Call(n[4], &wire.Fetch{Cursor: cursor, Wait: true})
+	s.Run(20 * time.Millisecond)
+	price := s.Save(n[3], w.Address)
+	order := s.Save(n[0], w.Address)
+	s.Run(10 * time.Millisecond)
+	repair.Release()
+	page := scene.Reply[*wire.Page](s.Scene, fetch)
+	got := ids(notesOf(page.Runs))
+	s.want(slices.Contains(got, order.ID) && !slices.Contains(got, price.ID) && !page.More, "the pass lacks the price")
+	s.want(page.Mixed, "the page says that it is mixed")
+}
+
+func TestNoPageOfAReplicaThatMissesNothingIsMixed(t *testing.T) {
+	s, n := five(t)
+	w := s.Writer()
+	for following, i := s.follow(n[4], w), 0; i < len(n); i++ {
+		s.Save(n[i], w.Address)
+		page := scene.Reply[*wire.Page](s.Scene, following)
+		s.want(len(page.Runs) > 0 && !page.Mixed, "the page is not mixed")
+		following = w.Call(n[4], &wire.Fetch{Cursor: page.Cursor, Wait: true})
+	}
+}
