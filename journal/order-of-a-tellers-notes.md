@@ -33,7 +33,7 @@ A barrier that repairs for over 100 ms is repeated while each takes under half o
 - `desk recover` exits with 4 while a teller cannot be told, as on full disks. It writes the new key all the same.
 
 **What is left.**
-- An order that is made within a barrier's time of a price can pass it, at a replica that is being repaired.
+- An order that is made within a barrier's time of a price could pass it, at a replica that is being repaired. [That is fixed for takes](bugs/a-take-passes-a-price-during-a-repair.md).
 - A new price may pass an older take, which had no verdict yet.
 - Wages are saved at the desk's commit, so an order could pass those that were still on their way. [That is fixed](bugs/an-order-passes-its-wages.md).
 - `keepPace` still takes a transition's last source for its newest. That errs by part of one page, and to look up every source would cost each replica a search for each order.
