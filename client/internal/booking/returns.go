@@ -1,6 +1,8 @@
 package booking
 
 import (
+	"slices"
+
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/money"
 )
@@ -32,4 +34,22 @@ func (d *Draft) ReleaseHeld(key string) {
 		d.Returns.Sent++
 	}
 	d.Needed = true
+}
+
+// Spend reports whether one more return may go now.
+func (a *ReturnAllowance) Spend(to format.Address, known bool) bool {
+	kind := StrangersMoney
+	if known {
+		kind = KnownMoney
+	}
+	switch {
+	case a.Sent < a.Most:
+		a.Sent++
+	case len(a.Passed[kind]) < a.MayPass[kind] && !slices.Contains(a.Passed[kind], to):
+		a.Passed[kind] = append(a.Passed[kind], to)
+	default:
+		a.Paced = true
+		return false
+	}
+	return true
 }

@@ -183,7 +183,8 @@ func (w *Writer) facts(d *booking.Draft) *money.Facts {
 		Self: w.Key.Address(), OutputKey: seal.DeskOutputKey(d.Net, w.Key), Account: d.Account, Treasury: d.AccountID,
 		Policy: *w.PolicyInForce(), Trusted: api.TrustedTellers(d.Net), SignerKey: seal.DeskOutputKey(d.Net, w.Key.Signer()), Limits: w.duties.limits,
 		Now: slip.At(w.Client.Now()), Mark: slip.Time(w.Core.Recovered()), LowDisks: d.LowDisks, Recovered: remote.WasRecovered(w.Key), Unread: filled < end,
-		MayReturn: func(to format.Address, known bool) bool { return spend(&d.Returns, to, known) }, Strangers: int(w.strangers().TokensAt(w.Core.Now)), Horizon: w.Book.Gap.Since(), Answers: w.asking.forever,
+		MayReturn: d.Returns.Spend, Strangers: int(w.strangers().TokensAt(w.Core.Now)),
+		Horizon: w.Book.Gap.Since(), Answers: w.asking.forever,
 		ListsRead: max(w.duties.teller.expiring.listsRead, 1),
 		Full: func(a format.Address) bool {
 			full := !w.duties.blocked[a].IsZero()

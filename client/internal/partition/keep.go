@@ -67,7 +67,7 @@ func (w *Writer) openKeeper() error {
 		if err != nil {
 			return err
 		}
-		k.Committed(e.Number, e.Rebuilt, func() kept.Load { return keptLoad(e) })
+		k.Committed(e.Number, e.Rebuilt, func() kept.Load { return booking.KeptLoad(e) })
 	}
 	bookmark, err := w.Bookmark()
 	k.Handled(bookmark)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/client/internal/api"
+	"noterelay.example/noterelay/client/internal/booking"
 	"noterelay.example/noterelay/client/internal/folder"
 	"noterelay.example/noterelay/client/internal/history"
 	"noterelay.example/noterelay/client/internal/kept"
@@ -66,7 +67,7 @@ func (w host) Committed(t *writer.Transition) {
 
 // announce takes a committed event, and what OnCommit is to see of it, which may be nil.
 func (w *Writer) announce(e, told *api.Event) {
-	w.keeper.Committed(e.Number, e.Rebuilt, func() kept.Load { return keptLoad(e) })
+	w.keeper.Committed(e.Number, e.Rebuilt, func() kept.Load { return booking.KeptLoad(e) })
 	if w.options.OnCommit != nil && told != nil {
 		w.options.OnCommit(told)
 	}

@@ -95,10 +95,10 @@ func (w *Writer) recoverNotes(e *api.Event, change []byte, kept *keptReader, ope
 	for i, note := range notes {
 		sizes[i] = note.Size()
 	}
-	api.ExtrasOf(e).Load = new(weighWhole(e, sizes))
+	api.ExtrasOf(e).Load = new(booking.WeighWhole(e, sizes))
 	opened, err := ledger.OpenChange(w.Client.Net, w.Key, &e.Header, change)
 	if err == nil {
-		err = recoverShared(api.ExtrasOf(e).Load, opened)
+		err = booking.RecoverShared(api.ExtrasOf(e).Load, opened)
 	}
 	if err != nil {
 		return err

@@ -3,7 +3,6 @@ package partition
 import (
 	"cmp"
 	"context"
-	"slices"
 	"strings"
 	"time"
 
@@ -39,24 +38,6 @@ type returnPace struct {
 
 	blocked     int       // how many mailboxes were known to be full at the last draft
 	makeUpUntil time.Time // a full mailbox may have wasted the others' share, so Receive stays this long for them
-}
-
-// spend reports whether one more return may go now.
-func spend(a *booking.ReturnAllowance, to format.Address, known bool) bool {
-	kind := booking.StrangersMoney
-	if known {
-		kind = booking.KnownMoney
-	}
-	switch {
-	case a.Sent < a.Most:
-		a.Sent++
-	case len(a.Passed[kind]) < a.MayPass[kind] && !slices.Contains(a.Passed[kind], to):
-		a.Passed[kind] = append(a.Passed[kind], to)
-	default:
-		a.Paced = true
-		return false
-	}
-	return true
 }
 
 // makesUp reports whether Receive must stay for held returns. A short run may be all that they get.
