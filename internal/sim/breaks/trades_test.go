@@ -43,7 +43,7 @@ var tradeRules = []breakage{
 	// Both legs
 	inTrades("a desk's leg is a transfer", "wrong route", "takes.go", "d.payDesk(d.makersLeg(taker, t, got))",
 		"d.send(t.Maker, &slip.Transfer{Payment: slip.Payment{Payer: taker, Payee: t.Maker, Ref: t.Ref, Asset: t.Asset, Amount: t.Amount}})"),
-	inTrades("a leg that bounces is dropped", "money made or lost", "returns.go", "return d.sendToHeir(note, s)", "if s.Trade != nil {\nreturn Verdict{}\n}\nreturn d.sendToHeir(note, s)"),
+	inTrades("a leg that bounces is dropped", "return dropped", "returns.go", "return d.sendToHeir(note, s)", "if s.Trade != nil {\nreturn Verdict{}\n}\nreturn d.sendToHeir(note, s)"),
 	inTrades("a release does not wait for room", "a note stops its recipient", "offers.go", "case d.facts.Full(r.By), d.holdsLegs:", "case d.holdsLegs:"),
 	inTrades("a teller takes a stranger's deal", "money made or lost", "takes.go", "!d.facts.isTeller() || !d.facts.isColleague(note.Stamp)", "!d.facts.isTeller()"),
 
@@ -68,8 +68,8 @@ var tradeRules = []breakage{
 			"if false && !found {\n\t\tat, err"}),
 
 	// Ending
-	inTrades("an old list undoes a newer one", "both or neither", "offers.go", "last.index)) < 0", "last.index)) < -1"),
-	inTrades("a list does not bind an offer that comes late", "false verdict", "offers.go", "d.whyEnded(&quoted, d.listOf(o.Maker))", "d.whyEnded(&quoted, new(stampedList))"),
+	inTrades("an old list undoes a newer one", "false answer", "offers.go", "last.index)) < 0", "last.index)) < -1"),
+	inTrades("a list does not bind an offer that comes late", "dealt what it must refuse", "offers.go", "d.whyEnded(&quoted, d.listOf(o.Maker))", "d.whyEnded(&quoted, new(stampedList))"),
 	inTrades("a list ends a later offer", "false verdict", "offers.go", "list.number > o.Made", "list.number > 0"),
 	inTrades("an offer that has expired stays", "stuck", "offers.go", "d.lookBy(o.Maker, quoted.Until)", ""),
 	inTrades("an offer outlasts a freeze", "not told", "controls.go", "d.releaseEnded(c.Wallet, slip.Frozen)", ""),

@@ -18,7 +18,7 @@ var wordsRules = []breakage{
 	inWords("other words replace the first", heedsAnother, "custody.go", "named.Recovery != held.Recovery || ", ""),
 	inWords("an earlier generation comes back", heedsAnother, "custody.go", "named.Generation <= held.Generation",
 		"named.Generation == held.Generation || named.Generation == 0"),
-	inWords("a frozen wallet gets words", "false answer", "custody.go", "case isFirst && a.Controls.Frozen:",
+	inWords("a frozen wallet gets words", "heeded another key", "custody.go", "case isFirst && a.Controls.Frozen:",
 		"case false:"),
 	inWords("a replaced key's chain gives the account up", "controls broken", "book.go",
 		"s.Payee == note.From && d.isShutOut(note)", "false"),
@@ -36,7 +36,7 @@ var wordsRules = []breakage{
 	inWords("advices go to the thief", "not told", "teller.go", "mailbox := a.mailbox(*to);", "mailbox := *to;"),
 	inWords("a held advice goes to the thief", "false advice", "returns.go", "held.To = a.mailbox(held.To)",
 		"held.To = format.Address([]byte(key[1:]))"),
-	inWords("a thief's full mailbox stops the owner's income", "wrong verdict", "teller.go", "payee.mailbox(t.Payee)",
+	inWords("a thief's full mailbox stops the owner's income", "changed untold", "teller.go", "payee.mailbox(t.Payee)",
 		"t.Payee"),
 
 	// Staff
