@@ -166,7 +166,7 @@ func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, feeds *feed.Feed
 		tokenBytes: map[format.TokenID]int{}, pulls: host.Window{Host: h, Size: 1024},
 		due: map[format.Address]uint32{},
 	}
-	cs.inMemory = make(hints, loadedHints)
+	cs.inMemory = newHints(loadedHints)
 	cs.resting, cs.bindings, cs.verdicts = newResting(h), newBindings(), newVerdicts()
 	cs.ticks = rota{h: h, every: tickEvery, take: (*chain).tick}
 	cs.rests = rota{h: h, every: unloadAfter, take: (*chain).stayLoaded}

@@ -8,31 +8,43 @@ import (
 	"noterelay.example/noterelay/internal/protocol/host"
 )
 
-// loadedHints is enough that few loaded chains share a place.
+// loadedHints is more chains than are mostly loaded.
 const loadedHints = 1 << 14
 
-// hints tells other goroutines which chains are in a set. It may be wrong, and of two chains that share a place it
-// knows the later.
-type hints []atomic.Uint32
+// hints tells other goroutines which chains are in a set. It may be wrong. Each word has the 16-bit tags of the last
+// four chains that share it.
+type hints []atomic.Uint64
 
-// place takes parts of the address that do not choose its shard.
-func (h hints) place(name format.Address) (at *atomic.Uint32, tag uint32) {
-	return &h[binary.BigEndian.Uint32(name[20:])%uint32(len(h))], binary.BigEndian.Uint32(name[24:]) | 1
+func newHints(chains int) hints { return make(hints, chains/2) }
+
+// find takes parts of the address that do not choose its shard. It returns where the tag is in the word, or -1.
+func (h hints) find(name format.Address) (word *atomic.Uint64, tag uint64, shift int) {
+	word = &h[binary.BigEndian.Uint32(name[20:])%uint32(len(h))]
+	tag = uint64(max(binary.BigEndian.Uint16(name[24:]), 1))
+	for tags := word.Load(); tags != 0; tags, shift = tags>>16, shift+16 {
+		if tags&0xffff == tag {
+			return word, tag, shift
+		}
+	}
+	return word, tag, -1
 }
 
 func (h hints) add(name format.Address) {
-	at, tag := h.place(name)
-	at.Store(tag)
+	if word, tag, shift := h.find(name); shift < 0 {
+		word.Store(word.Load()<<16 | tag)
+	}
 }
 
 func (h hints) remove(name format.Address) {
-	at, tag := h.place(name)
-	at.CompareAndSwap(tag, 0)
+	if word, _, shift := h.find(name); shift >= 0 {
+		tags := word.Load()
+		word.Store(tags>>(shift+16)<<shift | tags&(1<<shift-1))
+	}
 }
 
 func (h hints) has(name format.Address) bool {
-	at, tag := h.place(name)
-	return at.Load() == tag
+	_, _, shift := h.find(name)
+	return shift >= 0
 }
 
 // ForeseeBrief reads ahead what it takes to say where a chain stands. Any goroutine may call it.

@@ -36,7 +36,7 @@ func newResting(h *host.Host) *resting {
 	briefs := h.Scale(restingRoom / restingBytes)
 	const placeBytes = 64 // of each brief's share, in the map and the hints
 	pageSize := briefs * (restingBytes - placeBytes) / restingPages
-	return &resting{places: map[format.Address]briefPlace{}, pageSize: pageSize, hints: make(hints, 2*briefs)}
+	return &resting{places: map[format.Address]briefPlace{}, pageSize: pageSize, hints: newHints(briefs)}
 }
 
 func briefAt(page []byte) []byte { return page[lengthSize:][:binary.LittleEndian.Uint16(page)] }

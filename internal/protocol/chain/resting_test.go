@@ -2,6 +2,7 @@ package chain
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"runtime"
 	"testing"
 
@@ -67,5 +68,27 @@ func TestABriefIsItsChainsLatestOrGone(t *testing.T) {
 				t.Fatalf("wallet %d has no brief just after it was added", wallet)
 			}
 		}
+	}
+}
+
+func TestHintsKnowNearlyAllOfTheirSetAndLittleElse(t *testing.T) {
+	const chains = 10_000
+	h, random := newHints(chains), rand.NewChaCha8([32]byte{})
+	names := make([]format.Address, chains)
+	for i := range names {
+		_, _ = random.Read(names[i][:])
+		h.add(names[i])
+	}
+	for _, name := range names[:chains/2] {
+		h.remove(name)
+	}
+	wrong := 0
+	for i, name := range names {
+		if h.has(name) != (i >= chains/2) {
+			wrong++
+		}
+	}
+	if wrong > chains/100 {
+		t.Errorf("%d of %d hints are wrong", wrong, chains)
 	}
 }
