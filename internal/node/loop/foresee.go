@@ -11,9 +11,12 @@ import (
 // spareCores is how many a node needs before it pays to read the store ahead of the loop. With fewer, the CPU is the limit and not the loop.
 const spareCores = 4
 
+// foreseeFrom is the share of its time from which a loop is helped. A read that is made ahead costs the node more.
+const foreseeFrom = 0.7
+
 // foresee has the calling goroutine make the store's slow reads.
 func (l *Loop) foresee(read func(*host.Foresight)) {
-	if runtime.GOMAXPROCS(0) >= spareCores {
+	if l.Share() >= foreseeFrom && runtime.GOMAXPROCS(0) >= spareCores {
 		l.Disk.Store.Foresee(func(r kv.Reader) { read(&host.Foresight{Net: l.core.Network(), Reader: r}) })
 	}
 }
