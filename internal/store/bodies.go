@@ -50,9 +50,21 @@ func bodyAt(stored []byte, s salt) (b body, found bool) {
 	return body{binary.BigEndian.Uint64(fields), binary.BigEndian.Uint32(fields[8:]), binary.BigEndian.Uint32(fields[12:])}, true
 }
 
-// read returns the body, valid until the iterator moves. It is known to be there, so it skips the filters.
-func (b body) read(it *pebble.Iterator) ([]byte, error) {
-	value, err := stepTo(it, b.appendKey(nil))
+// A bodyReader reads bodies. Its iterator sees only one checkpoint's, or each seek would also read a block of
+// the next file in every level, which mostly holds other bodies' deletions.
+type bodyReader struct {
+	*pebble.Iterator
+	round   uint64
+	bounded bool
+}
+
+// read returns a body, valid until the next call. It is known to be there, so it skips the filters.
+func (r *bodyReader) read(b body) ([]byte, error) {
+	if !r.bounded || r.round != b.round {
+		r.round, r.bounded = b.round, true
+		r.SetBounds(body{round: b.round}.appendKey(nil), body{round: b.round + 1}.appendKey(nil))
+	}
+	value, err := stepTo(r.Iterator, b.appendKey(nil))
 	if err == nil && value == nil {
 		return nil, damaged("value %d of the checkpoint at round %d is missing", b.index, b.round)
 	}

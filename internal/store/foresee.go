@@ -104,7 +104,8 @@ func (r *foreseer) open() bool {
 }
 
 func (r *foreseer) readBody(b body) ([]byte, error) {
-	value, err := b.read(r.points)
+	defer r.points.SetBounds(nil, nil)
+	value, err := (&bodyReader{Iterator: r.points}).read(b)
 	if err != nil {
 		return nil, err
 	}

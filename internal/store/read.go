@@ -28,7 +28,7 @@ type view struct {
 type iterators struct {
 	points map[byte]*pebble.Iterator // by a key's first byte, so that each stays among its own files
 	span   *pebble.Iterator          // nil while a Scan uses it
-	bodies *pebble.Iterator
+	bodies bodyReader
 }
 
 // A recall is a recent lookup. One request asks about an absent wallet many times.
@@ -38,7 +38,7 @@ func (its iterators) close() (err error) {
 	for _, it := range its.points {
 		err = errors.Join(err, it.Close())
 	}
-	for _, it := range []*pebble.Iterator{its.span, its.bodies} {
+	for _, it := range []*pebble.Iterator{its.span, its.bodies.Iterator} {
 		if it != nil {
 			err = errors.Join(err, it.Close())
 		}
@@ -126,10 +126,10 @@ func (s *Store) valueOf(stored []byte) []byte {
 }
 
 func (s *Store) readBody(b body) ([]byte, error) {
-	if s.view.bodies == nil {
-		s.view.bodies = s.newIter(nil)
+	if s.view.bodies.Iterator == nil {
+		s.view.bodies.Iterator = s.newIter(nil)
 	}
-	return b.read(s.view.bodies)
+	return s.view.bodies.read(b)
 }
 
 // seek returns what the tables hold at a key, valid until the iterator moves.

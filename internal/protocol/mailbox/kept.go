@@ -74,7 +74,7 @@ func (b *Boxes) KeepWhole(mailbox format.Address, p format.Position, number uint
 	if !found || r.SetAside() || !slices.EqualFunc(r.Notes, ids, hasID) {
 		return 0
 	}
-	b.h.Disk.Insert(b.keptKey(mailbox, p), &Kept{number, r.Notes})
+	b.h.Disk.InsertLent(b.keptKey(mailbox, p), r.Size()+16*len(r.Notes), &Kept{number, r.Notes})
 	return b.leaveInLane(mailbox, &r)
 }
 
