@@ -12,6 +12,8 @@ import (
 // those reads would be the loop's largest cost. Any goroutine may call it. The key is the caller's, or nil.
 func (c *Core) Foresee(f *host.Foresight, key *format.Address, body codec.Value) {
 	switch m := body.(type) {
+	case *wire.Forward:
+		c.Foresee(f, m.Key, m.Body)
 	case *wire.Submit:
 		c.foreseeTransition(f, m.Transition)
 	case *wire.Accept:
@@ -28,12 +30,12 @@ func (c *Core) Foresee(f *host.Foresight, key *format.Address, body codec.Value)
 		}
 	case *wire.Claim:
 		if key != nil {
-			c.chains.Foresee(f, *key, true)
+			c.chains.Foresee(f, *key)
 		}
 	case *wire.ReadChain:
-		c.chains.Foresee(f, m.Partition, m.From == wire.FromSnapshot)
+		c.chains.Foresee(f, m.Partition)
 	case *wire.Prepare:
-		c.chains.Foresee(f, m.Partition, false)
+		c.chains.Foresee(f, m.Partition)
 	case *wire.Feed:
 		if !m.Last { // a feed's last places are compared in memory
 			for i := range m.Chains {

@@ -2,5 +2,5 @@
 
 | was | now |
 | --- | --- |
-| `TestTheRestingRecordsFitTheNodesOwnMemory`, which counted the entries of a cache that is gone | `TestTheRestingBriefsFitTheNodesOwnMemory` measures the heap. `TestABriefIsItsChainsLatestOrGone` checks the contents. |
+| `TestTheRestingRecordsFitTheNodesOwnMemory`, which counted the entries of a cache that is gone | `TestTheRestingBriefsFitTheNodesOwnMemory` measures the heap. `TestAShelfHasAChainsLatestOrNothing` checks the contents. |
 | The default memory of six loops was 6 GiB | It is 12 GiB, in the same test. |

@@ -30,12 +30,14 @@
 //	skip.go    taking that, and owing the past
 //	gap.go     putting a hot past back into the store
 //	resting.go what is known of the chains that were here last
+//	shelf.go   the cache that holds that
 //	rota.go    the turns that chains take in place of timers
 //	foresee.go what other goroutines can read ahead
 package chain
 
 import (
 	"maps"
+	"sync/atomic"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
@@ -77,8 +79,9 @@ type Chains struct {
 	outputs  *output.Outputs
 	loaded   map[format.Address]*chain
 	leaving  map[format.Address]bool // the desks that were leaving when their chains were last seen
-	resting  *resting
-	inMemory hints // the loaded ones
+	resting  resting
+	inMemory hints         // the loaded ones
+	readsIn  []atomic.Bool // by shard: it has read a record there, and still has the shard
 	bindings *bindings
 	closed   map[format.Address]bool
 	dirty    []*chain
@@ -155,7 +158,7 @@ type chain struct {
 
 	unsaved, indexed, ticking, sweeping, merging, gone bool
 	searching, turning                                 bool // a sweep waits for the archive; another peer is about to be asked for a page that was withheld
-	hasCommitted                                       bool // since it was loaded
+	hasCommitted, saved                                bool // since it was loaded
 }
 
 // New opens the chains, and resumes those that have an uncommitted tail or a sweep due.
@@ -166,7 +169,7 @@ func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, feeds *feed.Feed
 		tokenBytes: map[format.TokenID]int{}, pulls: host.Window{Host: h, Size: 1024},
 		due: map[format.Address]uint32{},
 	}
-	cs.inMemory = newHints(loadedHints)
+	cs.inMemory, cs.readsIn = newHints(loadedHints), make([]atomic.Bool, h.Net.Shards)
 	cs.resting, cs.bindings, cs.verdicts = newResting(h), newBindings(), newVerdicts()
 	cs.ticks = rota{h: h, every: tickEvery, take: (*chain).tick}
 	cs.rests = rota{h: h, every: unloadAfter, take: (*chain).stayLoaded}
@@ -184,6 +187,7 @@ func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, feeds *feed.Feed
 	h.OnErase = append(h.OnErase, func(s *host.Replica) {
 		maps.DeleteFunc(cs.closed, func(name format.Address, _ bool) bool { return h.Net.ShardOf(name) == s.ID })
 		cs.resting.Purge()
+		cs.readsIn[s.ID].Store(false)
 		cs.bindings.Purge()
 		for _, c := range cs.loaded {
 			if c.shard == s {
@@ -206,7 +210,6 @@ func (cs *Chains) get(s *host.Replica, name format.Address) *chain {
 	if c == nil {
 		c = &chain{Chains: cs, name: name, shard: s}
 		cs.read(name, &c.state)
-		cs.resting.remove(name)
 		for number := c.committed() + 1; number <= c.Tail.Number; number++ {
 			c.tail = append(c.tail, &entry{Transition: cs.load(name, number)})
 		}
@@ -264,6 +267,10 @@ func (c *chain) touch() {
 }
 
 func (c *chain) save() {
+	if !c.saved {
+		c.saved = true
+		c.resting.forget(c.name)
+	}
 	c.h.Disk.Save(c.key(host.TableChain, c.name), &c.state)
 	c.index()
 }

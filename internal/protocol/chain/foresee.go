@@ -49,25 +49,27 @@ func (h hints) has(name format.Address) bool {
 
 // ForeseeBrief reads ahead what it takes to say where a chain stands. Any goroutine may call it.
 func (cs *Chains) ForeseeBrief(f *host.Foresight, name format.Address) {
-	if !cs.resting.hints.has(name) {
+	if !cs.resting.briefs.hints.has(name) {
 		cs.ForeseeRecord(f, name)
 	}
 }
 
 // ForeseeRecord is ForeseeBrief for a chain that will be loaded.
 func (cs *Chains) ForeseeRecord(f *host.Foresight, name format.Address) {
-	if !cs.inMemory.has(name) {
+	if cs.mustRead(name) {
 		f.Touch(f.Key(host.TableChain, name))
 	}
 }
 
-// Foresee is ForeseeRecord that also reads the chain's last transition: for a reader, or if it takes that to extend it.
-func (cs *Chains) Foresee(f *host.Foresight, name format.Address, forReader bool) {
+// Foresee is ForeseeRecord that also reads what it takes to extend the chain: its last transition, unless that is plain.
+func (cs *Chains) Foresee(f *host.Foresight, name format.Address) {
 	var s state
-	if cs.inMemory.has(name) || !f.Load(f.Key(host.TableChain, name), &s) {
-		return
-	}
-	if s.committed() > 0 && (forReader || !s.Plain) {
+	if cs.mustRead(name) && f.Load(f.Key(host.TableChain, name), &s) && s.committed() > 0 && !s.Plain {
 		f.Touch(f.Key(host.TableTransition, name).Uint(s.committed()))
 	}
+}
+
+// mustRead guesses whether the loop will go to the disk for a record. A call for a sibling's shard only passes through.
+func (cs *Chains) mustRead(name format.Address) bool {
+	return cs.readsIn[cs.h.Net.ShardOf(name)].Load() && !cs.inMemory.has(name) && !cs.resting.records.hints.has(name)
 }

@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"slices"
+
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -79,10 +81,15 @@ func (cs *Chains) certificate(name format.Address) format.Certificate {
 	return s.Certificate
 }
 
-// read fills a zero state from a chain's record on disk, if there is one.
+// read fills a zero state from a chain's record, if there is one.
 func (cs *Chains) read(name format.Address, s *state) {
 	s.Tail.Partition, s.Certificate.Partition = name, name
-	cs.h.Disk.Load(cs.key(host.TableChain, name), s)
+	if record := cs.resting.records.find(name); record != nil {
+		host.MustDecode(slices.Clone(record), s) // or its proof would keep the whole page alive
+	} else {
+		cs.readsIn[cs.h.Net.ShardOf(name)].Store(cs.h.ShardOf(name) != nil)
+		cs.h.Disk.Load(cs.key(host.TableChain, name), s)
+	}
 }
 
 // Summary returns where this replica of a chain stands. Peers and polls ask about

@@ -14,6 +14,9 @@ func walletState(wallet uint32, number uint64) (s state) {
 	binary.BigEndian.PutUint32(s.Tail.Partition[20:], wallet)
 	s.Tail.Number, s.Tail.Term, s.Merged, s.Plain = number, format.Term{Counter: 1, Nonce: 1 << 60}, number, true
 	s.Promise, s.Certificate = s.Tail.Term, format.Certificate{Ballot: s.Tail, Proof: make(format.Proof, 3)}
+	for i := range s.Certificate.Proof {
+		s.Certificate.Proof[i].Path.Siblings = make([]byte, 6*32)
+	}
 	return s
 }
 
@@ -29,43 +32,43 @@ func TestTheRestingBriefsFitTheNodesOwnMemory(t *testing.T) {
 		bytesBefore, objectsBefore := liveHeap()
 		r := newResting(&host.Host{Memory: 128 << 30, OwnMemory: own})
 		for wallet := range uint32(own >> 11) {
-			r.add(walletState(wallet, 1))
+			r.keep(walletState(wallet, 1))
 		}
 		bytes, objects := liveHeap()
 		bytes -= bytesBefore
-		if bytes > own/8 || len(r.places) < own>>12 {
-			t.Errorf("a node with %d MiB keeps %d briefs in %d MiB", own>>20, len(r.places), bytes>>20)
+		if bytes > own/6 || len(r.briefs.places) < own>>13 {
+			t.Errorf("a node with %d MiB keeps %d briefs in %d MiB", own>>20, len(r.briefs.places), bytes>>20)
 		}
 		objects -= objectsBefore
-		if objects > 4*restingPages {
-			t.Errorf("%d briefs are %d objects for the collector", len(r.places), objects)
+		if objects > 4*shelfPages {
+			t.Errorf("%d briefs are %d objects for the collector", len(r.briefs.places), objects)
 		}
 	}
 }
 
-func TestABriefIsItsChainsLatestOrGone(t *testing.T) {
-	r := newResting(&host.Host{OwnMemory: host.LeastMemory})
+func TestAShelfHasAChainsLatestOrNothing(t *testing.T) {
+	r := newShelf(4<<20, recordBytes)
 	latest := map[uint32]uint64{}
 	for step := range uint64(60_000) {
 		wallet := uint32(step * step % 20_011)
 		s := walletState(wallet, step+1)
-		if brief := r.find(s.Tail.Partition); brief != nil {
+		if item := r.find(s.Tail.Partition); item != nil {
 			var got state
-			host.MustDecode(brief, &got)
+			host.MustDecode(item, &got)
 			if got.committed() != latest[wallet] || got.Tail.Partition != s.Tail.Partition {
-				t.Fatalf("wallet %d is at %d, and its brief at %d", wallet, latest[wallet], got.committed())
+				t.Fatalf("wallet %d is at %d, and its item at %d", wallet, latest[wallet], got.committed())
 			}
 		}
 		latest[wallet] = step + 1
 		switch {
 		case step == 30_000:
-			r.Purge()
+			r.clear()
 		case step%7 == 0:
 			r.remove(s.Tail.Partition)
 		default:
-			r.add(s)
+			r.add(&s)
 			if r.find(s.Tail.Partition) == nil || !r.hints.has(s.Tail.Partition) {
-				t.Fatalf("wallet %d has no brief just after it was added", wallet)
+				t.Fatalf("wallet %d has no item just after it was added", wallet)
 			}
 		}
 	}

@@ -73,8 +73,8 @@ func (cs *Chains) readTops() {
 		host.MustDecode(value, &s)
 		if cs.loaded[name] == nil {
 			cs.raiseTop(name, &s)
-			if cs.resting.find(name) == nil && cs.h.ShardOf(name) != nil {
-				cs.resting.add(s)
+			if shard := cs.h.ShardOf(name); shard != nil {
+				cs.resting.keep(s)
 			}
 		}
 		cs.listIfDue(name, &s)

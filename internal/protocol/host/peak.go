@@ -13,8 +13,8 @@ const (
 	peakRatio = 1.25 // to the usual load
 
 	presentSpan  = 2 * time.Second
-	usualWindows = 2 // hot ones, over which the usual load is averaged
-	longestUsual = 5 * time.Minute
+	usualWindows = 3 // hot ones, over which the usual load is averaged
+	longestUsual = 6 * time.Minute
 )
 
 type peak struct {

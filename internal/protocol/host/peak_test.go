@@ -30,7 +30,7 @@ func TestAPeakIsABusySpellAboveTheUsualLoad(t *testing.T) {
 		least, most time.Duration
 	}{
 		{"a rise with cores to spare", 0.2, 5, window, 0, 0},
-		{"a load that lasts", 0.5, 10, 20 * window, window, 4 * window},
+		{"a load that lasts", 0.5, 10, 20 * window, window, 5 * window},
 		{"four times that", 0.6, 40, 2 * window, 2*window - time.Second, 2 * window},
 		{"the usual load again", 0.5, 10, 5 * window, 0, time.Second},
 	} {
