@@ -33,7 +33,11 @@ func (c *Core) Foresee(f *host.Foresight, key *format.Address, body codec.Value)
 			c.chains.Foresee(f, *key)
 		}
 	case *wire.ReadChain:
-		c.chains.Foresee(f, m.Partition)
+		if m.From == wire.FromSnapshot {
+			c.chains.ForeseeHead(f, m.Partition)
+		} else {
+			c.chains.Foresee(f, m.Partition)
+		}
 	case *wire.Prepare:
 		c.chains.Foresee(f, m.Partition)
 	case *wire.Feed:

@@ -10,7 +10,7 @@ import (
 	"noterelay.example/noterelay/internal/protocol/kv"
 )
 
-const foreseenSlots = 1 << 15
+const foreseenSlots = 1 << 12
 
 // foreseen holds the tables' values for keys that the owner is about to read. Any goroutine may use it.
 //

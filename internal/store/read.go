@@ -13,7 +13,7 @@ import (
 const (
 	maxGaps      = 4096
 	maxRecalled  = 1024
-	recalledSize = 2 << 10 // of a value, at the most: a wallet's record passes 1 KiB once rounds are large
+	recalledSize = 8 << 10 // of a value, at the most: enough for a wallet's snapshot
 )
 
 // A view reads the tables as of one checkpoint.

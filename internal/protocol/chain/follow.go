@@ -74,6 +74,9 @@ func bindsMore(theirs, mine *wire.Summary) bool {
 // MergeSummary merges the promise and the claim in a peer's summary, and reports whether this replica Covers the rest.
 func (cs *Chains) MergeSummary(s *host.Replica, theirs *wire.Summary) (covered bool) {
 	name := theirs.Tail.Partition
+	if *theirs == emptySummary(name) { // as most Tips are
+		return true
+	}
 	mine := cs.Summary(name)
 	if bindsMore(theirs, &mine) {
 		c := cs.get(s, name)

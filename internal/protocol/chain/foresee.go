@@ -69,6 +69,14 @@ func (cs *Chains) Foresee(f *host.Foresight, name format.Address) {
 	}
 }
 
+// ForeseeHead reads ahead a chain's last transition, which is mostly all that a wallet needs to start from its key.
+func (cs *Chains) ForeseeHead(f *host.Foresight, name format.Address) {
+	var s recordStart
+	if cs.readsIn[cs.h.Net.ShardOf(name)].Load() && f.Load(f.Key(host.TableChain, name), &s) && s.Committed > 0 {
+		f.Touch(f.Key(host.TableTransition, name).Uint(s.Committed))
+	}
+}
+
 // mustRead guesses whether the loop will go to the disk for a record. A call for a sibling's shard only passes through.
 func (cs *Chains) mustRead(name format.Address) bool {
 	return cs.readsIn[cs.h.Net.ShardOf(name)].Load() && !cs.inMemory.has(name) && !cs.resting.records.hints.has(name)

@@ -188,17 +188,20 @@ func (cs *Chains) OnTip(from host.Source, m *wire.Tip) {
 	if p.Missing(from.Shard)(from.Operator) { // a later answer would only move the goal
 		p.Add(from, m.Tail)
 	}
-	certified := cs.lastCertified(name)
+	certified := new(format.Ballot) // which covers an empty log
+	if p.Count(p.Shard, beyond(certified)) > 0 {
+		certified = cs.lastCertified(name)
+	}
 	if cs.passed(p, certified) {
 		cs.tips.Finish(m.Nonce)
-	} else if slices.ContainsFunc(p.Replies(p.Shard), beyond(certified)) { // otherwise only answers are missing, and the chain may rest
+	} else if p.Count(p.Shard, beyond(certified)) > 0 { // otherwise only answers are missing, and the chain may rest
 		cs.get(from.Shard, name).awaitCommit(m.Nonce)
 	}
 }
 
 // passed reports whether the logs of a majority are each committed here, or outranked by what is.
 func (cs *Chains) passed(p *host.Poll[format.Ballot], certified *format.Ballot) bool {
-	return len(slices.DeleteFunc(p.Replies(p.Shard), beyond(certified))) >= cs.h.Net.Majority()
+	return p.Count(p.Shard, nil)-p.Count(p.Shard, beyond(certified)) >= cs.h.Net.Majority()
 }
 
 // beyond returns the test for a log that a certificate neither covers nor outranks.

@@ -84,10 +84,12 @@ func (cs *Chains) certificate(name format.Address) format.Certificate {
 // read fills a zero state from a chain's record, if there is one.
 func (cs *Chains) read(name format.Address, s *state) {
 	s.Tail.Partition, s.Certificate.Partition = name, name
+	if hint := &cs.readsIn[cs.h.Net.ShardOf(name)]; !hint.Load() && cs.h.ShardOf(name) != nil {
+		hint.Store(true)
+	}
 	if record := cs.resting.records.find(name); record != nil {
 		host.MustDecode(slices.Clone(record), s) // or its proof would keep the whole page alive
 	} else {
-		cs.readsIn[cs.h.Net.ShardOf(name)].Store(cs.h.ShardOf(name) != nil)
 		cs.h.Disk.Load(cs.key(host.TableChain, name), s)
 	}
 }

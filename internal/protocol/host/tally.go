@@ -45,10 +45,10 @@ func (t *Tally[T]) Missing(s *Replica) func(uint8) bool {
 	}
 }
 
-// count returns how many replies count.
-func (t *Tally[T]) count(s *Replica) (count int) {
+// Count returns how many replies count, and pass a test unless that is nil.
+func (t *Tally[T]) Count(s *Replica, test func(T) bool) (count int) {
 	for operator := range t.replies {
-		if _, counts := t.Get(s, uint8(operator)); counts {
+		if value, counts := t.Get(s, uint8(operator)); counts && (test == nil || test(value)) {
 			count++
 		}
 	}
@@ -57,7 +57,7 @@ func (t *Tally[T]) count(s *Replica) (count int) {
 
 // Replies returns the replies that count, in operator order.
 func (t *Tally[T]) Replies(s *Replica) []T {
-	values := make([]T, 0, t.count(s))
+	values := make([]T, 0, t.Count(s, nil))
 	for operator := range t.replies {
 		if value, counts := t.Get(s, uint8(operator)); counts {
 			values = append(values, value)
@@ -68,7 +68,7 @@ func (t *Tally[T]) Replies(s *Replica) []T {
 
 // Quorum returns the replies that count if they are a majority's, and otherwise nil.
 func (t *Tally[T]) Quorum(s *Replica) []T {
-	if t.count(s) > len(s.Epochs())/2 {
+	if t.Count(s, nil) > len(s.Epochs())/2 {
 		return t.Replies(s)
 	}
 	return nil

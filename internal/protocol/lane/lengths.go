@@ -47,7 +47,7 @@ func (sl *shardLanes) unlike(operator uint8) (lengths []format.Position, differs
 	sl.pair(operator, false, func(end format.Position, theirs uint64) {
 		differs = differs || end.Seq != theirs
 		if end.Seq != theirs && end.Seq > 0 {
-			lengths = append(lengths, end)
+			lengths = append(sl.roomFor(lengths), end)
 		}
 	})
 	return lengths, differs
@@ -65,9 +65,17 @@ func (sl *shardLanes) answer(operator uint8, asked []format.Position) (lengths [
 			asked = asked[1:]
 		}
 		if end.Seq > theirs || named && end.Seq > 0 {
-			lengths = append(lengths, end)
+			lengths = append(sl.roomFor(lengths), end)
 		}
 	})
+	return lengths
+}
+
+// roomFor saves a list of lengths from growing lane by lane.
+func (sl *shardLanes) roomFor(lengths []format.Position) []format.Position {
+	if lengths == nil {
+		return make([]format.Position, 0, len(sl.Epochs()))
+	}
 	return lengths
 }
 
