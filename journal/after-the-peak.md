@@ -34,8 +34,31 @@ It took 3.5 minutes, and would grow for good. Now a store that never had the sha
 | rule | finding |
 | --- | --- |
 | Cores or a loop over 40% busy, for at most three windows | At 10,000 a second the loops were already 45% busy, since a node spends spare time on smaller batches. The quiet middle would have used up the allowance. |
-| **That, and a load a quarter above the mean of the last two windows** | Chosen. A load that lasts is the usual one after about three windows, or eight minutes. |
+| **That, and a load a quarter above the mean of the last three windows** | Chosen. A load that lasts is the usual one after about five windows, or ten minutes. |
 
-The load is the work that placement counts. The cost: history stays in the store for as much longer as the peak lasts, and the next pass is up to a third heavier.
+The load is the work that placement counts. The cost: history stays in the store for as much longer as the peak lasts, and the next pass is heavier.
 
-A load of a chain now always reads its record from the store, where a resting one needed no read. That is once for each wallet's write, on a worker.
+## The second run
+
+The first 150 s of the day ran again with those changes, and others. Collecting fell under 2% of a node, and the live heap from 1.1 GB to 0.7. With all five up the network was stable.
+With two lost it was overloaded although each machine had an idle core: **one loop of the eighteen was full,** on a slow machine, and every write waits for it.
+
+Pebble's lookups were then the largest cost, at 8.6% of a node and 11% of its loops. One takes 20 to 25 µs with cold caches and one level, and about 57 in a running node.
+
+| finding | change |
+| --- | --- |
+| **Briefs alone were a wrong guess.** They moved the lookups from fetches to writes and key-only visits, which need the proof. The slice's seeks rose from 2.4% to 2.8%. | A second shelf keeps whole records, for a quarter as many wallets. Each shelf has a sixteenth of a loop's memory. |
+| A worker read ahead for calls that it only passed to a sibling, and nobody did at the sibling. | It reads only in its loop's shards, and for forwarded calls too. |
+| Reading ahead cost 2% more CPU on loops that were 50 to 70% busy, and saved no time. | It begins at 70%. |
+| One hint in eight was lost to another chain's. | Four share a word. |
+| A body's seek read a block of the next file in each level. | Its iterator is bounded. In a test with three levels that took 27 µs, against 28 to 48. |
+| A pass began 105 s into the peak, since the wages had raised the usual load. | The mean is over three windows. |
+| Each answer to a fetch's barrier looked its chain up twice. | An empty one looks up nothing. |
+
+## Tried, and not kept
+
+| | finding |
+| --- | --- |
+| Making the heap's huge pages whole every 10 s | Three operators in one run had 90%, 72% and none of their heaps in huge pages. Their loops took 15.6, 15.6 and 17.1 s. |
+| Blocks of 4 KiB, and an index of one level | A tenth off a lookup. The index of a large store would no longer fit the cache. |
+| Pebble's own `Get` | No quicker than an iterator that is kept. |

@@ -61,7 +61,7 @@ func (cs *Chains) ForeseeRecord(f *host.Foresight, name format.Address) {
 	}
 }
 
-// Foresee is ForeseeRecord that also reads what it takes to extend the chain: its last transition, unless that is plain.
+// Foresee is ForeseeRecord that also reads what it takes to extend the chain: its last transition, unless plain.
 func (cs *Chains) Foresee(f *host.Foresight, name format.Address) {
 	var s state
 	if cs.mustRead(name) && f.Load(f.Key(host.TableChain, name), &s) && s.committed() > 0 && !s.Plain {

@@ -29,7 +29,8 @@ type shelfPlace struct{ page, offset uint32 }
 // newShelf takes about so many bytes, once it is full of items of the usual size.
 func newShelf(room, usualSize int) *shelf {
 	items := room / (usualSize + placeBytes)
-	return &shelf{places: map[format.Address]shelfPlace{}, pageSize: items * usualSize / shelfPages, hints: newHints(items)}
+	pageSize := items * usualSize / shelfPages
+	return &shelf{places: map[format.Address]shelfPlace{}, pageSize: pageSize, hints: newHints(items)}
 }
 
 func itemAt(page []byte) []byte { return page[lengthSize:][:binary.LittleEndian.Uint32(page)] }

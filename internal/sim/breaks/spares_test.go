@@ -13,4 +13,6 @@ var spares = []breakage{
 		edit{"protocol/chain/spares.go", "slices.Contains(m.Delivered, entry.Number)", "!slices.Contains(m.Delivered, 0)"}),
 	broken("a record at rest outlives its shard", "TestARecordAtRestLeavesWithItsShard", "",
 		edit{"protocol/chain/chain.go", "cs.resting.Purge()", ""}),
+	broken("a record at rest outlives a change", "TestAFetchLearnsOfAMissedCommitToAChainAtRest", "",
+		edit{"protocol/chain/chain.go", "c.resting.forget(c.name)", ""}),
 }
