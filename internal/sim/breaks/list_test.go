@@ -63,7 +63,7 @@ var kept = []breakage{
 
 var chains = []breakage{
 	broken("two votes certify", "TestTwoVotesCertifyNothing", "bad certificate",
-		edit{"protocol/host/tally.go", "t.count(s) > len(s.Epochs())/2", "t.count(s) >= len(s.Epochs())/2"}),
+		edit{"protocol/host/tally.go", "t.Count(s, nil) > len(s.Epochs())/2", "t.Count(s, nil) >= len(s.Epochs())/2"}),
 	broken("no spent check", "TestANoteInTwoLanesIsConsumedOnce", "consumed twice",
 		edit{"protocol/spent/spent.go", "clashes = append(clashes, id)", ""}),
 	broken("a restart forgets recent spent ids", "TestSpentIDsOutliveARestart", "wrong note delivered",
