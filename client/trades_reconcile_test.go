@@ -69,6 +69,31 @@ func TestADeskThatHasLostItsDealsIsDebitedOnce(t *testing.T) {
 	a.awaitHoldings(colleague, a.device(colleague), 1000, deposit)
 }
 
+func TestATakeWhoseAnswerARecoveryLostBlamesNoTeller(t *testing.T) {
+	a, ctx := newHalvedAudited(t, 2, spared, restored, spared), t.Context()
+	desk, colleague := a.desks[0], a.desks[1]
+	maker := a.dealer(desk)
+	try.Value(maker.Offer(ctx, "q1", euros))
+	take := client.Take{Offer: a.quoted(maker, desk, 1000), Amount: 100}
+	a.losingWithoutTellers(func() {
+		taker := a.device(colleague)
+		try.Value(taker.Take(ctx, "t1", take))
+		try.OK(t, taker.Close())
+	})
+	a.reconcileAll(colleague, a.tellers[0], desk)
+	taker := a.open(a.connect(impatient), colleague, client.WriterOptions{})
+	explains := func(r client.Result) bool {
+		t.Helper()
+		err := expect(t, r, client.InDoubt).Err
+		return strings.Contains(err.Error(), "before the network's recovery") && !errors.Is(err, client.ErrTellerSilent)
+	}
+	a.eventually("a repeat to name the recovery", func() bool { return explains(taken(taker.Take(ctx, "t1", take))) })
+	if found := try.Value(a.client.Find(ctx, colleague, "t1")).Result; !explains(found) {
+		t.Errorf("its id comes to %v", found.Err)
+	}
+	a.eventually("its writer to say the same", func() bool { return explains(try.Value(taker.Lookup("t1")).Result) })
+}
+
 func TestNoOfferOutlastsARecovery(t *testing.T) {
 	tr, ctx := newTreasury(newWorld(t), 2), t.Context()
 	desk, wallet := tr.desks[0], tr.paidWallet(100)

@@ -12,10 +12,14 @@ Five models that wrote none of the code tested real processes, for 20 to 45 minu
 | Recoveries, after | About 50 rounds of outages, restores and marks lost no saved note. |
 | Trades, after | 45,000 payments, 4,938 fills and 1,247 repricings under 156 faults. No fill had a replaced price. |
 
+## Leads that were traced
+
+- With two operators left out of a recovery, [given-up notes came back](bugs/second-left-out-disk-passes-for-a-witness.md), and [an erased node stalled](bugs/erased-node-waits-for-a-twin.md).
+- Loaded runs that lost loops did not close with the bank's figure. That is no bug. In ten more runs the gap was exactly the payouts and the bank's returns whose notes were lost. The eight that went on to write it off then closed.
+- A take whose desk's shard was lost stays in doubt, and a close writes off exactly its leg and its change. But [its answers were wrong](bugs/rebooked-take-is-called-saved.md).
+
 ## Leads that nobody has traced
 
-- Two loaded runs that lost loops did not close with the bank's figure.
-- When a recovery lost a taking desk's shard, its leg and change were written off, and the take stayed in doubt.
 - With one operator late for an upgrade, `seat sign` failed in 5 of 6 first tries.
 - Orders have outlasted their timeouts on full cores, once by 35 s, probably in `Writer.Close`.
 - Two silent gateways at every operator can hide the healthy nodes from a command with the default timeout.

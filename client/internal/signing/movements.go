@@ -77,6 +77,8 @@ func RecordMovements(p *folder.Pending, net *format.Network, account *format.Acc
 		m := movement.Movement{Kind: movement.Paid, Party: cmp.Or(r.Payee, r.To), Asset: r.Asset, Amount: r.Amount, Ref: r.Ref}
 		if teller {
 			m.Party = r.To
+		} else if r.Trade != nil && r.Trade.Taker { // a debit alone does not say that it was filled
+			m.Kind, m.Party, m.Payee = movement.Gave, r.To, r.Payee
 		}
 		record.Movements = append(record.Movements, m)
 	}

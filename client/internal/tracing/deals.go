@@ -94,6 +94,10 @@ func withVerdict(
 	leg := sent.Leg()
 	leg.Via = teller
 	ending, err := endingOf(ctx, c, key, &leg)
-	sent.Result = VerdictOnTake(sent.Result, ending, nil)
+	var recovered slip.Time
+	if ending == nil && err == nil {
+		recovered, err = c.LastRecovery(ctx, key.Address())
+	}
+	sent.Result = VerdictOnTake(sent.Result, ending, nil, recovered)
 	return sent, err
 }

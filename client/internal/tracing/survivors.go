@@ -188,7 +188,9 @@ func rebookedUnder(
 	for {
 		wanted, ref := api.BatchKey(c.Net, id, len(paid)), c.RefOf(key, id, len(paid))
 		payout := slices.IndexFunc(past.Payouts, func(p ledger.Payout) bool { return p.Key == wanted })
-		i := slices.IndexFunc(all, func(m movement.Movement) bool { return m.Kind == movement.Paid && m.Ref == ref })
+		i := slices.IndexFunc(all, func(m movement.Movement) bool {
+			return (m.Kind == movement.Paid || m.Kind == movement.Gave) && m.Ref == ref
+		})
 		if payout < 0 || i < 0 {
 			return paid
 		}

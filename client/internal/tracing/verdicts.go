@@ -2,6 +2,7 @@ package tracing
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"noterelay.example/noterelay/client/internal/api"
@@ -52,13 +53,20 @@ func WhyNoOffer(kind api.Kind, made, unused bool) string {
 	return ""
 }
 
+var errTakeBeforeRecovery = errors.New("the take is from before the network's recovery, which may have lost it " +
+	"or its answer: the next close names any money that is missing")
+
 // VerdictOnTake returns the outcome of a desk's take that has committed. With no ending it is in doubt, for any cause.
-func VerdictOnTake(sent api.Result, ending *money.Ending, cause error) api.Result {
+// A teller answers only once, so its silence is no fault if the last recovery came after the take.
+func VerdictOnTake(sent api.Result, ending *money.Ending, cause error, recovered slip.Time) api.Result {
+	cause = cmp.Or(cause, api.ErrTellerSilent)
+	old := recovered != 0 && (api.StandsIn(sent.NoteID) || slip.At(sent.NoteID.Time()) <= recovered)
 	switch {
+	case ending == nil && old && errors.Is(cause, api.ErrTellerSilent):
+		sent.Outcome, sent.Err = api.InDoubt, fmt.Errorf("%w: %w", api.ErrInDoubt, errTakeBeforeRecovery)
 	case ending == nil:
 		sent.Outcome = api.InDoubt
-		sent.Err = fmt.Errorf("%w: the take is sent, and its answer has yet to come: %w", api.ErrInDoubt,
-			cmp.Or(cause, api.ErrTellerSilent))
+		sent.Err = fmt.Errorf("%w: the take is sent, and its answer has yet to come: %w", api.ErrInDoubt, cause)
 	case ending.Reason != slip.Filled:
 		sent.Outcome, sent.Err = api.Refused, api.RefusalError(sent.NoteID, ending.Reason).Err
 	}

@@ -104,6 +104,11 @@ func awaitEnding(ctx context.Context, w *partition.Writer, t *trader, ref slip.R
 
 var errAskTheHeir = errors.New("this desk has left, so look for the trade in its heir's statement")
 
+func verdictOnTake(w *partition.Writer, sent api.Result, ending *money.Ending, cause error) api.Result {
+	record, err := w.Book.Register.Get(money.ReconciledKey)
+	return tracing.VerdictOnTake(sent, ending, cmp.Or(err, cause), money.ReconciledIn(record).Mark)
+}
+
 // awaitTake completes the result of a take that has committed.
 func awaitTake(ctx context.Context, w *partition.Writer, t *trader, traded *Traded) {
 	ending, err := awaitEnding(ctx, w, t, traded.Ref)
@@ -113,7 +118,7 @@ func awaitTake(ctx context.Context, w *partition.Writer, t *trader, traded *Trad
 			err = cmp.Or(err, errAskTheHeir)
 		}
 	}
-	traded.Result = tracing.VerdictOnTake(traded.Result, ending, err)
+	traded.Result = verdictOnTake(w, traded.Result, ending, err)
 	if traded.Outcome == api.Saved {
 		traded.Paid, traded.Got = ending.Paid, ending.Amount
 	}
@@ -137,7 +142,7 @@ func Lookup(w *partition.Writer, id string) (partition.Settlement, error) {
 	if err == nil {
 		ending, err = endingOf(ctx, w, &t, s.Ref, !w.IsFollowing() || !w.ConsumesReturns())
 	}
-	if verdict := tracing.VerdictOnTake(s.Result, ending, err); verdict.Outcome != api.Saved {
+	if verdict := verdictOnTake(w, s.Result, ending, err); verdict.Outcome != api.Saved {
 		verdict.Number = 0 // no failure names a transition
 		return partition.Settlement{Result: verdict}, nil
 	}
