@@ -63,3 +63,22 @@ The second run also had these changes, which follow from a full-size run's profi
 At full size each returned node took 5,000 visits a second through the exchange only to decline them, and filled its places, so wallets also heard "busy" there, and paused.
 The answer to an ask now has a bit for that, and the wallet dials the next operator at once. It is no refusal, since such a node may serve, and all may say it: once every operator has been dialled, the wallet knocks.
 Silence would have needed no bit, but costs 35 ms, and a wallet would take it for blocked UDP.
+
+## Refusing at the door
+
+Further past capacity, a trace of each visit showed where the rest went. The door let in far more than admission took. Each such visit then cost its key exchange, a refusal after 200 ms, a ping, a repeat and more refusals.
+A verdict that was a second late cost a second `Await` and a look at the teller's chain, and a late read of a wallet's chain was raced at a second operator.
+
+Now a worker turns away at the ask the share of visits that admission would, with one share for visits that write and one for those that only read. Admission has reads give way first, so their door closes first. The wait and the race follow what the door says is usual.
+
+The copy had two nodes an operator, all on one core, and 12 s at 2,400 payments a second, about one and a half times its capacity. Other work shared the cores, so only the counts compare.
+
+| | datagrams a visit | calls refused as overloaded, thousands | acknowledged | calm after the surge, s |
+| --- | --- | --- | --- | --- |
+| Before, two runs | 18.3, 27.7 | 38, 54 | 81%, 77% | 8, and not within 14 |
+| Counting only a visit's first request, two runs | 16.0, 16.0 | 14, 21 | 79%, 81% | 9, 8 |
+| Counting all, with the longer wait, two runs | 12.1, 13.0 | 9, 10 | 85%, 80% | 6, 7 |
+| Only once 16 tokens are refused (chosen), one run | 13.8 | 16 | 82% | 8 |
+
+The last rule keeps one token's flood from closing the door. `Behind` does not count, since it is one teller's, and the ask cannot name the teller without telling onlookers.
+In a model of one queue, cuts of a fifth in each step left the node idle for 18% of the time, and cuts of 12% for a tenth.

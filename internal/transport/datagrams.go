@@ -55,7 +55,7 @@ func (d *Datagrams) now() time.Duration { return max(time.Since(d.began), 1) }
 
 // Ask sends the first datagram, which is never repeated. It names the door's key that the wallet knows, if any.
 // A full one is as large as any datagram, so its answer shows that the path carries those.
-func (d *Datagrams) Ask(known door.ID, full bool) error {
+func (d *Datagrams) Ask(known door.ID, full, onlyReads bool) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	size := datagram.AskSize
@@ -63,7 +63,9 @@ func (d *Datagrams) Ask(known door.ID, full bool) error {
 		size = datagram.MaxSize
 	}
 	body := make([]byte, size-datagram.HeadSize)
-	copy(body, known[:])
+	if n := copy(body, known[:]); onlyReads {
+		body[n] = datagram.OnlyReads
+	}
 	return d.send(&datagram.Packet{Kind: datagram.Ask, Body: body})
 }
 

@@ -29,7 +29,7 @@ func (s *doorstep) ask(socket net.Conn) *Datagrams {
 	d := NewDatagrams(socket)
 	s.Cleanup(func() { _ = d.Close() })
 	eventually(s.T, "the door shows its card", func() bool {
-		try.OK(s, d.Ask(door.ID{}, true))
+		try.OK(s, d.Ask(door.ID{}, true, false))
 		shown, _ := d.Shown()
 		return shown != nil
 	})
@@ -250,7 +250,7 @@ func TestABusyDoorTurnsAsksAwayAndThenKnocks(t *testing.T) {
 	isBusy := func() bool {
 		d := NewDatagrams(s.socket())
 		defer func() { _ = d.Close() }()
-		try.OK(t, d.Ask(door.ID{}, false))
+		try.OK(t, d.Ask(door.ID{}, false, false))
 		_, err := d.Shown()
 		return errors.Is(err, door.ErrBusy)
 	}
@@ -300,10 +300,21 @@ func TestADoorWithNoPlaceSaysSoBeforeTheKeyExchange(t *testing.T) {
 	roundTrip(t, c, 10)
 	late := NewDatagrams(s.socket())
 	defer func() { _ = late.Close() }()
-	try.OK(t, late.Ask(door.ID{}, false))
+	try.OK(t, late.Ask(door.ID{}, false, false))
 	if _, err := late.Shown(); !errors.Is(err, door.ErrBusy) {
 		t.Errorf("the ask ended with %v", err)
 	}
 	try.OK(t, c.Close())
 	s.ask(s.socket())
+}
+
+func TestAnAskSaysWhetherItsVisitOnlyReads(t *testing.T) {
+	s := openDoor(t, smallLobby).lavish() // which sheds all readers
+	s.ask(s.socket())
+	reader := NewDatagrams(s.socket())
+	defer func() { _ = reader.Close() }()
+	try.OK(t, reader.Ask(door.ID{}, false, true))
+	if _, err := reader.Shown(); !errors.Is(err, door.ErrBusy) {
+		t.Errorf("the ask ended with %v", err)
+	}
 }

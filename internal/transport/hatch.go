@@ -99,7 +99,7 @@ func (h *hatch) answerAsk(ask *datagram.Packet, size int, by *route) {
 	switch {
 	case u.Waits != nil && u.Waits():
 		return
-	case h.crowded() || u.hall.fullOfVisits() || u.sheds():
+	case h.crowded() || u.hall.fullOfVisits() || u.sheds(ask.Body[len(door.ID{})] != datagram.OnlyReads):
 		u.turnedAway = u.Worker.Now
 		h.answer = u.door.AppendBusy(h.answer[:0], nil, u.door.Now())
 	default:

@@ -54,12 +54,13 @@ type Reception struct {
 	// Full, unless it is nil, reports whether the visits that were let in already wait too long.
 	Full func() bool
 	// Sheds, unless it is nil, is asked once about each visit, and reports whether to turn it away.
-	Sheds func(now time.Time) bool
+	// A visit writes unless its ask says that it only reads.
+	Sheds func(writes bool) bool
 	// Outlook, unless it is nil, returns what the answer to an ask over UDP tells.
 	Outlook func() Outlook
 }
 
-func (r *Reception) sheds() bool { return r.Sheds != nil && r.Sheds(r.Worker.Now) }
+func (r *Reception) sheds(writes bool) bool { return r.Sheds != nil && r.Sheds(writes) }
 
 // A FaultyListener is how tests make a port's sealed visits Faulty.
 type FaultyListener interface {
@@ -135,7 +136,7 @@ func (u *usher) accept() (more bool) {
 		case wasBehind && hasHungUp(fd): // it gave up while it waited, and must not delay those behind it
 			work++
 			_ = unix.Close(fd)
-		case crowded && (!room || waited(fd) > longestCrowdedWait), u.sheds():
+		case crowded && (!room || waited(fd) > longestCrowdedWait), u.sheds(true):
 			work++
 			u.turnAway(fd)
 		default:

@@ -86,7 +86,7 @@ func openDoorAt(t *testing.T, address string, room Room) *doorstep {
 	s.workers = try.Value(NewWorkers(workers))
 	for _, w := range s.workers {
 		receptions = append(receptions, Reception{Worker: w, Greet: greet, Full: s.full.Load})
-		receptions[len(receptions)-1].Sheds = func(time.Time) bool { return s.shedding.Load() }
+		receptions[len(receptions)-1].Sheds = func(writes bool) bool { return s.shedding.Load() || !writes }
 		receptions[len(receptions)-1].Outlook = func() Outlook { return Outlook{time.Second, true} }
 		serving.Go(func() {
 			w.Run(t.Context(), func() time.Duration { return time.Millisecond }, func() bool { return false })

@@ -36,7 +36,8 @@ func (c *conn) reachDoor(ctx context.Context, v *visit, first way) (net.Conn, *d
 		return raw, nil, err
 	}
 
-	asked, err := p.ask(ctx, operator, v.address, v.known.Key(p.Network.Tenure(operator), time.Now()), plan.full)
+	known := v.known.Key(p.Network.Tenure(operator), time.Now())
+	asked, err := p.ask(ctx, operator, v.address, known, plan.full, c.state.OnlyReads)
 	if err != nil {
 		raw, err := dialTCP(ctx)
 		return raw, nil, err
@@ -69,13 +70,13 @@ func (c *conn) heed(told transport.Outlook) (goesOn bool) {
 }
 
 func (p *Pool) ask(ctx context.Context, operator int, address string, known door.ID,
-	full bool) (*transport.Datagrams, error) {
+	full, onlyReads bool) (*transport.Datagrams, error) {
 	socket, err := p.hooks.DialUDP(ctx, operator, address)
 	if err != nil {
 		return nil, err
 	}
 	asked := transport.NewDatagrams(socket)
-	if err := asked.Ask(known, full); err != nil {
+	if err := asked.Ask(known, full, onlyReads); err != nil {
 		return nil, errors.Join(err, asked.Close())
 	}
 	return asked, nil
@@ -133,7 +134,7 @@ func (p *Pool) carriedByUDP(operator int) { p.doors.withPaths(func(k *paths) { k
 func (p *Pool) probe(operator int, address string) {
 	ctx, cancel := context.WithTimeout(p.life, datagram.WalletQuiet)
 	defer cancel()
-	asked, err := p.ask(ctx, operator, address, door.ID{}, true)
+	asked, err := p.ask(ctx, operator, address, door.ID{}, true, true)
 	if err != nil {
 		return
 	}

@@ -65,7 +65,7 @@ func (o *operator) patience() time.Duration {
 	if !o.pace.Known() { // what a slow operator has taught must not slow the search for the next
 		patience = min(cmp.Or(p.quickest(), retry.FirstPatience), retry.FirstPatience)
 		if o.conn != nil {
-			patience = max(patience, 3*o.conn.roundTrip, min(3*o.conn.usual, longestToldPatience))
+			patience = max(patience, 3*o.conn.roundTrip, o.conn.toldPatience())
 		}
 	}
 	if o.servesAVisit() { // it has timed too little to know better than the operator

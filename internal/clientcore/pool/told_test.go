@@ -76,3 +76,32 @@ func TestAWalletKnocksAtADoorThatCatchesUpOnlyIfNoOtherServes(t *testing.T) {
 		}
 	}
 }
+
+func TestALagThatTheDoorTellsOfCostsNoRaceAndNoSecondAwait(t *testing.T) {
+	const usual = 250 * time.Millisecond
+	r, _ := newWalletRig(t, 30*time.Second)
+	var held time.Duration
+	r.reply = func(_ int, body codec.Value) codec.Value {
+		if await, is := body.(*wire.Await); is {
+			held = await.Held()
+		}
+		return nil
+	}
+	r.Call(Call{Body: &wire.ReadChain{From: 1}}, func(codec.Value, int, error) {})
+	r.Call(Call{Body: &wire.Await{}}, func(codec.Value, int, error) {})
+	r.conns[0].Told(usual)
+	r.run(2 * usual)
+	if len(r.sockets) > 1 || held < 6*usual {
+		t.Errorf("it made %d dials, and has its wait held for %v", len(r.sockets), held)
+	}
+}
+
+func TestADialSaysWhetherItsVisitOnlyReads(t *testing.T) {
+	for body, reads := range map[codec.Value]bool{&wire.Fetch{}: true, &wire.Await{}: false, &wire.Claim{}: false} {
+		r, _ := newWalletRig(t, time.Second)
+		r.Call(Call{Body: body}, func(codec.Value, int, error) {})
+		if r.conns[0].OnlyReads != reads {
+			t.Errorf("for a %T it says %v", body, !reads)
+		}
+	}
+}

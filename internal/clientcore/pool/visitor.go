@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/clientcore/retry"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // A visitor is a client that has come for a call or two, as a wallet does. Its handshake is most of what it costs a node.
@@ -52,4 +53,21 @@ func (p *Pool) keepsItsPlace() bool {
 // answersAreLate reports whether an Await is likely to last, as are those of a crowd of other wallets.
 func (c *Conn) answersAreLate() bool {
 	return c.waitedOut || c.owner.busyWriting() || c.owner.grant.Delay() >= ailing
+}
+
+func (p *Pool) onlyReads() bool {
+	for r := range p.retriers {
+		if classOf(r.kind) != readClass {
+			return false
+		}
+	}
+	return !p.writes
+}
+
+// stretch has an Await outlast the lag that the door has told of, which a verdict meets several times.
+// Each wait that ends empty costs its repeat, and a look at the teller's chain.
+func (c *Conn) stretch(await *wire.Await) *wire.Await {
+	stretched := *await
+	stretched.Waited = max(await.Waited, wire.ToMillis(min(8*c.usual, c.pool.Timeout/4)))
+	return &stretched
 }

@@ -82,6 +82,7 @@ type Situation struct {
 
 	// Of the attempt's operator.
 	Patience time.Duration // about the p99 of its writes
+	Told     time.Duration // the patience that its door has asked for, or 0
 	Silent   bool          // it has not answered a ping in time
 	Busy     bool          // it has told of a queue, or said "busy" lately
 	Outdone  bool          // another answers far better
@@ -162,7 +163,7 @@ func whileUnanswered(s Situation) Action {
 		return Leave
 	case s.Kind == Notes && s.MayHedge && age >= s.Patience<<doubling:
 		return Hedge
-	case s.Kind == History && age >= RaceAfter:
+	case s.Kind == History && age >= max(RaceAfter, s.Told):
 		return Race
 	}
 	return Wait

@@ -19,6 +19,8 @@ const (
 	MaxPiece = MaxSize - HeadSize - 4
 	// AskSize is the least that an Ask is padded to, so that its answer is not much larger.
 	AskSize = 64
+	// OnlyReads follows the key in the Ask of a visit that has nothing to write. A busy node turns those away first.
+	OnlyReads = 1
 	// MaxGain is how many times its size a datagram may be answered with, until its address is proved.
 	MaxGain = 3
 )

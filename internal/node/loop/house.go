@@ -72,6 +72,9 @@ func (h House) Voting() bool {
 	return slices.ContainsFunc(h, (*Loop).Voting) && !slices.ContainsFunc(h, func(l *Loop) bool { return !l.Welcoming() })
 }
 
+// Spare reports whether every loop has time to spare.
+func (h House) Spare() bool { return !slices.ContainsFunc(h, func(l *Loop) bool { return !l.Spare() }) }
+
 // WaitsForDisk reports whether any loop's syncs take so long that it declines requests.
 func (h House) WaitsForDisk() bool { return slices.ContainsFunc(h, (*Loop).WaitsForDisk) }
 

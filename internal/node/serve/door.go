@@ -21,9 +21,11 @@ func (s *Server) Receptions() (all []transport.Reception) {
 		place := func() (func(*front.Conn) front.Session, *wire.Problem) { return open, nil }
 		reception := st.Reception(front.Visits{Door: s.Door, Holds: s.awaitsLists, Place: place})
 		reception.Full = func() bool { return admit.Crowded(st.queues) }
-		reception.Sheds = s.Peers.Losses.Sheds
+		reception.Sheds = func(writes bool) bool {
+			return st.visitors.throttle(writes).Sheds(st.Clock()) || s.Peers.Losses.Sheds(st.Now)
+		}
 		reception.Outlook = func() transport.Outlook {
-			return transport.Outlook{Usual: st.usual.get(), Unready: !s.Loops.Voting()}
+			return transport.Outlook{Usual: st.visitors.usual.get(), Unready: !s.Loops.Voting()}
 		}
 		all = append(all, reception)
 	}

@@ -32,7 +32,7 @@ func (c *client) expect(requests wire.Requests) {
 	last := -1
 	for i := range requests {
 		if c.Sealed {
-			c.owed.sample.offer(&requests[i], c.station.Now)
+			c.owed.sample.offer(&requests[i], c.station.Clock())
 		}
 		switch m := requests[i].Body.(type) {
 		case *wire.Send:
@@ -76,6 +76,9 @@ func (c *client) settle(r *wire.Reply) {
 	case *wire.Receipts:
 		o.notes -= len(m.Notes)
 	case *wire.Problem:
+		if st := c.station; c.Sealed && r.ID != 0 {
+			st.visitors.declined(c.Token.ID, m, st.Clock(), st.server.Loops.Spare)
+		}
 		if _, isCall := o.calls[r.ID]; !isCall {
 			o.notes -= len(m.Notes)
 		}
@@ -83,7 +86,7 @@ func (c *client) settle(r *wire.Reply) {
 	default:
 		delete(o.calls, r.ID)
 	}
-	o.sample.settle(r, c.station.Now, &c.station.usual)
+	o.sample.settle(r, c.station.Clock(), &c.station.visitors.usual)
 	var write meter.Write
 	if i := slices.IndexFunc(o.timed, func(w timedWrite) bool { return w.id == r.ID }); i >= 0 {
 		write = o.timed[i].Write
