@@ -6,6 +6,6 @@
 
 A desk's writer on a new folder now gives unhandled notes again. Some tests of `client` took every note that such a writer showed for a new one. Their assertions are unchanged:
 
-- The opening deposits of `foundAs` and `fundedDesk` set `KeepNothing`.
+- The opening deposits of `foundAs` and `fundedDesk`, and of `deskd`'s `join`, set `KeepNothing`.
 - `TestAnEarlierReturnIsJudgedByItsArchivedTag` looks at the last note, and not the first.
 - In `TestATallyNeedsEachTransitionThatMayCount` the other folder sets the bookmark. Otherwise the tally's folder has the note, and rightly counts it.

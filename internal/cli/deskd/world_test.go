@@ -50,7 +50,10 @@ func newWorld(t testing.TB, changes ...func(*node.Config)) *world {
 
 // join makes a key a desk, which credits the deposits that wait.
 func (w *world) join(key client.Key, account *client.Account) {
-	writer := try.Value(w.client.OpenWriter(w.Context(), key, client.WriterOptions{Recovery: client.GenerateKey().Address(), Account: account, Credit: &client.Policy{Senders: []client.Address{w.bank.Address()}}}))
+	writer := try.Value(w.client.OpenWriter(w.Context(), key, client.WriterOptions{
+		Recovery: client.GenerateKey().Address(), Account: account, KeepNothing: true, // as the commands do
+		Credit: &client.Policy{Senders: []client.Address{w.bank.Address()}},
+	}))
 	try.OK(w, errors.Join(writer.Claim(w.Context()), writer.Receive(w.Context()), writer.Close()))
 }
 
