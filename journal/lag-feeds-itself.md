@@ -80,5 +80,13 @@ The copy had two nodes an operator, all on one core, and 12 s at 2,400 payments 
 | Counting all, with the longer wait, two runs | 12.1, 13.0 | 9, 10 | 85%, 80% | 6, 7 |
 | Only once 16 tokens are refused (chosen), one run | 13.8 | 16 | 82% | 8 |
 
-The last rule keeps one token's flood from closing the door. `Behind` does not count, since it is one teller's, and the ask cannot name the teller without telling onlookers.
+The last rule keeps one token's flood from closing the door. `Behind` did not count, since it is one teller's, and the ask cannot name the teller without telling onlookers.
 In a model of one queue, cuts of a fifth in each step left the node idle for 18% of the time, and cuts of 12% for a tenth.
+
+## Reads first
+
+In the next full-size run the survivors' queues stood at 100 ms, and 2,000 orders a second were `Behind` at each node, while reads hardly gave way. They do so once a node's own process is 85% busy, and it never was: the kernel and the tunnel had the rest of its machine.
+So the door also counts every read against the readers' share, once the node is 55% busy and its writes wait 40 ms. `Behind` then counts against the writers'. A payment that begins by reading says that it writes.
+A slow disk alone closes no door, since such a node is not busy. The small copy could not time this: the machine's load average was over 200.
+
+**Why one node of an operator takes twice the datagrams of the other.** A wallet returns to the last door that showed it a card. So those whom a slow or busy node fails draw again, and those at its sibling stay. In this run the node with fewer lost up to 1.9 cores to its host. The rest is from reading. It is left so.

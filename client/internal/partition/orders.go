@@ -116,6 +116,7 @@ func (w *Writer) MayOrder() bool {
 // payAsWallet finds a payment's source, and pays from there.
 func (w *Writer) payAsWallet(id string, p api.Payment, done func(api.Result)) {
 	asked := time.Now()
+	w.Client.Pool.WillPay()
 	err := w.ordering.start(orderBytes+len(p.Memo), func(ctx context.Context) {
 		terms := api.Fingerprint(&p, w.Client.Net)
 		closes, err := w.Migrations.RefusedAlone(id)

@@ -103,5 +103,11 @@ func TestADialSaysWhetherItsVisitOnlyReads(t *testing.T) {
 		if r.conns[0].OnlyReads != reads {
 			t.Errorf("for a %T it says %v", body, !reads)
 		}
+		r.WillPay()
+		r.frozen = 0b11
+		r.run(2 * newcomerGrace)
+		if r.operator(1).dialing.OnlyReads {
+			t.Errorf("for a payment's %T it says that it only reads", body)
+		}
 	}
 }

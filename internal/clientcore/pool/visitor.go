@@ -26,6 +26,7 @@ type visit struct {
 	began           time.Time // when it first needed an operator
 	saved, answered int       // writes, and requests of any kind but Await
 	orders          bool      // it has sent an awaited note
+	pays            bool      // or is about to
 	stays           bool      // its user has said so, by connecting ahead of any call
 }
 
@@ -61,8 +62,11 @@ func (p *Pool) onlyReads() bool {
 			return false
 		}
 	}
-	return !p.writes
+	return !p.writes && !p.pays
 }
+
+// WillPay says that the client's next reads are for a payment, so a door should not take it for one that only reads.
+func (p *Pool) WillPay() { p.pays = true }
 
 // stretch has an Await outlast the lag that the door has told of, which a verdict meets several times.
 // Each wait that ends empty costs its repeat, and a look at the teller's chain.

@@ -75,6 +75,9 @@ func (h House) Voting() bool {
 // Spare reports whether every loop has time to spare.
 func (h House) Spare() bool { return !slices.ContainsFunc(h, func(l *Loop) bool { return !l.Spare() }) }
 
+// Pressed reports whether any loop is.
+func (h House) Pressed() bool { return slices.ContainsFunc(h, (*Loop).Pressed) }
+
 // WaitsForDisk reports whether any loop's syncs take so long that it declines requests.
 func (h House) WaitsForDisk() bool { return slices.ContainsFunc(h, (*Loop).WaitsForDisk) }
 

@@ -77,7 +77,7 @@ func (c *client) settle(r *wire.Reply) {
 		o.notes -= len(m.Notes)
 	case *wire.Problem:
 		if st := c.station; c.Sealed && r.ID != 0 {
-			st.visitors.declined(c.Token.ID, m, st.Clock(), st.server.Loops.Spare)
+			st.visitors.declined(c.Token.ID, m, st.Clock())
 		}
 		if _, isCall := o.calls[r.ID]; !isCall {
 			o.notes -= len(m.Notes)

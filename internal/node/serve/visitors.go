@@ -26,6 +26,10 @@ func (u *usual) get() time.Duration { return time.Duration(*u) }
 type visitors struct {
 	usual            usual
 	readers, writers admit.Throttle
+	node             interface {
+		Spare() bool
+		Pressed() bool
+	}
 }
 
 func (v *visitors) throttle(writes bool) *admit.Throttle {
@@ -36,18 +40,26 @@ func (v *visitors) throttle(writes bool) *admit.Throttle {
 }
 
 // admitted counts a request that leaves the queue. Waits for answers are let in whatever the load.
+// Reads give way as soon as the writes queue, since they are nearly half of all visits, and can come again.
 func (v *visitors) admitted(token format.TokenID, body codec.Value, waited, now time.Duration) {
 	if _, awaits := body.(*wire.Await); !awaits {
 		_, writes := body.(*wire.Send)
-		v.throttle(writes).Count(now, token, waited >= admit.LongWait)
+		v.throttle(writes).Count(now, token, waited >= admit.LongWait || !writes && v.node.Pressed())
 	}
 }
 
-// declined counts a refusal that fewer visits might have spared. A node with no time to spare may also take its peers
-// for lost, or fall behind them. One that has time must let wallets in, to tell them that.
-func (v *visitors) declined(token format.TokenID, problem *wire.Problem, now time.Duration, spare func() bool) {
-	starved := (problem.Reason == wire.NoMajority || problem.Reason == wire.NotReady) && !spare()
-	if starved || problem.Reason == wire.Overloaded {
+// declined counts a refusal that fewer visits might have spared.
+func (v *visitors) declined(token format.TokenID, problem *wire.Problem, now time.Duration) {
+	counts := false
+	switch problem.Reason {
+	case wire.Overloaded:
+		counts = true
+	case wire.NoMajority, wire.NotReady: // a node that has time must let wallets in, to tell them that
+		counts = !v.node.Spare()
+	case wire.Behind: // otherwise it is one teller's own trouble
+		counts = v.node.Pressed()
+	}
+	if counts {
 		v.throttle(len(problem.Notes) > 0).Count(now, token, true)
 	}
 }

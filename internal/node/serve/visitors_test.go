@@ -30,33 +30,42 @@ func TestTheUsualTimeFollowsOnlyWhatIsServedAndNotHeld(t *testing.T) {
 	}
 }
 
+type strain struct{ spare, pressed bool }
+
+func (s strain) Spare() bool   { return s.spare }
+func (s strain) Pressed() bool { return s.pressed }
+
 func TestADoorShutsOnlyOnTheKindThatFewerVisitsWouldHelp(t *testing.T) {
-	tokenAt := func(now time.Duration) format.TokenID { return format.TokenID{byte(now / time.Millisecond)} }
-	declines := func(reason wire.Reason, notes int, spare bool) func(*visitors, time.Duration) {
+	type fate func(*visitors, format.TokenID, time.Duration)
+	declines := func(reason wire.Reason, notes int) fate {
 		problem := &wire.Problem{Reason: reason, Notes: make([]format.NoteID, notes)}
-		return func(v *visitors, now time.Duration) {
-			v.declined(tokenAt(now), problem, now, func() bool { return spare })
-		}
+		return func(v *visitors, token format.TokenID, now time.Duration) { v.declined(token, problem, now) }
 	}
-	waits := func(body codec.Value) func(*visitors, time.Duration) {
-		return func(v *visitors, now time.Duration) { v.admitted(tokenAt(now), body, admit.LongWait, now) }
+	admits := func(body codec.Value, waited time.Duration) fate {
+		return func(v *visitors, token format.TokenID, now time.Duration) { v.admitted(token, body, waited, now) }
 	}
+	idle, pressed, full := strain{spare: true}, strain{true, true}, strain{pressed: true}
 	for name, test := range map[string]struct {
-		fate             func(*visitors, time.Duration)
+		strain
+		fate
 		readers, writers bool
 	}{
-		"reads are refused":           {declines(wire.Overloaded, 0, true), true, false},
-		"notes are refused":           {declines(wire.Overloaded, 1, true), false, true},
-		"reads wait long":             {waits(&wire.Fetch{}), true, false},
-		"notes wait long":             {waits(&wire.Send{}), false, true},
-		"a full node finds no peers":  {declines(wire.NoMajority, 1, false), false, true},
-		"an idle node finds no peers": {declines(wire.NoMajority, 1, true), false, false},
-		"one teller is behind":        {declines(wire.Behind, 1, false), false, false},
-		"one token is past its rate":  {declines(wire.RateLimited, 1, false), false, false},
+		"reads are refused":           {idle, declines(wire.Overloaded, 0), true, false},
+		"notes are refused":           {idle, declines(wire.Overloaded, 1), false, true},
+		"reads wait long":             {idle, admits(&wire.Fetch{}, admit.LongWait), true, false},
+		"notes wait long":             {idle, admits(&wire.Send{}, admit.LongWait), false, true},
+		"reads meet no queue":         {idle, admits(&wire.Fetch{}, 0), false, false},
+		"reads meet the peers' queue": {pressed, admits(&wire.Fetch{}, 0), true, false},
+		"notes meet the peers' queue": {pressed, admits(&wire.Send{}, 0), false, false},
+		"a full node finds no peers":  {full, declines(wire.NoMajority, 1), false, true},
+		"an idle node finds no peers": {idle, declines(wire.NoMajority, 1), false, false},
+		"a teller is behind":          {idle, declines(wire.Behind, 1), false, false},
+		"queues hold a teller up":     {pressed, declines(wire.Behind, 1), false, true},
+		"tokens are past their rates": {full, declines(wire.RateLimited, 1), false, false},
 	} {
-		v, readers, writers := new(visitors), false, false
+		v, readers, writers := &visitors{node: test.strain}, false, false
 		for now := time.Duration(0); now < time.Second; now += time.Millisecond {
-			test.fate(v, now)
+			test.fate(v, format.TokenID{byte(now / time.Millisecond)}, now)
 			readers, writers = v.throttle(false).Sheds(now) || readers, v.throttle(true).Sheds(now) || writers
 		}
 		if readers != test.readers || writers != test.writers {
