@@ -18,7 +18,6 @@ const (
 	measureEvery  = time.Second // while shards may come
 	measureSeldom = 5 * time.Second
 	warnEvery     = 30 * time.Second
-	tablesRest    = 500 // times as long as weighing the tables took, before they are weighed again
 
 	// passingBytes bounds what a copy takes for a while beyond its own size, in the logs: up to twice that size.
 	passingBytes = 1 << 30
@@ -29,8 +28,7 @@ const (
 // A roomGauge measures the disk.
 type roomGauge struct {
 	measured, warned time.Time
-	tables           [wire.MaxLoops]map[format.Shard]uint64 // bytes, as last weighed
-	tablesDue        time.Time
+	tables           scale
 	saved            map[format.Shard]uint64 // bytes, as in sizesFile
 }
 
@@ -58,16 +56,14 @@ func (c *Cluster) measureRoom(ctx context.Context) {
 	}
 	c.mu.Unlock()
 	g, now := &c.room, time.Now()
-	if c.alone() || now.Sub(g.measured) < every {
+	if c.alone() || now.Sub(g.measured) < every && !g.tables.hasNews() {
 		return
 	}
 	g.measured = now
-	if !moving && now.After(g.tablesDue) {
-		for k, l := range c.loops {
-			g.tables[k] = l.Disk.TablesByShard()
-		}
-		g.tablesDue = now.Add(min(tablesRest*time.Since(now), 10*time.Minute))
+	if !moving {
+		g.tables.weighIfDue(c.weighTables)
 	}
+	tables := g.tables.latest()
 	var used [wire.MaxLoops]int64
 	var stored, spare int64
 	for k, l := range c.loops {
@@ -84,7 +80,10 @@ func (c *Cluster) measureRoom(ctx context.Context) {
 	}
 	sizes, _ := loop.GetAll(ctx, c.loops, func(core *protocol.Core) map[format.Shard]uint64 {
 		k := wire.LoopOf(core.Self().Index)
-		return currentSizes(core, g.tables[k], uint64(used[k]))
+		if tables == nil { // the sizes that it has saved are better than a guess
+			return nil
+		}
+		return currentSizes(core, tables[k], uint64(used[k]))
 	})
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -96,6 +95,13 @@ func (c *Cluster) measureRoom(ctx context.Context) {
 	c.planner.SetStored(stored)
 	c.planner.SetRoom(max(spare/3, spare-passingBytes))
 	c.saveSizes()
+}
+
+func (c *Cluster) weighTables() (all weights) {
+	for _, l := range c.loops {
+		all = append(all, l.Disk.TablesByShard())
+	}
+	return all
 }
 
 // currentSizes returns the bytes of the shards that a loop votes in, given those of its tables and of its whole store.
