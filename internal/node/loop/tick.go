@@ -105,7 +105,8 @@ func (l *Loop) fitTick(nodes int, busy float64, ownCores int) {
 	}
 	t.looked = time.Now()
 	s.nodes, s.busy, s.answer = nodes, busy, time.Duration(t.answer.Load())
-	s.awaited += (float64(t.awaited.Swap(0))/since.Seconds() - s.awaited) / 4
+	awaited := float64(t.awaited.Swap(0)) / since.Seconds()
+	s.awaited = max(s.awaited+(awaited-s.awaited)/4, awaited) // a load that begins must not wait on a quiet node's tick
 	if times := t.sampleThread(); times.ran > 0 {
 		s.crowding += (float64(times.waited)/float64(times.ran) - s.crowding) / 4
 	}
