@@ -229,6 +229,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [a-cent-hides-an-unlisted-account](bugs/a-cent-hides-an-unlisted-account.md): A cent in a listed treasury hid a wallet's money in another
 - [a-fast-clock-makes-islands-need-an-archive](bugs/a-fast-clock-makes-islands-need-an-archive.md): One note from a fast clock made a laggard need an archive
 - [a-killed-collect-never-returns-its-payments](bugs/a-killed-collect-never-returns-its-payments.md): A killed `collect()` never returned its payments
+- [a-large-store-delays-its-first-plan](bugs/a-large-store-delays-its-first-plan.md): A node with a large store did nothing for its first 12 s
 - [a-long-turn-says-no-majority](bugs/a-long-turn-says-no-majority.md): A node said "no majority" while it was connected to one
 - [a-needed-node-never-gets-over-a-small-gap](bugs/a-needed-node-never-gets-over-a-small-gap.md): A node that the majority needed never got over a small gap
 - [a-replaced-desk-gives-its-old-balance](bugs/a-replaced-desk-gives-its-old-balance.md): A desk that was cut off gave its old balance
