@@ -9,8 +9,12 @@ import (
 
 // A writer may have as many bytes in flight as have lately committed. So whatever is slow, be it a line, a disk or a node that
 // the call is forwarded to, its pipeline is about paceSpan long. A longer one would time out, and all be sent again.
+//
+// But operators may take longer than that over the smallest transition, and the window would then shrink to nothing.
+// So "lately" is twice the time that they took, up to longestSpan. That adds transitions, and makes none larger.
 const (
 	paceSpan    = 500 * time.Millisecond
+	longestSpan = 2 * time.Second
 	leastWindow = 32 << 10
 	mostWindow  = 8 << 20
 
@@ -21,24 +25,33 @@ const (
 	paymentBytes    = 256
 )
 
-// A pace is the bytes that have committed, fading over paceSpan.
+// A pace is the bytes that have committed, fading over its span.
 type pace struct {
 	bytes float64
 	at    time.Time
+	held  time.Duration // how long the operators worked on the last transition
 }
+
+func (p *pace) span() time.Duration { return min(max(paceSpan, 2*p.held), longestSpan) }
 
 func (p *pace) recent(now time.Time) float64 {
-	return p.bytes * math.Exp(-float64(max(now.Sub(p.at), 0))/float64(paceSpan))
+	return p.bytes * math.Exp(-float64(max(now.Sub(p.at), 0))/float64(p.span()))
 }
 
-func (p *pace) add(now time.Time, bytes int) { *p = pace{p.recent(now) + float64(bytes), now} }
+func (p *pace) add(now time.Time, bytes int) { p.bytes, p.at = p.recent(now)+float64(bytes), now }
 
 func (m *Machine) window() int { return min(leastWindow+int(m.route.pace.recent(m.Now)), mostWindow) }
+
+// largest is the bytes of one transition: its part of what the window would be over paceSpan.
+func (m *Machine) largest() int {
+	p := &m.route.pace
+	return min(leastWindow+int(p.recent(m.Now)*float64(paceSpan)/float64(p.span())), mostWindow) / minDepth
+}
 
 // HostRoom is the bytes after which the next transition takes no more of the host's own work, such as notes and what
 // they cause. That has no deadline, so long turns do not shrink it. It leaves half to the payments that wait.
 func (m *Machine) HostRoom() int {
-	room := m.window() / minDepth
+	room := m.largest()
 	if len(m.payments.queue) > 0 {
 		return room / 2
 	}
@@ -48,7 +61,7 @@ func (m *Machine) HostRoom() int {
 // room is the bytes after which a transition takes no more payments. An operator cannot split one, and one of megabytes
 // would hold a slow disk up. Even leastWindow is seconds of work once many desks share that disk, so long turns shrink it.
 func (m *Machine) room() int {
-	room := m.window() / minDepth
+	room := m.largest()
 	if m.route.waits > paceSpan { // desks take turns there, and smaller ones come round sooner
 		room = int(float64(room) * float64(paceSpan) / float64(m.route.waits))
 	}

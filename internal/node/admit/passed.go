@@ -8,6 +8,9 @@ import (
 // passedOverFor is how long a flow keeps its claim to a turn. Its client waits a second or two, and may try other operators.
 const passedOverFor = 30 * time.Second
 
+// smallSend is too few bytes to lengthen any queue, at one in each patience.
+const smallSend = 4 << 10
+
 // passedOver is the flows whose last job waited out its patience while they were served nothing.
 //
 // Such a flow comes back at the front, for one job. If it came back as a newcomer, a long overload would be
@@ -50,12 +53,18 @@ func (q *Queue[T]) noteServed(conn *flow[T]) {
 // starves reports whether a class has been served nothing for a whole patience, and its next connection has waited long.
 // On a slow disk, one large transition costs the class its share of many seconds. And room comes only a few times a second,
 // and all goes to the worker that looks first. So that job goes next, even with no room. The room then comes later.
+//
+// So does a small note. Large transitions can leave no room for longer than its patience, each time that it comes back.
 func (q *Queue[T]) starves(now time.Duration, class Class, load Load) bool {
 	c, policy := &q.classes[class], policies[class]
-	if !policy.keepsTurn || c.oldest == nil || now-c.servedAt < policy.patience || load.Full && !load.Flowing {
+	if c.oldest == nil || now-c.servedAt < policy.patience || load.Full && !load.Flowing {
 		return false
 	}
-	return now-q.nextUnder(q.nextUnder(&c.flow)).since >= policy.patience/2
+	if !policy.keepsTurn && class != Send {
+		return false
+	}
+	next := q.nextUnder(q.nextUnder(&c.flow))
+	return now-next.since >= policy.patience/2 && (policy.keepsTurn || next.first.Bytes <= smallSend)
 }
 
 // renew starts the wait of a connection's jobs anew, now that one is served. To refuse the rest of a pipeline that moves would only have it sent again.

@@ -111,3 +111,28 @@ func TestALaggardDoesNotLookQuick(t *testing.T) {
 		t.Errorf("it tells of %v", grant.Delay())
 	}
 }
+
+func TestASmallNoteIsServedWhileTransitionsLeaveNoRoom(t *testing.T) {
+	small, large := job(Send, 1, 1, ms), job(Send, 1, 1, ms)
+	large.Bytes = 1 << 20
+	served := func(j Job[int], load Load) (count int) {
+		var q Queue[int]
+		q.Push(time.Minute, j)
+		q.Push(time.Minute, j)
+		for range 2 {
+			if _, found := q.Take(time.Minute+150*ms, load); found {
+				count++
+			}
+		}
+		return count
+	}
+	if count := served(small, Load{Full: true, Flowing: true}); count != 1 {
+		t.Errorf("%d are served, and not just one", count)
+	}
+	if served(large, Load{Full: true, Flowing: true}) > 0 {
+		t.Error("a large one is served with no room")
+	}
+	if served(small, Load{Full: true}) > 0 {
+		t.Error("one is served while nothing moves")
+	}
+}

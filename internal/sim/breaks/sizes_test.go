@@ -3,9 +3,11 @@ package breaks
 var sizes = []breakage{
 	broken("a teller's transitions take no account of its line", "TestTellersWithABacklogLeaveNarrowLinksToOthers",
 		"a stranger's note is saved",
-		edit{"clientcore/writer/window.go", "room := m.window() / minDepth\n\tif len(", "room := 4 << 20\n\tif len("}),
+		edit{"clientcore/writer/window.go", "room := m.largest()\n\tif len(", "room := 4 << 20\n\tif len("}),
 	broken("a teller's transitions stay small", "TestABacklogOnAFastLineSoonGoesInLargeTransitions", "few transitions",
-		edit{"clientcore/writer/window.go", "room := m.window() / minDepth\n\tif len(", "room := 64 << 10\n\tif len("}),
+		edit{"clientcore/writer/window.go", "room := m.largest()\n\tif len(", "room := 64 << 10\n\tif len("}),
+	broken("slow commits shrink the window", "TestABacklogGoesOnWhileEachCommitIsSlow", "paid in 16 s",
+		edit{"clientcore/writer/window.go", "longestSpan = 2 * time.Second", "longestSpan = paceSpan"}),
 	broken("an upload is no sign of life", "TestWhatWasSignedForAFastLineCrossesASlowOneOnce", "it advances",
 		edit{"clientcore/pool/conn.go", ") Uploading() {", ") Uploading() {}\nfunc (c *Conn) _() {"}),
 	broken("only orders are paced", "TestOneTokensFloodKeepsNoOtherTokensOrdersFromATeller", "the backlog grew",

@@ -78,6 +78,15 @@ func TestABacklogOnAFastLineSoonGoesInLargeTransitions(t *testing.T) {
 	s.want(s.largest(d)*wageSize >= 2<<20 && d.Head().Number < 60, "few transitions hold it, and some have megabytes")
 }
 
+func TestABacklogGoesOnWhileEachCommitIsSlow(t *testing.T) {
+	s := linked(t, 1<<30)
+	s.Weather.Link = sim.Delay{Least: 250 * time.Millisecond}
+	d := s.teller()
+	owe(d, 4000)
+	s.Run(time.Millisecond)
+	s.want(s.RunUntil(16*time.Second, func() bool { return paidAll(d) }), "16 MB are paid in 16 s")
+}
+
 // signed returns the bytes of a writer's pipeline.
 func signed(d *desk.Desk) (bytes int) {
 	for _, t := range d.Core.Pipeline() {
