@@ -27,7 +27,7 @@ var (
 		"two-ailing/5 aim":     "the worst p99: 352.105001ms, which is over 300ms",
 		"two-ailing/6 aim":     "the worst p99: 317.252728ms, which is over 300ms",
 		"two-ailing/7 aim":     "the worst p99: 399.468662ms, which is over 300ms",
-		"two-ailing/8 aim":     "the worst p99: 923.026795ms, which is over 300ms",
+		"two-ailing/8 aim":     "the worst p99: 922.426897ms, which is over 300ms",
 	}
 	unrecoveredSeeds = []uint64{}
 )
