@@ -20,6 +20,7 @@ Five models that wrote none of the code tested real processes, for 20 to 45 minu
 
 ## Leads that nobody has traced
 
+- With two operators down, a command that starts just before the other three listen again can take 10 s, and 3 of about 125 timed out. A new command is saved at once. The pool's pause after refused dials is the likely cause.
 - With one operator late for an upgrade, `seat sign` failed in 5 of 6 first tries.
 - Orders have outlasted their timeouts on full cores, once by 35 s, probably in `Writer.Close`.
 - Two silent gateways at every operator can hide the healthy nodes from a command with the default timeout.
