@@ -83,9 +83,12 @@ func (c *chain) nextKept(from uint64) (number uint64, sources sourceList) {
 	if from > c.Kept.Last {
 		return 0, nil
 	}
-	c.h.Disk.Scan(c.sourcesKey(c.name, from), c.sourcesKey(c.name, c.Kept.Last+1), func(key, value []byte) bool {
-		number = host.LastUint(key)
-		host.MustDecode(value, &sources)
+	end := c.key(host.TableSources, c.name).End() // always the same, so the store recalls that its tables hold none
+	c.h.Disk.Scan(c.sourcesKey(c.name, from), end, func(key, value []byte) bool {
+		if host.LastUint(key) <= c.Kept.Last {
+			number = host.LastUint(key)
+			host.MustDecode(value, &sources)
+		}
 		return false
 	})
 	return number, sources
