@@ -48,6 +48,7 @@ Pebble's lookups were then the largest cost, at 8.6% of a node and 11% of its lo
 | finding | change |
 | --- | --- |
 | **Briefs alone were a wrong guess.** They moved the lookups from fetches to writes and key-only visits, which need the proof. The slice's seeks rose from 2.4% to 2.8%. | A second shelf keeps whole records, for a quarter as many wallets. Each shelf has a sixteenth of a loop's memory. |
+| Each write, and each visit of a pass, added a copy to a shelf, and pushed another wallet out. | A state takes its last one's slot if it fits. |
 | A worker read ahead for calls that it only passed to a sibling, and nobody did at the sibling. | It reads only in its loop's shards, and for forwarded calls too. |
 | Reading ahead cost 2% more CPU on loops that were 50 to 70% busy, and saved no time. | It begins at 70%. |
 | One hint in eight was lost to another chain's. | Four share a word. |

@@ -88,7 +88,7 @@ func (cs *Chains) read(name format.Address, s *state) {
 		hint.Store(true)
 	}
 	if record := cs.resting.records.find(name); record != nil {
-		host.MustDecode(slices.Clone(record), s) // or its proof would keep the whole page alive
+		host.MustDecode(slices.Clone(record), s) // its proof would point into the slot
 	} else {
 		cs.h.Disk.Load(cs.key(host.TableChain, name), s)
 	}

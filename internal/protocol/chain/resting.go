@@ -13,8 +13,8 @@ const (
 	mostMemory   = 2 << 30
 
 	// The usual sizes of a wallet's.
-	briefBytes  = 256
-	recordBytes = 1100
+	briefBytes  = 232
+	recordBytes = 1000
 )
 
 // resting holds what the disk has of the chains that were here last. To read a record from the tables takes longer
@@ -60,7 +60,7 @@ func (c *chain) rest() {
 	}
 }
 
-// briefOf returns the brief of a chain that is not loaded.
+// briefOf returns the brief of a chain that is not loaded, valid until the next call.
 func (cs *Chains) briefOf(name format.Address) []byte {
 	if brief := cs.resting.briefs.find(name); brief != nil {
 		return brief

@@ -15,7 +15,7 @@ func walletState(wallet uint32, number uint64) (s state) {
 	s.Tail.Number, s.Tail.Term, s.Merged, s.Plain = number, format.Term{Counter: 1, Nonce: 1 << 60}, number, true
 	s.Promise, s.Certificate = s.Tail.Term, format.Certificate{Ballot: s.Tail, Proof: make(format.Proof, 3)}
 	for i := range s.Certificate.Proof {
-		s.Certificate.Proof[i].Path.Siblings = make([]byte, 6*32)
+		s.Certificate.Proof[i].Path.Siblings = make([]byte, (4+number%5)*32)
 	}
 	return s
 }
@@ -93,5 +93,23 @@ func TestHintsKnowNearlyAllOfTheirSetAndLittleElse(t *testing.T) {
 	}
 	if wrong > chains/100 {
 		t.Errorf("%d of %d hints are wrong", wrong, chains)
+	}
+}
+
+func TestWalletsThatWriteAgainPushNoOthersOut(t *testing.T) {
+	const wallets = 2000
+	sh := newShelf(4<<20, recordBytes)
+	for wallet := range uint32(wallets) {
+		sh.add(new(walletState(wallet, 1)))
+	}
+	for number := range uint64(20_000) {
+		s := walletState(uint32(number%97), number+2)
+		sh.remove(s.Tail.Partition)
+		sh.add(&s)
+	}
+	for wallet := range uint32(wallets) {
+		if sh.find(walletState(wallet, 1).Tail.Partition) == nil {
+			t.Fatalf("wallet %d is gone", wallet)
+		}
 	}
 }

@@ -10,13 +10,14 @@ import (
 const (
 	shelfPages = 1024
 	placeBytes = 64 // that an item takes in the map and the hints
-	lengthSize = 4
+	roomSize   = 4
+	spareParts = 8 // of an item's size, of which its slot has one more
 )
 
 // A shelf is a cache of chains' encoded states. They are packed into pages, so the garbage collector need not visit
-// each. The oldest page goes first.
+// each. The oldest page goes first. A chain's next state mostly fits the slot of its last, and so pushes nothing out.
 type shelf struct {
-	pages    [][]byte // of items, each after its length. An item begins with its chain's name, and never changes.
+	pages    [][]byte // of slots, each after its size. A slot begins with its chain's name.
 	first    int      // counts the pages that are gone
 	places   map[format.Address]shelfPlace
 	pageSize int
@@ -24,48 +25,65 @@ type shelf struct {
 	coder    codec.Coder
 }
 
-type shelfPlace struct{ page, offset uint32 }
+type shelfPlace struct {
+	page, offset uint32
+	size         uint32 // of the item, or 0 if that is out of date
+}
 
 // newShelf takes about so many bytes, once it is full of items of the usual size.
 func newShelf(room, usualSize int) *shelf {
-	items := room / (usualSize + placeBytes)
-	pageSize := items * usualSize / shelfPages
+	slotSize := usualSize + usualSize/spareParts
+	items := room / (slotSize + placeBytes)
+	pageSize := items * slotSize / shelfPages
 	return &shelf{places: map[format.Address]shelfPlace{}, pageSize: pageSize, hints: newHints(items)}
 }
 
-func itemAt(page []byte) []byte { return page[lengthSize:][:binary.LittleEndian.Uint32(page)] }
+func firstSlot(page []byte) []byte { return page[roomSize:][:binary.LittleEndian.Uint32(page)] }
 
-// find returns a chain's item, or nil.
-func (sh *shelf) find(name format.Address) []byte {
-	at, found := sh.places[name]
-	if !found {
-		return nil
-	}
-	return itemAt(sh.pages[at.page-uint32(sh.first)][at.offset:])
+func (sh *shelf) slot(at shelfPlace) []byte {
+	return firstSlot(sh.pages[at.page-uint32(sh.first)][at.offset:])
 }
 
-// add returns the item of a state.
+// find returns a chain's item, valid until the next add, or nil.
+func (sh *shelf) find(name format.Address) []byte {
+	if at := sh.places[name]; at.size > 0 {
+		return sh.slot(at)[:at.size]
+	}
+	return nil
+}
+
+// add returns what find would.
 func (sh *shelf) add(s *state) []byte {
 	sh.coder.Reset()
 	s.Code(&sh.coder)
-	item := sh.coder.Encoded()
-	if len(sh.pages) == 0 || len(sh.pages[len(sh.pages)-1])+lengthSize+len(item) > sh.pageSize {
+	name, item := s.Tail.Partition, sh.coder.Encoded()
+	at, found := sh.places[name]
+	if !found || len(sh.slot(at)) < len(item) {
+		at = sh.addSlot(len(item) + len(item)/spareParts)
+	}
+	at.size = uint32(copy(sh.slot(at), item))
+	sh.places[name] = at
+	sh.hints.add(name)
+	return sh.slot(at)[:at.size]
+}
+
+func (sh *shelf) addSlot(size int) shelfPlace {
+	if len(sh.pages) == 0 || len(sh.pages[len(sh.pages)-1])+roomSize+size > sh.pageSize {
 		sh.addPage()
 	}
 	last := len(sh.pages) - 1
-	offset := len(sh.pages[last])
-	sh.pages[last] = append(binary.LittleEndian.AppendUint32(sh.pages[last], uint32(len(item))), item...)
-	sh.places[s.Tail.Partition] = shelfPlace{uint32(sh.first + last), uint32(offset)}
-	sh.hints.add(s.Tail.Partition)
-	return itemAt(sh.pages[last][offset:])
+	page := sh.pages[last]
+	sh.pages[last] = append(binary.LittleEndian.AppendUint32(page, uint32(size)), make([]byte, size)...)
+	return shelfPlace{page: uint32(sh.first + last), offset: uint32(len(page))}
 }
 
 func (sh *shelf) addPage() {
 	if len(sh.pages) == shelfPages {
-		for page := sh.pages[0]; len(page) > 0; page = page[lengthSize+len(itemAt(page)):] {
-			name := format.Address(itemAt(page))
+		for page := sh.pages[0]; len(page) > 0; page = page[roomSize+len(firstSlot(page)):] {
+			name := format.Address(firstSlot(page))
 			if at, found := sh.places[name]; found && at.page == uint32(sh.first) {
-				sh.remove(name)
+				delete(sh.places, name)
+				sh.hints.remove(name)
 			}
 		}
 		sh.pages[0], sh.pages, sh.first = nil, sh.pages[1:], sh.first+1
@@ -73,14 +91,18 @@ func (sh *shelf) addPage() {
 	sh.pages = append(sh.pages, make([]byte, 0, sh.pageSize))
 }
 
+// remove keeps the item's slot for the next.
 func (sh *shelf) remove(name format.Address) {
-	delete(sh.places, name)
-	sh.hints.remove(name)
+	if at := sh.places[name]; at.size > 0 {
+		sh.places[name] = shelfPlace{page: at.page, offset: at.offset}
+		sh.hints.remove(name)
+	}
 }
 
 func (sh *shelf) clear() {
 	for name := range sh.places {
-		sh.remove(name)
+		sh.hints.remove(name)
 	}
+	clear(sh.places)
 	sh.pages = nil
 }
