@@ -27,9 +27,9 @@ const (
 	loopFiles  = 1024
 )
 
-// LoopsFor returns how many loops suit so many cores. The loops do a third of a node's work.
-// Each further one only adds rounds, and waits for a core. See journal/many-loops.md.
-func LoopsFor(cores int) int { return min(max((cores+2)/3, 1), wire.MaxLoops) }
+// LoopsFor returns how many loops suit so many cores. The loops do a third of a node's work, but unevenly,
+// and every write waits for the fullest. See journal/real-day-faster.md.
+func LoopsFor(cores int) int { return min(max(cores/2, 1), wire.MaxLoops) }
 
 func (cfg Config) defaultLoops() int {
 	if cfg.Index > wire.MaxSplitNode {

@@ -21,7 +21,7 @@ nodes:
   resources:
     requests: {cpu: "4", memory: 4Gi}
     limits: {memory: 4Gi}
-  # The loops of each node, up to 8. With 0 it is a third of the cores that it requests, rounded up.
+  # The loops of each node, up to 8. With 0 it is half of the cores that it requests.
   loops: 0
   storage: {size: 500Gi, class: ""}
   # More lines for node.toml, such as "memory_mib = 2048".

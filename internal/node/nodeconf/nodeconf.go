@@ -49,7 +49,7 @@ type File struct {
 	HotWindowS     uint32 `toml:"hot_window_s" comment:"History goes there after 1 to 3 times this many seconds, or later after a peak. 0 means 3600."` //nolint:lll // a tag has one line
 	PIDFile        string `toml:"pid_file" comment:"A file that holds the node's pid, and is locked while it runs. Empty means none."`
 
-	Loops          uint8  `toml:"loops" comment:"How many loops share the node's shards, from 1 to 8. 0 means one for every three cores.\nIt may differ at each start. Operators with the same number do least work."`
+	Loops          uint8  `toml:"loops" comment:"How many loops share the node's shards, from 1 to 8. 0 means one for every two cores.\nIt may differ at each start. Operators with the same number do least work."`
 	MailboxQuota   uint64 `toml:"mailbox_quota" comment:"The bytes that may wait in one mailbox. 0 means 64 GiB."`
 	MaxConnections uint32 `toml:"max_connections" comment:"The clients served at once, if files and memory allow. 0 means 50,000."`
 	MemoryMiB      uint32 `toml:"memory_mib" comment:"The memory that the node takes when it starts, and keeps. More makes its pauses rarer.\n0 means 1024 for each loop, or 2048 for each of three or more, up to a quarter of the machine's or container's memory."` //nolint:lll // likewise

@@ -13,7 +13,7 @@ data:
   {{- $cpu := dig "requests" "cpu" "" (default dict .Values.nodes.resources) | toString }}
   {{- if and (not $loops) $cpu }}
   {{- $cores := divf (trimSuffix "m" $cpu) (ternary 1000 1 (hasSuffix "m" $cpu)) }}
-  {{- $loops = divf (addf $cores 2) 3 | int | max 1 | min 8 }}
+  {{- $loops = divf $cores 2 | int | max 1 | min 8 }}
   {{- end }}
   {{- range $index, $address := .Values.nodes.addresses }}
   {{- $siblings := list }}
