@@ -9,6 +9,7 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/admit"
 	"noterelay.example/noterelay/internal/node/front"
+	"noterelay.example/noterelay/internal/node/meter"
 	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/transport"
 )
@@ -21,15 +22,24 @@ func (s *Server) Receptions() (all []transport.Reception) {
 		place := func() (func(*front.Conn) front.Session, *wire.Problem) { return open, nil }
 		reception := st.Reception(front.Visits{Door: s.Door, Holds: s.awaitsLists, Place: place})
 		reception.Full = func() bool { return admit.Crowded(st.queues) }
-		reception.Sheds = func(writes bool) bool {
-			return st.visitors.throttle(writes).Sheds(st.Clock()) || s.Peers.Losses.Sheds(st.Now)
-		}
+		reception.Sheds = st.sheds
 		reception.Outlook = func() transport.Outlook {
 			return transport.Outlook{Usual: st.visitors.usual.get(), Unready: !s.Loops.Voting()}
 		}
 		all = append(all, reception)
 	}
 	return all
+}
+
+var errShed = wire.Busy(0, "this operator is busy")
+
+// sheds counts what it turns away as declined, or an overload that the door keeps out would raise no alert.
+func (st *station) sheds(writes bool) bool {
+	shed := st.visitors.throttle(writes).Sheds(st.Clock()) || st.server.Peers.Losses.Sheds(st.Now)
+	if shed {
+		st.server.Meter.Replied(errShed, meter.Write{})
+	}
+	return shed
 }
 
 // KeepDoor renews and erases the door's keys, until ctx ends.
