@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -30,10 +31,12 @@ import (
 // a folder. Turn it on where operators may lose power together. See journal/reboots.md.
 //
 // It belongs to one node, which its name and its checksum both say. Containers may share the folder and the data's path.
+// A durable one's checksum also names its file, so a copy of it vouches for nothing. An image of its whole volume still does.
 type writeCounter struct {
 	file    *os.File
 	owner   string
 	durable bool
+	birth   []byte // of a durable one: what tells its file from a copy, if the file system says
 	witness string // of a durable one: a file that exists once this boot has saved a round
 
 	mu      sync.Mutex
@@ -72,6 +75,9 @@ func openWriteCounter(cfg Config) (*writeCounter, error) {
 	if err := syscall.Flock(int(w.file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return nil, errors.Join(fmt.Errorf("lock the write counter %s (does this node run twice?): %w", w.file.Name(), err), w.file.Close())
 	}
+	if w.durable {
+		w.birth = birthOf(w.file)
+	}
 	err = w.becomeLatest(fileFor(machine, "latest", string(boot)+cfg.Identity), fileFor(folder, kind, subject))
 	if err == nil && w.durable {
 		err = syncFolder(folder)
@@ -80,6 +86,16 @@ func openWriteCounter(cfg Config) (*writeCounter, error) {
 		return nil, errors.Join(err, w.close())
 	}
 	return w, nil
+}
+
+// birthOf returns when a file was made, which no tool can copy. Its inode's number may change at a mount, or come again.
+func birthOf(file *os.File) []byte {
+	var info unix.Statx_t
+	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &info)
+	if err != nil || info.Mask&unix.STATX_BTIME == 0 {
+		return nil
+	}
+	return fmt.Appendf(nil, "%d.%d", info.Btime.Sec, info.Btime.Nsec)
 }
 
 // rebooted reports whether a durable counter was last advanced before this boot.
@@ -198,16 +214,16 @@ func makeOwnFolder(path string, mode os.FileMode) error {
 	return err
 }
 
-func (w *writeCounter) encode(s wire.DiskStamp) []byte {
+func (w *writeCounter) encode(s wire.DiskStamp, birth []byte) []byte {
 	b := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, s.Disk), s.Counter)
-	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(append([]byte(w.owner), b...)))
+	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(slices.Concat([]byte(w.owner), b, birth)))
 }
 
 func decodeStamp(b []byte) *wire.DiskStamp {
 	return &wire.DiskStamp{Disk: binary.BigEndian.Uint64(b), Counter: binary.BigEndian.Uint64(b[8:])}
 }
 
-// read returns the last stamp, or nil if there is none, or it is damaged or another node's.
+// read returns the last stamp, or nil if there is none, or it is damaged, a copy or another node's.
 func (w *writeCounter) read() (*wire.DiskStamp, error) {
 	b := make([]byte, stampSize+crc32.Size)
 	if _, err := w.file.ReadAt(b, 0); errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
@@ -215,7 +231,8 @@ func (w *writeCounter) read() (*wire.DiskStamp, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if stamp := decodeStamp(b); bytes.Equal(b, w.encode(*stamp)) {
+	stamp := decodeStamp(b)
+	if bytes.Equal(b, w.encode(*stamp, w.birth)) || bytes.Equal(b, w.encode(*stamp, nil)) { // as earlier releases wrote
 		return stamp, nil
 	}
 	return nil, nil
@@ -227,7 +244,7 @@ func (w *writeCounter) write(s wire.DiskStamp) error {
 	if w.spoiled {
 		return errors.New("the disk failed: an fsync did")
 	}
-	if _, err := w.file.WriteAt(w.encode(s), 0); err != nil {
+	if _, err := w.file.WriteAt(w.encode(s, w.birth), 0); err != nil {
 		return err
 	}
 	return w.sync()

@@ -95,6 +95,33 @@ func TestADurableCounterThatMissedAStartVouchesForNothing(t *testing.T) {
 	}
 }
 
+func TestACopyOfADurableCounterVouchesForNothing(t *testing.T) {
+	data := t.TempDir()
+	cfg := Config{Data: data, DurableCounter: t.TempDir(), Node: "a", Identity: data, Log: slog.New(slog.DiscardHandler)}
+	w := try.Value(openWriteCounter(cfg))
+	born := w.birth
+	w.birth = nil // as release 0.7 wrote it
+	try.OK(t, errors.Join(w.write(wire.DiskStamp{Disk: 3, Counter: 5}), w.close()))
+	if born == nil {
+		t.Skip("this file system does not say when a file was made")
+	}
+	if stamp := start(t, cfg, 7); stamp == nil || stamp.Counter != 5 {
+		t.Errorf("after an upgrade it has %v", stamp)
+	}
+	path := onlyFile(t, cfg.DurableCounter)
+	backup := try.Value(os.ReadFile(path))
+	start(t, cfg, 9)
+	for restored := born; bytes.Equal(restored, born); { // until the file system's clock has moved
+		try.OK(t, errors.Join(os.Remove(path), os.WriteFile(path, backup, 0o600)))
+		file := try.Value(os.Open(path))
+		restored = birthOf(file)
+		try.OK(t, file.Close())
+	}
+	if stamp := start(t, cfg, 10); stamp != nil {
+		t.Errorf("it vouches for %v", stamp)
+	}
+}
+
 // start returns what the counter held, and then advances it to a round.
 func start(t *testing.T, cfg Config, round uint64) *wire.DiskStamp {
 	w, err := openWriteCounter(cfg)
