@@ -66,6 +66,39 @@ func TestAnOrderIsNotPaidFromAnotherSourceIfItsRecordAndItsAdviceAreLost(t *test
 	}
 }
 
+func TestAnIDThatHasLostItsRecordPaysNoMoreFromTheOwnBalance(t *testing.T) {
+	w, ctx := newHalvedWorld(t), t.Context()
+	desk, inGo, inTypeScript := w.keyOn(spared), w.keyOn(restored), w.keyOn(restored)
+	keys, rent := []client.Key{inGo, inTypeScript}, usd(w.keyOn(spared), 10)
+	for _, key := range keys {
+		w.send(usd(key, 1000))
+		w.receiveWith(key, client.WriterOptions{Accept: client.AcceptAll}, 1)
+	}
+	tr := foundWith(w, 1, desk, w.keyOn(spared))
+	w.losing(func() { // with the advices, so only the teller knows
+		for _, key := range keys {
+			tr.pay(desk, usd(key, 100))
+			tr.awaitUSD(key, 1100)
+			expect(t, result(tr.device(key).Pay(ctx, w.lostID(key, "rent"), rent)), client.Saved)
+		}
+	})
+	for _, key := range keys {
+		w.reconcile(key)
+	}
+	rent.From = client.OwnBalance
+	phone, page := tr.device(inGo), tr.newDevice()
+	for _, name := range []string{"rent", "new"} {
+		expect(t, result(phone.Pay(ctx, w.lostID(inGo, name), rent)), client.Saved)
+		page.call("pay", inTypeScript, w.lostID(inTypeScript, name), rent)
+	}
+	for i, key := range keys {
+		tr.awaitUSD(key, 1080)
+		if got := try.Value(tr.client.Balance(ctx, key)).Accounts[0].Balances.Of("USD"); !got.Equals64(90) {
+			t.Errorf("wallet %d has %v in its account", i, got)
+		}
+	}
+}
+
 func TestAFutureDesksBalanceOpensNoAccountAfterARecovery(t *testing.T) {
 	tr, path := newTreasury(newWorld(t), 1), filepath.Join(t.TempDir(), "desk.key")
 	tr.recoverFromThreeLostDisks()

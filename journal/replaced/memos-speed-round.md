@@ -9,3 +9,5 @@ A desk's writer on a new folder now gives unhandled notes again. Some tests of `
 - The opening deposits of `foundAs` and `fundedDesk`, and of `deskd`'s `join`, set `KeepNothing`.
 - `TestAnEarlierReturnIsJudgedByItsArchivedTag` looks at the last note, and not the first.
 - In `TestATallyNeedsEachTransitionThatMayCount` the other folder sets the bookmark. Otherwise the tally's folder has the note, and rightly counts it.
+
+The known bug `restored-durable-counter-loses-a-saved-payment` now writes the old counter over the file, since a restore that makes a new file is noticed. `TestACopyOfADurableCounterVouchesForNothing` guards that.

@@ -1,7 +1,7 @@
 // Binds a payment's id to one source, and pays from an account by an order to the wallet's teller.
 //
-// Each source pays an id once, and knows nothing of the others. The caller names a new id's source, or gets the default,
-// so a repeat whose record a recovery has lost reaches the same teller. Only the teller's verdict ends an order that may have left.
+// Each source pays an id once, and knows nothing of the others. The caller names a new id's source, or gets the default.
+// A recovery can lose an id's record, so the other tellers are then asked first. Only the teller's verdict ends an order that may have left.
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import type { Accounts } from "./accounts.js";
@@ -23,7 +23,7 @@ import { timeOf } from "./seal.js";
 import type { Guard } from "./slips/fields.js";
 import { reasons, reasonText } from "./slips/reasons.js";
 import { enclose } from "./slips/sealing.js";
-import { answers, events } from "./slips/slip.js";
+import { answers, events, type Slip } from "./slips/slip.js";
 import { idOf, namesSource, noteIDOf, orderRef, otherTreasury, sourceOf, type Source } from "./slips/source.js";
 import type { Store } from "./store.js";
 import type { Tellers } from "./teller.js";
@@ -33,6 +33,9 @@ import { decisionIn } from "./verdicts.js";
 
 /** A teller refuses an order that is older, so that nobody is charged long after leaving the till. */
 const lifeMs = 5 * 60_000;
+
+/** The deadline of an order that fetches an earlier verdict. Otherwise it gets a denial, and decides nothing. */
+const onlyAsks = 1n;
 
 const obstacles: Record<number, Obstacle> = {
   [reasons.lowBalance]: "overdraft",
@@ -146,13 +149,36 @@ export class Orders {
       throw error;
     };
     const ref = source?.ref ?? orderRef(network, key, id);
-    const treasury = source?.treasury ?? (await this.#treasuryFor(paying, head).catch(unlessBound));
+    const treasury = source?.treasury ?? (await this.#unlessOrdered(paying, ref, await this.#treasuryFor(paying, head).catch(unlessBound)));
     const bound = equalBytes(treasury, zeroHash) ? { note: zeroHash } : { note: hexToBytes(noteIDOf(bytesToHex(ref))), treasury };
     const wanted = { paid: true, terms, to: order.to, saved: false, ...bound };
     const record = await bindID(this.pool, id, wanted);
     check(isUseOf(record, wanted), "id_reused", reused);
     const isOpen = !record.saved && !isRefusal(record, wanted);
     return { treasury: (isOpen && record.treasury) || zeroHash, ref: record.note.slice(0, 16) };
+  }
+
+  /** Returns the treasury that was named, unless a recovery has lost the id's record and another's teller has a verdict on it. */
+  async #unlessOrdered({ id, order }: Paying, ref: Uint8Array, named: Uint8Array): Promise<Uint8Array> {
+    const { network, key } = this.pool.login;
+    const others = treasuriesOf(network).filter((treasury) => treasury !== bytesToHex(named));
+    if (order.amount === 0n || others.length === 0) return named;
+    const recovered = await this.recovery.read();
+    if (recovered === 0n || (await recordOf(this.pool, id))) return named;
+    const slip = { type: "order", ...(await this.#termsOf(order, ref)), deadline: onlyAsks, guard: undefined } as const;
+    const isAnswer = (answer: Slip, time: number) =>
+      (answer.type === "advice" || (answer.type === "denial" && time >= recovered)) && equalBytes(answer.ref, ref);
+    for (const treasury of others.map(hexToBytes)) {
+      const teller = network.homeOf(key.wallet, treasury);
+      if (teller && (await this.tellers.ask({ teller, slip, ref, isAnswer })).slip?.type === "advice") return treasury;
+    }
+    return named;
+  }
+
+  async #termsOf(order: Paying["order"], ref: Uint8Array) {
+    const { network, key } = this.pool.login;
+    const terms = { payee: order.to, ref, asset: order.asset, amount: order.amount };
+    return { ...terms, enclosure: await enclose(network, key, { ...terms, payer: key.wallet }, order.memo) };
   }
 
   /**
@@ -204,8 +230,7 @@ export class Orders {
     const { treasury, ref } = source;
     const teller = network.homeOf(key.wallet, treasury);
     if (!teller) return { outcome: "in_doubt", reason: otherTreasury, obstacle: "other_treasury" };
-    const terms = { payee: order.to, ref, asset: order.asset, amount: order.amount };
-    const enclosure = await enclose(network, key, { ...terms, payer: key.wallet }, order.memo);
+    const terms = await this.#termsOf(order, ref);
     let now: number;
     try {
       now = await this.pool.time();
@@ -213,7 +238,7 @@ export class Orders {
       return failed(error, !own);
     }
     const deadline = BigInt(Math.min(now + lifeMs, expiryIn(ref)));
-    const slip = { type: "order", ...terms, deadline: spent ? 0n : deadline, enclosure, guard } as const;
+    const slip = { type: "order", ...terms, deadline: spent ? 0n : deadline, guard } as const;
 
     const noteID = noteIDOf(bytesToHex(ref));
     const parts = [{ via: formatAddress(teller), amount: order.amount, noteID }];

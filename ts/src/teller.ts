@@ -22,7 +22,8 @@ export interface Errand {
   slip: Slip;
   /** The ref that the answer will have. */
   ref: Uint8Array;
-  isAnswer: (slip: Slip) => boolean;
+  /** It is also given the time of the note. */
+  isAnswer: (slip: Slip, time: number) => boolean;
   /** The pool's key, as it is to name its recovery key. */
   as?: Key;
   patienceMs?: number;
@@ -89,7 +90,7 @@ export class Tellers {
       network.isFromTeller(note) && equalBytes(note.stamp.partition, teller) && equalBytes(note.sealed.subarray(32, 36), ticket);
     const among = async (notes: Sealed[]) => {
       const opened = await this.opener.open(notes.filter(({ note }) => mayAnswer(note)));
-      const answer = opened.find(({ slip }) => slip && isAnswer(slip));
+      const answer = opened.find(({ slip, id }) => slip && isAnswer(slip, timeOf(id)));
       if (!answer) for (const denial of opened) checkHeeded(denial.slip, ref, orders.includes(slip.type));
       return answer;
     };

@@ -13,6 +13,7 @@
 //	close_id.go      refusing an id before it is used
 //	repeat.go        checking a stored outcome before it is given again, with astray.go and lost_notes.go
 //	orders.go        a wallet's payments from its accounts; source.go binds their ids, and collect.go reads the advices
+//	lost_source.go   finding an id's source, if a recovery has lost its record
 //	build.go         the next transition; duties.go adds what no caller asks for, and errands.go a caller's step
 //	needs.go         asking the operators for the facts that the rules of money need
 //	returns.go       how fast returns leave, and sending those that were held; lists.go sends owed lists

@@ -124,7 +124,11 @@ func (w *Writer) payAsWallet(id string, p api.Payment, done func(api.Result)) {
 			done(api.DoubtError(format.NoteID{}, err))
 			return
 		}
-		source, err := w.SourceOf(ctx, id, &p, terms, asked)
+		var source keyed.Source
+		err = w.restoreSource(ctx, id, &p, asked)
+		if err == nil {
+			source, err = w.SourceOf(ctx, id, &p, terms, asked)
+		}
 		switch {
 		case errors.Is(err, writer.ErrKeyReused), errors.Is(err, api.ErrInvalid):
 			done(api.RefusalError(format.NoteID{}, err))
@@ -182,12 +186,11 @@ func (w *Writer) namingOwn(result api.Result) api.Result {
 func (w *Writer) order(
 	ctx context.Context, source keyed.Source, p *api.Payment, closes bool,
 ) (result api.Result, left bool) {
-	c, self := w.Client, w.Key.Wallet()
-	order := slip.Order{Ref: source.Ref, Payee: p.To, Asset: p.Asset, Amount: p.Amount}
+	c := w.Client
 	stack.Reserve()
-	order.Enclosure, result.Err = w.Wallet.Seals.Sealer.Enclose(order.Payment(self), p.Memo)
-	if result.Err != nil {
-		return result, false
+	order, err := w.newOrder(source.Ref, p)
+	if err != nil {
+		return api.Result{Err: err}, false
 	}
 	try := func() slip.Slip {
 		try := order
@@ -197,6 +200,12 @@ func (w *Writer) order(
 		return &try
 	}
 	return w.AskVerdict(ctx, source, try, func(a *slip.Advice) bool { return a.Answers(&order) })
+}
+
+func (w *Writer) newOrder(ref slip.Ref, p *api.Payment) (order slip.Order, err error) {
+	order = slip.Order{Ref: ref, Payee: p.To, Asset: p.Asset, Amount: p.Amount}
+	order.Enclosure, err = w.Wallet.Seals.Sealer.Enclose(order.Payment(w.Key.Wallet()), p.Memo)
+	return order, err
 }
 
 // AskVerdict sends the tries of an order or a deal, until an advice answers it.

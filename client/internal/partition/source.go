@@ -61,7 +61,7 @@ func treasuriesOf(ctx context.Context, c *remote.Conn, payer, payee format.Addre
 
 // Each of a wallet's accounts, and its own balance, pays an id once and knows nothing of the others. So an id is bound to one
 // of those sources before anything is sent. An id from NewID names its source. Any other gets one from its record.
-// The caller names a new id's source, or gets the default. So a repeat whose record a recovery has lost reaches the same teller.
+// The caller names a new id's source, or gets the default. lost_source.go finds one whose record a recovery has lost.
 
 // NewID draws an idempotency key under which this key can pay p, and nothing else. A wallet's Pay then reads no chain, and writes none.
 // The key names the source that p.From gives. NewID asks nobody, so use ChooseID for a key that may be a desk's.
@@ -101,6 +101,7 @@ type sourcing struct {
 	isLone    bool // the chain has begun outside any account
 
 	recordsBind atomic.Bool
+	marking     marking
 }
 
 // SourceOf returns the source that an id is bound to. If that is the key's own balance, the binding is left to reserve.go.

@@ -17,7 +17,8 @@ stop KILL 3 4 2>/dev/null
 mkdir snapshot; kill -STOP $(pids 0); sleep 0.3; cp -a "$(home 0)"/{data,counter} snapshot; kill -CONT $(pids 0)
 must pay --key $DESK --to "$BANK" --amount 100 --asset USD --id first --timeout 20s
 stop KILL 0 1 2 2>/dev/null
-for part in data $([ -n "${CONTROL:-}" ] || echo counter); do rm -r "$(home 0)/$part"; mv snapshot/$part "$(home 0)"; done
+rm -r "$(home 0)/data"; mv snapshot/data "$(home 0)"
+[ -n "${CONTROL:-}" ] || cp snapshot/counter/* "$(home 0)/counter" # into the same files, as an image of the volume has them
 reboot 0 1 2 3 4; start 0 3 4
 sleep 5
 try pay --key $DESK --state standby --to "$BANK" --amount 100 --asset USD --id second --timeout 15s
