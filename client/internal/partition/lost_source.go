@@ -3,11 +3,9 @@ package partition
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"noterelay.example/noterelay/client/internal/api"
-	"noterelay.example/noterelay/client/internal/wallets"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/slip"
@@ -15,13 +13,6 @@ import (
 
 // A recovery can lose the record that binds an id to an account, and keep the payment. Only that account's teller then
 // knows of it. So on a network that was recovered, an id with no record is put to each teller that it is not meant for.
-
-// marking is the network's last recovery, as a wallet has read it.
-type marking struct {
-	mu   sync.Mutex
-	read sharedRead
-	mark slip.Time
-}
 
 // restoreSource has a payment name the account whose teller has a verdict on its id, if that id has lost its record.
 func (w *Writer) restoreSource(ctx context.Context, id string, p *api.Payment, asked time.Time) error {
@@ -35,7 +26,7 @@ func (w *Writer) restoreSource(ctx context.Context, id string, p *api.Payment, a
 		return err
 	}
 	for _, treasury := range others {
-		if has, err := w.hasVerdict(ctx, treasury, id, p, mark); err != nil {
+		if has, err := w.Wallet.HasVerdict(ctx, treasury, id, p, mark); err != nil {
 			return err
 		} else if has {
 			p.From = api.AccountIn(treasury)
@@ -73,31 +64,5 @@ func (w *Writer) markSince(ctx context.Context, asked time.Time) (mark slip.Time
 	if claimed {
 		return mark, nil
 	}
-	m := &w.sourcing.marking
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	err = m.read.since(asked, func() (err error) {
-		m.mark, err = w.Client.LastRecovery(ctx, w.Key.Address())
-		return err
-	})
-	return m.mark, err
-}
-
-// hasVerdict sends the payment's order so that it can only fetch an earlier verdict.
-func (w *Writer) hasVerdict(
-	ctx context.Context, treasury format.Hash, id string, p *api.Payment, mark slip.Time,
-) (bool, error) {
-	order, err := w.newOrder(keyed.OrderRef(w.Client.Net, w.Key, id), p)
-	if err != nil {
-		return false, err
-	}
-	order.Deadline = slip.OnlyAsks
-	reply := w.Wallet.Ask(ctx, &wallets.Request{
-		Key: w.Key, Teller: w.Client.HomeOf(treasury, w.Key.Wallet()), Kind: api.KindOrder, Ref: order.Ref,
-		Slip: func() slip.Slip { return &order },
-		IsDone: func(n *api.Incoming) bool {
-			return n.Advice != nil || n.Kind == api.KindDenial && slip.At(n.ID.Time()) >= mark
-		},
-	})
-	return reply.Answer != nil && reply.Answer.Advice != nil, reply.Err
+	return w.Wallet.MarkSince(ctx, asked)
 }

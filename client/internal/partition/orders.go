@@ -188,7 +188,7 @@ func (w *Writer) order(
 ) (result api.Result, left bool) {
 	c := w.Client
 	stack.Reserve()
-	order, err := w.newOrder(source.Ref, p)
+	order, err := w.Wallet.NewOrder(source.Ref, p)
 	if err != nil {
 		return api.Result{Err: err}, false
 	}
@@ -200,12 +200,6 @@ func (w *Writer) order(
 		return &try
 	}
 	return w.AskVerdict(ctx, source, try, func(a *slip.Advice) bool { return a.Answers(&order) })
-}
-
-func (w *Writer) newOrder(ref slip.Ref, p *api.Payment) (order slip.Order, err error) {
-	order = slip.Order{Ref: ref, Payee: p.To, Asset: p.Asset, Amount: p.Amount}
-	order.Enclosure, err = w.Wallet.Seals.Sealer.Enclose(order.Payment(w.Key.Wallet()), p.Memo)
-	return order, err
 }
 
 // AskVerdict sends the tries of an order or a deal, until an advice answers it.

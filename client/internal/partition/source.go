@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,45 +18,6 @@ import (
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/money"
 )
-
-// checkDefaultSuits returns an ErrInvalid if a payee is a desk or a bank only of other treasuries than the default.
-// The default's teller would take it for a wallet, and a payout would never reach its bank. So the caller must name the source.
-func checkDefaultSuits(ctx context.Context, c *remote.Conn, payer, payee format.Address) error {
-	if len(c.Treasuries()) < 2 {
-		return nil
-	}
-	theirs, err := treasuriesOf(ctx, c, payer, payee)
-	if err != nil || len(theirs) == 0 || theirs[0] == c.Treasuries()[0] {
-		return err
-	}
-	return api.Invalid(fmt.Errorf("the payee belongs to the treasury %v, which is not the default: name the source to pay from", theirs[0]))
-}
-
-// treasuriesOf returns the listed ones of which a payee is a desk or a bank, in the order of the network file.
-// Failing those, it returns the ones that have removed that bank, and will refuse to pay it.
-func treasuriesOf(ctx context.Context, c *remote.Conn, payer, payee format.Address) (found []format.Hash, _ error) {
-	standing, err := c.Standing(ctx, payee, true)
-	if err != nil {
-		return nil, err
-	} else if slices.Contains(c.Treasuries(), standing.Account) {
-		return []format.Hash{standing.Account}, nil
-	}
-	var former []format.Hash
-	for _, treasury := range c.Treasuries() {
-		answer, err := c.StandingWithBank(ctx, c.HomeOf(treasury, payer), payee)
-		if err != nil {
-			return nil, err
-		} else if answer.Bank {
-			found = append(found, treasury)
-		} else if answer.WasBank {
-			former = append(former, treasury)
-		}
-	}
-	if found == nil {
-		return former, nil
-	}
-	return found, nil
-}
 
 // Each of a wallet's accounts, and its own balance, pays an id once and knows nothing of the others. So an id is bound to one
 // of those sources before anything is sent. An id from NewID names its source. Any other gets one from its record.
@@ -96,12 +56,11 @@ func (e boundError) Error() string {
 // sourcing is what a wallet has read to bind ids.
 type sourcing struct {
 	mu        sync.Mutex
-	head      sharedRead
+	head      wallets.SharedRead
 	hasOldIDs bool // the store has every id that the chain paid without a record
 	isLone    bool // the chain has begun outside any account
 
 	recordsBind atomic.Bool
-	marking     marking
 }
 
 // SourceOf returns the source that an id is bound to. If that is the key's own balance, the binding is left to reserve.go.
@@ -213,7 +172,7 @@ func (w *Writer) newSource(ctx context.Context, p *api.Payment, asked time.Time)
 	case !isWallet:
 		treasury = format.Hash{}
 	case p.Amount > 0 && p.From == api.Funds{}:
-		err = checkDefaultSuits(ctx, w.Client, w.Key.Wallet(), p.To)
+		err = wallets.CheckDefaultSuits(ctx, w.Client, w.Key.Wallet(), p.To)
 	}
 	return keyed.NewSource(treasury, w.Client.Now()), err
 }
@@ -229,7 +188,7 @@ func (w *Writer) ReadChainSince(ctx context.Context, asked time.Time) error {
 	if s.isLone {
 		return nil
 	}
-	return s.head.since(asked, func() error { return w.readChainForIDs(ctx) })
+	return s.head.Since(asked, func() error { return w.readChainForIDs(ctx) })
 }
 
 func (w *Writer) readChainForIDs(ctx context.Context) error {
@@ -251,21 +210,6 @@ func (w *Writer) readChainForIDs(ctx context.Context) error {
 	}
 	w.sourcing.hasOldIDs, w.sourcing.isLone = true, head.Number > 0
 	return nil
-}
-
-// A sharedRead gives one read, or its failure, to all the payments that wait for it.
-type sharedRead struct {
-	began, ended time.Time
-	err          error
-}
-
-func (s *sharedRead) since(asked time.Time, read func() error) error {
-	if s.began.Before(asked) && (s.err == nil || s.ended.Before(asked)) {
-		s.began = time.Now()
-		s.err = read()
-		s.ended = time.Now()
-	}
-	return s.err
 }
 
 // chainKnows reports whether the key's own chain has paid or refused an id, after readChainSince.

@@ -44,7 +44,8 @@ type Wallet struct {
 	Changed bool
 	Stored  bool // as it is now
 
-	early earlyAnswers
+	early   earlyAnswers
+	marking marking
 }
 
 // With gives use the purse, which it may change.
