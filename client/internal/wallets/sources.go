@@ -17,7 +17,8 @@ import (
 // What a wallet asks before it binds an id to a source.
 
 // CheckDefaultSuits returns an ErrInvalid if a payee is a desk or a bank only of other treasuries than the default.
-// The default's teller would take it for a wallet, and a payout would never reach its bank. So the caller must name the source.
+// The default's teller would take it for a wallet, and a payout would never reach its bank.
+// So the caller must name the source.
 func CheckDefaultSuits(ctx context.Context, c *remote.Conn, payer, payee format.Address) error {
 	if len(c.Treasuries()) < 2 {
 		return nil
@@ -26,7 +27,8 @@ func CheckDefaultSuits(ctx context.Context, c *remote.Conn, payer, payee format.
 	if err != nil || len(theirs) == 0 || theirs[0] == c.Treasuries()[0] {
 		return err
 	}
-	return api.Invalid(fmt.Errorf("the payee belongs to the treasury %v, which is not the default: name the source to pay from", theirs[0]))
+	return api.Invalid(fmt.Errorf(
+		"the payee belongs to the treasury %v, which is not the default: name the source to pay from", theirs[0]))
 }
 
 // treasuriesOf returns the listed ones of which a payee is a desk or a bank, in the order of the network file.

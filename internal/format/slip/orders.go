@@ -19,7 +19,7 @@ type Order struct {
 	Guard    *Guard
 }
 
-// OnlyAsks is the Deadline of an order that fetches an earlier verdict. Otherwise it gets a Denial, and decides nothing.
+// OnlyAsks is the Deadline of an order that fetches an earlier verdict. With none it gets a Denial, and no verdict.
 const OnlyAsks Time = 1
 
 // A Guard has an order or a deal refused if the teller has made another device's, of which this device knew nothing.

@@ -31,7 +31,7 @@ import (
 // a folder. Turn it on where operators may lose power together. See journal/reboots.md.
 //
 // It belongs to one node, which its name and its checksum both say. Containers may share the folder and the data's path.
-// A durable one's checksum also names its file, so a copy of it vouches for nothing. An image of its whole volume still does.
+// A durable one's checksum also names its file, so a copy vouches for nothing. An image of its volume still does.
 type writeCounter struct {
 	file    *os.File
 	owner   string
@@ -88,7 +88,7 @@ func openWriteCounter(cfg Config) (*writeCounter, error) {
 	return w, nil
 }
 
-// birthOf returns when a file was made, which no tool can copy. Its inode's number may change at a mount, or come again.
+// birthOf returns when a file was made, which no tool can copy. Its inode's number may change at a mount, or recur.
 func birthOf(file *os.File) []byte {
 	var info unix.Statx_t
 	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &info)
