@@ -215,6 +215,7 @@ The rest are for looking up, by subject.
 - [where-the-time-goes-2](where-the-time-goes-2.md): The same after sealed visits and paced orders, and the overload that still lasts
 - [where-the-time-goes-3](where-the-time-goes-3.md): The same with datagrams, at 40,000 payments a second
 - [after-datagrams](after-datagrams.md): `wallets-two-lost`, in turn with the sixth release
+- [returns-at-a-peak](returns-at-a-peak.md): What a return costs at the full peak, and a crowd's first seconds
 - [churn-at-size](churn-at-size.md): A thousand nodes at the peak
 - [real-day-whole](real-day-whole.md): The whole day, an overload, power cuts and churn on separate machines
 - [final-figures](final-figures.md): The last runs on one machine, in turn with the sixth release

@@ -158,6 +158,14 @@ func (h *Host) needs(p *peer) bool {
 	return p == pacer || p.lagging && pacer != nil && (pacer.lagging || h.flow.needsLaggard || h.Now < p.neededUntil)
 }
 
+// NoteRecovery takes a question for a page. If it is from a replica that cannot vote yet, and its shard takes no write
+// until then, that peer is needed, though it is offered none and may be spare in all its other shards.
+func (h *Host) NoteRecovery(from Source) {
+	if h.Others(from.Operator) && !h.Votes(from.NodeID, from.Shard.ID) && h.NeedsVote(from.Shard, from.NodeID) {
+		h.peer(from.NodeID).neededUntil = h.Now + silentAfter
+	}
+}
+
 // SetBusy says what share of its cores the node has lately used.
 func (h *Host) SetBusy(share float64, cores int) {
 	h.notePeak(share)

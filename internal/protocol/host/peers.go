@@ -25,7 +25,7 @@ type peer struct {
 	clock       uint64        // its latest, to echo
 	owesSince   time.Duration // it was probed then, and has sent nothing since; or zero
 	pages       []page        // that it has asked for
-	neededUntil time.Duration // a write has lately needed it while it lagged; a level sibling of it would hide that
+	neededUntil time.Duration // one of its shards has lately needed it, which the others may hide
 	pagedAt     time.Duration // when it last sent a page
 	keeping     keeping
 	meeting     meeting

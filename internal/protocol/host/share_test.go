@@ -65,3 +65,23 @@ func TestALaggardIsNeededThoughItsSiblingIsLevel(t *testing.T) {
 		t.Error("the only other voter of a shard passes for a spare")
 	}
 }
+
+// After a power cut of all, a node votes in some shards, and falls behind in those, while others still wait for it.
+func TestPagesDoNotRestForAReplicaThatItsShardWaitsFor(t *testing.T) {
+	for _, othersVote := range []bool{true, false} {
+		h, peers := firstOfThree(t)
+		s := h.AddShard(0)
+		s.Found()
+		asker := h.peer(peers[0])
+		asker.lagging, asker.apart = true, true
+		asker.unready.Add(s.ID)
+		if !othersVote {
+			h.peer(peers[1]).unready.Add(s.ID)
+		}
+		h.measure()
+		h.NoteRecovery(Source{NodeID: peers[0], Shard: s})
+		if h.CanWait(peers[0]) != othersVote {
+			t.Errorf("the others have a majority: %v; its pages can wait: %v", othersVote, !othersVote)
+		}
+	}
+}
