@@ -19,6 +19,14 @@ To get a lag with no overload, one run had five times the distance between opera
 
 With two lost, 0.4 of those datagrams are the stale asks that the frozen nodes answer when they wake.
 
+| a visit, with all five up | datagrams in; out | how often |
+| --- | --- | --- |
+| A purchase | 3; 3 | 57% of visits |
+| A collection or a poll whose page fits a datagram | 3; 2 | 23% |
+| One with a larger page, or a read of its chain, or a clearing | 3 to 6; 3 to 11 | 20% |
+
+Each has one key exchange. At full size about half have no pass, and cost a login's signature, and a token's if the node has not lately seen it. That share is from profiles. System calls, relays and allocations were not counted for each kind.
+
 ## The causes
 
 - **A wallet has timed nothing, so it had the patience of a quiet network.** It pinged after 60 ms, and sent a second copy through another operator after 120. The grant that would have calmed it came only with the pong, and tells of queues but not of distance or of a slow turn.
@@ -90,3 +98,12 @@ So the door also counts every read against the readers' share, once the node is 
 A slow disk alone closes no door, since such a node is not busy. The small copy could not time this: the machine's load average was over 200.
 
 **Why one node of an operator takes twice the datagrams of the other.** A wallet returns to the last door that showed it a card. So those whom a slow or busy node fails draw again, and those at its sibling stay. In this run the node with fewer lost up to 1.9 cores to its host. The rest is from reading. It is left so.
+
+## Not built
+
+| idea | it might save | why not |
+| --- | --- | --- |
+| No exchange in a visit that has a pass | 4% of a survivor's process | The key for passes would then open visits, and a wallet's old state all its later ones. It needs a review. |
+| No datagram for the end | One packet of seven | It is also the last ack. The node would have to keep each visit for seconds, or lose verdicts on a lossy line. |
+| A read in the first datagram | One or two packets of a read | A frozen node shows only by the missing card. |
+| A slow node turns away orders, so that its peers' mail gets its cores | | A desk's bulk would then close every door. |

@@ -28,6 +28,7 @@ type crowd struct {
 	dialled     set // in this round of the operators
 	everDialled set
 	excused     set // have said why they cannot serve
+	passedOver  set // their doors were catching up
 	crowdPause  time.Duration
 	dialAfter   time.Time
 }
@@ -113,17 +114,15 @@ func (r *retrier) putOff(o *operator, why wire.Reason) (until time.Time) {
 	case why == wire.Overloaded && r.awaited && p.since(r.began) < retry.BusyLimit:
 		return until
 	case o.isUnable() && !p.excused.has(o.number): // perhaps only one other can serve, so each is asked at once
-		o.excuse()
+		p.excused |= 1 << o.number
+		p.endPauseIfExplained()
 		return until
 	}
 	p.setBack()
 	return p.dialAfter
 }
 
-// excuse earns another dial, since the operator has said why it cannot serve.
-func (o *operator) excuse() {
-	p := o.pool
-	p.excused |= 1 << o.number
+func (p *Pool) endPauseIfExplained() {
 	if p.unexplained() == 0 {
 		p.crowdPause, p.dialAfter = 0, time.Time{}
 	}
@@ -135,10 +134,12 @@ var errCatchingUp = wire.Problemf(wire.NotReady, "this operator is catching up")
 // node may serve all the same. So it gets its visit once every operator has been dialled.
 func (c *Conn) PassOver() bool {
 	p, o := c.pool, c.owner
-	if c.closed || !p.rationsDials() || p.dialledAll() {
+	if c.closed || !p.rationsDials() || p.dialledAll() || p.passedOver.has(o.number) {
 		return false
 	}
-	o.excuse()
+	p.passedOver |= 1 << o.number
+	p.dials-- // the operator keeps its excuse, for the visit that it may yet decline
+	p.endPauseIfExplained()
 	c.Closed(errCatchingUp)
 	o.failures = 0 // it runs, so its next dial is worth waiting for
 	o.shun(time.Second)

@@ -111,3 +111,25 @@ func TestADialSaysWhetherItsVisitOnlyReads(t *testing.T) {
 		}
 	}
 }
+
+func TestToPassADoorOverCostsAWalletNoPauseWhenItsNodeThenDeclines(t *testing.T) {
+	took := map[set]time.Duration{}
+	for _, unready := range []set{0, 0b00111} {
+		r, _ := newWalletRig(t, 30*time.Second)
+		began, declines := r.Now, 3
+		r.unready, r.off = unready, 0b11000
+		r.reply = func(operator int, body codec.Value) codec.Value {
+			if declines--; declines >= 0 {
+				return wire.Problemf(wire.NotReady, "catching up")
+			}
+			return saveAll(operator, body)
+		}
+		if v := r.send(); v.Err != nil {
+			t.Fatal(v.Err)
+		}
+		took[unready] = r.since(began)
+	}
+	if took[0b00111] > took[0]+time.Second {
+		t.Errorf("it took %v, and %v if no door said so", took[0b00111], took[0])
+	}
+}
