@@ -119,7 +119,8 @@ func TestToPassADoorOverCostsAWalletNoPauseWhenItsNodeThenDeclines(t *testing.T)
 		began, declines := r.Now, 3
 		r.unready, r.off = unready, 0b11000
 		r.reply = func(operator int, body codec.Value) codec.Value {
-			if declines--; declines >= 0 {
+			declines--
+			if declines >= 0 {
 				return wire.Problemf(wire.NotReady, "catching up")
 			}
 			return saveAll(operator, body)
