@@ -82,8 +82,8 @@ func TestAPageThatAVoteAwaitsGoesFirstAndAsAWrite(t *testing.T) {
 }
 
 func TestABusyNodeRestsBetweenPagesThatNoClientWaitsFor(t *testing.T) {
-	const rounds, gap = 20, longestRest / 8
-	const rested = rounds / 4 // on two cores, a rest is four gaps
+	const rounds, gap = 20, longestRest / 4
+	const rested = rounds / 4 // with full cores, a rest is four gaps
 	for name, c := range map[string]struct {
 		busy        float64
 		laggards    int
@@ -115,6 +115,9 @@ func TestABusyNodeRestsBetweenPagesThatNoClientWaitsFor(t *testing.T) {
 			h.Close()
 			h.Synced()
 			h.Advance(h.Now + gap)
+			for _, id := range peers {
+				h.peer(id).hearEcho(h.Now, h.Now)
+			}
 		}
 		if served < c.least || served > c.most {
 			t.Errorf("%s, it served %d pages in %d rounds", name, served, rounds)

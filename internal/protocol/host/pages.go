@@ -1,6 +1,7 @@
 package host
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -16,12 +17,17 @@ const pagesWithin = 500 * time.Millisecond
 
 // A small debt is paid at once, since its peer turns clients away meanwhile. A large one takes what the others can
 // spare. Its pages at full speed take half a core, and can fill a link. So a node rests between those: as its cores
-// fill, until they take about a sixth of a loop, and as its writes wait in the majority's queues, which is how a full
-// link or disk shows. But a debt grows while it is paid, so slow pages cost more in all. See journal/returns.md.
+// fill, and as its writes wait in the majority's queues, which is how a full link or disk shows.
+// But a debt grows while it is paid, so slow pages cost more in all. See journal/returns.md.
 const (
 	restsFrom   = 0.5 // of its cores in use
 	restsMostAt = 0.85
-	longestRest = 10 * time.Millisecond // with one core
+	pageTime    = 10 * time.Millisecond // the rest then, with one core, but for the doubling
+
+	// Waits grow fast as the last cores fill, so from here the rest also doubles for each twentieth of them.
+	steepFrom, doublesEvery = 0.7, 0.05
+
+	longestRest = pagesWithin / 4 // so that their askers know of no loss
 )
 
 // pages is the pages that peers wait for.
@@ -170,7 +176,11 @@ func (h *Host) NoteRecovery(from Source) {
 func (h *Host) SetBusy(share float64, cores int) {
 	h.notePeak(share)
 	h.jobs.shortage = min(max(share-restsFrom, 0)/(restsMostAt-restsFrom), 1)
-	h.pages.rest = time.Duration(float64(longestRest) / float64(cores) * h.jobs.shortage)
+	rest := float64(pageTime) / float64(cores) * h.jobs.shortage * math.Exp2(max(min(share, 1)-steepFrom, 0)/doublesEvery)
+	if share > restsFrom { // it falls slowly, or each lull that it has made would bring a burst
+		rest = max(rest, float64(h.pages.rest)*3/4)
+	}
+	h.pages.rest = min(time.Duration(rest), longestRest)
 }
 
 // spares reports whether no client waits for a peer's pages. A node that lags serves none.
@@ -182,10 +192,10 @@ func (h *Host) CanWait(id wire.NodeID) bool { return h.canWait(h.peer(id)) }
 func (h *Host) canWait(p *peer) bool { return p.apart && h.spares(p) }
 
 // pageRest is how long such pages rest after a round's budget of them. It grows with the square of the majority's
-// queue, so they have all but stopped before clients notice that. It is short enough that their askers know of no loss.
+// queue, so they have all but stopped before clients notice that.
 func (h *Host) pageRest() time.Duration {
 	queued := min(h.Backlog(), pagesWithin)
-	return min(max(h.pages.rest, queued*queued/(usualQueue/2)), pagesWithin/4)
+	return min(max(h.pages.rest, queued*queued/(usualQueue/2)), longestRest)
 }
 
 // restAfter has the pages that can wait do so, for as long as their last one has earned.

@@ -85,3 +85,20 @@ func TestPagesDoNotRestForAReplicaThatItsShardWaitsFor(t *testing.T) {
 		}
 	}
 }
+
+func TestPagesLeaveANodeItsLastCores(t *testing.T) {
+	h, _ := firstOfThree(t)
+	restAt := func(busy float64) time.Duration {
+		h.SetBusy(busy, 2)
+		return h.pageRest()
+	}
+	if spare, full := restAt(0.65), restAt(0.9); spare > pageTime/2 || full < 5*pageTime {
+		t.Errorf("pages rest for %v with a third to spare, and for %v with a tenth", spare, full)
+	}
+	if lull := restAt(0.65); lull < 4*pageTime {
+		t.Errorf("one lull cuts the rest to %v", lull)
+	}
+	if idle := restAt(0.2); idle != 0 {
+		t.Errorf("an idle node rests for %v", idle)
+	}
+}
