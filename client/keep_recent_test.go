@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 
@@ -162,4 +163,32 @@ func TestADeskThatSetsNoBookmarkDrainsItsMailboxOnLowDisks(t *testing.T) {
 	disks.Fill(t.Context(), d.client)
 	try.OK(t, writer.Receive(t.Context()))
 	d.expectBalance(d.key, count)
+}
+
+func TestADeskWritesOnWhileItsSuccessorReadsWhatIsKept(t *testing.T) {
+	d := newKeepingDesk(t)
+	d.options.KeepUnhandled = false
+	first := d.claim(d.options)
+	var story []string
+	for i := range 70 {
+		story = append(story, strconv.Itoa(i))
+	}
+	d.order(first, story...)
+
+	reading, resume := make(chan struct{}), make(chan struct{})
+	var once sync.Once
+	slow := d.options
+	slow.Accept = func(*client.Incoming) bool {
+		once.Do(func() { close(reading); <-resume })
+		return true
+	}
+	second, claimed := d.writer(d.client, d.key, slow), make(chan error, 1)
+	go func() { claimed <- second.Claim(t.Context()) }()
+	<-reading
+	func() {
+		defer close(resume)
+		d.order(first, "late", "later")
+	}()
+	try.OK(t, <-claimed)
+	d.expectStory(second, slices.Concat([]string{"gap"}, story, []string{"late", "later"})...)
 }

@@ -59,14 +59,17 @@ func (d *modelDesk) operate(_ int, body codec.Value) codec.Value {
 		}
 		return d.certify(name, m.Transition.Header)
 	case *wire.ReadChain:
-		if m.Partition != name { // it has no archive
+		if m.Partition != name || head == 0 { // it has no archive
 			return new(wire.History)
 		}
 		if m.From == wire.FromSnapshot {
 			return &wire.History{Head: uint64(head)}
 		}
-		d.reads++
-		from, to := int(m.From)-1, min(int(m.From)-1+modelPage, head)
+		from, to := head-1, head
+		if m.From > 0 {
+			d.reads++
+			from, to = int(m.From)-1, min(int(m.From)-1+modelPage, head)
+		}
 		return &wire.History{Stretch: *d.certify(name, d.headers[from:to]...), Changes: d.changes[from:to], Head: uint64(head)}
 	}
 	return nil

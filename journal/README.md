@@ -388,6 +388,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [inbox-credits-an-unjudged-deposit](bugs/inbox-credits-an-unjudged-deposit.md): The TypeScript inbox showed a deposit as money before it could know
 - [interrupted-hand-over-says-nothing](bugs/interrupted-hand-over-says-nothing.md): An interrupted hand-over did not say that the desk was leaving
 - [joint-reboot-needs-all-five](bugs/joint-reboot-needs-all-five.md): After a joint reboot or power cut, writes wait for all five
+- [kept-notes-lengthen-a-takeover](bugs/kept-notes-lengthen-a-takeover.md): Kept notes made twin desks fence each other for ever
 - [killed-collect-loses-its-news](bugs/killed-collect-loses-its-news.md): A killed `Collect` never gave its payments
 - [labels-and-inodes-silence-alerts](bugs/labels-and-inodes-silence-alerts.md): A label, or a disk without inodes, silenced alerts
 - [large-note-stops-a-slow-wallet-page](bugs/large-note-stops-a-slow-wallet-page.md): One large waiting note still failed a wallet page's payments on a slow line

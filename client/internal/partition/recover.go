@@ -2,15 +2,14 @@ package partition
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"noterelay.example/noterelay/client/internal/api"
 	"noterelay.example/noterelay/client/internal/booking"
 	"noterelay.example/noterelay/client/internal/history"
 	"noterelay.example/noterelay/client/internal/layout"
-	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -21,7 +20,7 @@ import (
 
 // A writer that takes over makes the earlier writers' unhandled events again. Operators kept
 // the notes, and each transition's change says which of them were not credited.
-// It holds the claim meanwhile, so no transition can let go of the notes under it.
+// It holds the claim for the last of them, and so knows which notes no transition has let go of.
 
 // recovered is what a takeover learns of the transitions that it missed.
 type recovered struct {
@@ -60,6 +59,9 @@ func (w *Writer) recoverEvents(base uint64, head *api.Event) (*recovered, error)
 	if from > base {
 		r.events = append(r.events, start)
 	}
+	if ahead := w.takeReadAhead(from, head.Number); len(ahead) > 0 {
+		r.events, start = append(r.events, ahead...), ahead[len(ahead)-1]
+	}
 	events, err := w.replayKept(start, head.Number)
 	if err != nil {
 		return nil, err
@@ -70,9 +72,47 @@ func (w *Writer) recoverEvents(base uint64, head *api.Event) (*recovered, error)
 	return r, nil
 }
 
+const (
+	longReplay    = 64          // transitions, over which a replay is worth making before the claim
+	lookAheadWait = time.Second // after which the claim goes first, and reports what is wrong
+)
+
+// readAhead replays what is kept before the claim fences the writer that is at work, so that the desk stands still
+// only while the rest is read. If anything goes wrong, the takeover meets the same. It runs outside the loop.
+func (w *Writer) readAhead() {
+	ctx, cancel := context.WithTimeout(w.Life, lookAheadWait)
+	defer cancel()
+	head, public, err := w.Client.LastPublic(ctx, w.Key)
+	long := err == nil && public.Keep != nil && head.Number > public.Keep.After+longReplay
+	if !long || w.Migrations.CheckFolder(w.Life) != nil {
+		return
+	}
+	if found, err := w.takeOver(0, head.Number, w.options.Account); err == nil {
+		w.ahead.Store(found)
+	}
+}
+
+// takeReadAhead returns the events between two transitions that readAhead has made whole, if the chain still has them.
+func (w *Writer) takeReadAhead(after, before uint64) []*api.Event {
+	found := w.ahead.Swap(nil)
+	if found == nil || found.keep == nil || found.keep.After > after {
+		return nil
+	}
+	events := found.events[:len(found.events)-1] // the last stood for the head
+	events = slices.DeleteFunc(events, func(e *api.Event) bool { return e.Number <= after || e.Number >= before })
+	if len(events) == 0 || slices.ContainsFunc(events, func(e *api.Event) bool { return e.Rebuilt }) {
+		return nil
+	}
+	last := events[len(events)-1]
+	if now, err := history.Rebuild(w.Life, w.Client, w.Key, last.Number, nil); err != nil || now.Hash != last.Hash {
+		return nil
+	}
+	return events
+}
+
 // recoverNotes fills in what a transition received, but for the junk that it names. If operators lack any of it, the event is marked as rebuilt.
-func (w *Writer) recoverNotes(e *api.Event, change []byte, kept *keptReader, opener *api.NoteOpener) error {
-	notes, err := kept.notesOf(w.Life, e.Number)
+func (w *Writer) recoverNotes(e *api.Event, change []byte, kept *history.KeptReader, opener *api.NoteOpener) error {
+	notes, err := kept.NotesOf(w.Life, e.Number)
 	if err != nil {
 		return err
 	}
@@ -141,69 +181,6 @@ func restoreVerdicts(e *api.Event, uncredited []ledger.Uncredited, junk *format.
 	return nil
 }
 
-// A keptReader pages through a chain's kept notes.
-type keptReader struct {
-	pool  *link.Pool
-	key   format.Key
-	next  wire.KeptPlace // zero after the last page
-	parts []wire.KeptPart
-
-	advanced func() // called after each page
-	began    bool   // it has given a note
-}
-
-// notesOf returns the kept notes of a transition. The numbers must ascend from call to call.
-func (r *keptReader) notesOf(ctx context.Context, number uint64) (notes []*format.Note, err error) {
-	for {
-		for ; len(r.parts) > 0 && r.parts[0].Number <= number; r.parts = r.parts[1:] {
-			for i := range r.parts[0].Notes {
-				notes, r.began = append(notes, &r.parts[0].Notes[i]), true
-			}
-		}
-		if len(r.parts) > 0 || r.next.Number == 0 || r.next.Number > number {
-			return notes, nil
-		}
-		if err := r.readPage(ctx); err != nil {
-			return nil, err
-		}
-	}
-}
-
-// upcoming returns the next transition that has kept notes, or end if that comes first.
-func (r *keptReader) upcoming(ctx context.Context, end uint64) (uint64, error) {
-	for len(r.parts) == 0 {
-		if r.next.Number == 0 {
-			return end, nil
-		}
-		if err := r.readPage(ctx); err != nil {
-			return 0, err
-		}
-	}
-	return min(r.parts[0].Number, end), nil
-}
-
-func (r *keptReader) readPage(ctx context.Context) error {
-	page, _, err := link.Do(ctx, r.pool, link.Call{Body: &wire.ReadKept{From: r.next}, Key: &r.key}, r.check)
-	if err != nil {
-		return err
-	}
-	r.parts, r.next = page.Parts, page.Next
-	r.advanced()
-	return nil
-}
-
-func (r *keptReader) check(page *wire.KeptPage) error {
-	if next := page.Next; next.Number > 0 && (next.Number < r.next.Number || next.Number == r.next.Number && next.Source <= r.next.Source) {
-		return errors.New("its page of kept notes leads nowhere")
-	}
-	for _, part := range page.Parts {
-		if err := format.CheckNotes(r.pool.Network, part.Notes); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // adoptRecovered stores and announces the events that the writer does not have yet. The edits are stored with them.
 func (w *Writer) adoptRecovered(r *recovered, edits []statestore.Edit) error {
 	head, _ := w.Book.Head()
@@ -231,7 +208,7 @@ func (w *Writer) adoptRecovered(r *recovered, edits []statestore.Edit) error {
 // A replay goes through the transitions that another writer made, and makes events of those with kept notes.
 type replay struct {
 	w      *Writer
-	kept   keptReader
+	kept   history.KeptReader
 	opener *api.NoteOpener
 
 	at, end  uint64
@@ -243,8 +220,8 @@ type replay struct {
 // replayKept returns an event for each transition after start that has kept notes, and for the one numbered end.
 func (w *Writer) replayKept(start *api.Event, end uint64) ([]*api.Event, error) {
 	r := &replay{w: w, opener: api.LazyOpener(w.Client.Net, w.Key), at: start.Number, end: end, balances: slices.Clone(start.Balances)}
-	r.kept = keptReader{pool: w.Client.Pool, key: w.Key, next: wire.KeptPlace{Number: start.Number + 1}}
-	r.kept.advanced = func() { w.Reader.CaughtUpTo(r.at-start.Number, end-start.Number) }
+	r.kept = history.NewKeptReader(w.Client.Pool, w.Key, start.Number+1)
+	r.kept.Advanced = func() { w.Reader.CaughtUpTo(r.at-start.Number, end-start.Number) }
 	for {
 		next, err := r.walk()
 		if err != nil || r.at == end {
@@ -268,12 +245,12 @@ func (r *replay) walk() (next uint64, err error) {
 		if err != nil {
 			return 0, err
 		}
-		r.kept.advanced()
+		r.kept.Advanced()
 		// Operators let go of the oldest notes first. So before the first that they keep, some may be missing, which the events must say.
-		if !r.kept.began {
+		if !r.kept.Began {
 			continue
 		}
-		next, err = r.kept.upcoming(w.Life, r.end)
+		next, err = r.kept.Upcoming(w.Life, r.end)
 		leap := 2*len(page.Changes) + len(r.balances) // its two pages, and the way from a checkpoint
 		if err != nil || next > r.at+uint64(leap) {
 			return next, err

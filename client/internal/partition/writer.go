@@ -131,6 +131,7 @@ type Writer struct {
 	turns     *mailboxTurns
 	heads     *headReads
 	keeper    kept.Keeper
+	ahead     atomic.Pointer[recovered] // from readAhead
 
 	Opener       Opener // which opened it
 	Migrations   Migrations
@@ -270,6 +271,9 @@ func (w *Writer) load(s statestore.Store) error {
 	config := writer.Config{
 		Network: w.Client.Net, Key: w.Key, Timeout: w.Client.Pool.Timeout, Began: w.options.Began,
 		MaxPayments: w.options.MaxNotes, PrivateIDs: w.options.PrivateIDs, Unchecked: w.wasUnchecked || mayJoin, Joins: mayJoin,
+	}
+	if mayJoin {
+		config.ReadAhead = func() { go func() { w.readAhead(); host{w}.Later(func() { w.Core.Peeked(false) }) }() }
 	}
 	w.Core = writer.New(config, host{w}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), pipeline)
 	return errors.Join(err, w.openKeeper())

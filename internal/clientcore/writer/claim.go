@@ -30,7 +30,7 @@ type phase uint8
 
 const (
 	unclaimed phase = iota
-	peeking         // the host reads a head to presume
+	peeking         // the host reads a head to presume, or reads ahead
 	bidding         // the claim is being sent
 	reading         // it was granted, and the host reads what other writers wrote
 	caughtUp        // that has ended, and waits for a write under way
@@ -129,6 +129,11 @@ func (m *Machine) beginClaim() {
 		c.Claim, c.began = format.Claim{Counter: m.counterAt(cmp.Or(m.Began, m.Now)), Nonce: m.random.Uint64() >> 1}, m.Now
 		m.preferSwift()
 		if m.presume() {
+			return
+		}
+		if m.ReadAhead != nil {
+			c.phase = peeking
+			m.ReadAhead()
 			return
 		}
 	}

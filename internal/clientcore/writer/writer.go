@@ -85,6 +85,10 @@ type Config struct {
 	Unchecked   bool          // the host may have lost some keys, and finds them only when it has Read
 	Joins       bool          // it may begin a desk's chain, for which low disks keep room
 	Began       time.Time     // from when its claim ranks; zero means from when it first claims
+
+	// ReadAhead, if set, starts to read what a takeover would, before the first claim fences anyone.
+	// It ends with a call of Peeked(false).
+	ReadAhead func()
 }
 
 // A Machine is one writer of one chain.
