@@ -206,11 +206,24 @@ func (h *Host) restAfter(cost int) {
 	if all.restUntil <= h.Now {
 		return
 	}
+	h.probeQuietVoters()
 	h.After(all.restUntil-h.Now, func() {
 		for _, id := range all.askers {
 			h.wakePages(h.peer(id))
 		}
 	})
+}
+
+// probeQuietVoters keeps the level peers in sight while nothing is written. Otherwise only the laggards,
+// which answer their pages, would pass for alive, and so for needed.
+func (h *Host) probeQuietVoters() {
+	for operator, peers := range h.peers {
+		for _, p := range peers {
+			if h.takesWrites(p) && h.alive(p) && h.quiet(p) >= aliveFor/3 {
+				h.Probe(wire.NodeID{Operator: uint8(operator), Index: p.index})
+			}
+		}
+	}
 }
 
 func (h *Host) takesPage(p *peer) bool {
