@@ -56,6 +56,22 @@ Pebble's lookups were then the largest cost, at 8.6% of a node and 11% of its lo
 | A pass began 105 s into the peak, since the wages had raised the usual load. | The mean is over three windows. |
 | Each answer to a fetch's barrier looked its chain up twice. | An empty one looks up nothing. |
 
+## BBR's stops
+
+Where a system's congestion control is BBR, a connection whose round trip has not been at its least for 10 s sends four packets a round for 200 ms.
+With two operators lost, every commit waits for every link. These are the delays of a bare stream of 8 MB a second over a round trip of 16 ms,
+in ms, as p99 and longest in 30 s:
+
+| packets lost | BBR | Cubic | BBR, begun anew every 7 s |
+| --- | --- | --- | --- |
+| none | 15, 220 | longest 32 | 13, 20 |
+| 0.01% | 23, 227 | p99 853 | 15, 32 |
+| 0.5% | 195, 240 | | 37, 58 |
+| 2% | 216, 257 | | 52, 66 and 448, 503 in two runs |
+
+So a link between operators begins BBR anew, unless it has a backlog or loses over one packet in 200. Desks' and tellers' connections still stop.
+What this gains in a whole network has not been measured.
+
 ## Tried, and not kept
 
 | | finding |

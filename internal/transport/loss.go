@@ -39,3 +39,27 @@ func (c *Conn) Packets() Packets {
 	}
 	return Packets{Sent: info.Data_segs_out, Lost: info.Total_retrans - info.Dsack_dups} // a needless copy shows no loss
 }
+
+// RepaceEvery is less than the 10 s after which BBR all but stops for 200 ms, to measure an empty line.
+const RepaceEvery = 7 * time.Second
+
+// Repace begins a connection's congestion control anew if that is BBR, which puts off its next stop.
+// A connection with a backlog is left alone: its line is full, and must be measured. Only its worker may call it.
+func (c *Conn) Repace() {
+	if socket, direct := c.socket.stream.(*line).carrier.(*descriptor); direct {
+		repace(socket.fd)
+	}
+}
+
+func repace(fd int) {
+	const level, option = unix.IPPROTO_TCP, unix.TCP_CONGESTION
+	name, _ := unix.GetsockoptString(fd, level, option)
+	info, err := unix.GetsockoptTCPInfo(fd, level, unix.TCP_INFO)
+	if name != "bbr" || err != nil || info.Notsent_bytes > 0 || info.Lost > 0 {
+		return
+	}
+	// Naming the same one again changes nothing, so it goes by way of Reno. Anyone may choose that, and the default.
+	if unix.SetsockoptString(fd, level, option, "reno") == nil {
+		_ = unix.SetsockoptString(fd, level, option, name) // Reno serves too
+	}
+}

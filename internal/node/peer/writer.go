@@ -26,6 +26,7 @@ type writer struct {
 
 	attached bool
 	tally    tally
+	repaced  tally  // as of the last look at that
 	told     int    // the handovers that the connection has carried
 	frame    []byte // is used again, since fresh memory is slow to touch
 	stream   wire.Stream
