@@ -149,7 +149,7 @@ func (w *Writer) readPass(ctx, pass context.Context, box *mailbox.Reader, follow
 		if err != nil {
 			return err
 		}
-		more = page.More || follow
+		more, box.Leisurely = page.More || follow, follow && !w.chain.teller
 		var found, held int
 		w.turn(func() {
 			if pass.Err() == nil {

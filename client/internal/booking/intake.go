@@ -63,6 +63,7 @@ type Arrivals struct {
 	Whole  bool // no old note is still to come
 
 	Awaited bool // customers may be waiting for them, so opening them gives way to nothing
+	Backlog bool // they are a page of one, and need not wait for more to share their transition
 
 	// For an Usher.
 	From    wire.Cursor // that fetched them
@@ -181,7 +182,7 @@ func (in *Intake) push(pass context.Context, a *Arrivals, enqueue func()) {
 	}
 	if len(a.Opened) > 0 {
 		enqueue()
-		in.Count, in.Weight = in.Count+len(a.Opened), in.Weight+weight
+		in.Count, in.Weight, in.urgent = in.Count+len(a.Opened), in.Weight+weight, in.urgent || a.Backlog
 	}
 	in.Postponed, in.Unanswered, in.ReadThrough = in.Postponed || postponed, cmp.Or(in.Unanswered, unanswered), in.ReadThrough || a.Last
 	in.ReadAll = in.ReadAll || a.Last && a.Whole

@@ -119,3 +119,15 @@ func TestARunIsNamedAgainForANoteThatWasPassed(t *testing.T) {
 		}
 	}
 }
+
+func TestAPageOfABacklogWaitsForNoMoreNotes(t *testing.T) {
+	for _, backlog := range []bool{false, true} {
+		in := newIntake(t.Context())
+		a := opened(in.Sift(in.Pass, pageOf(0, 1, 2)))
+		a.Backlog = backlog
+		in.Push(in.Pass, a)
+		if _, urgent := in.Waiting(format.MaxConsumed); urgent != backlog {
+			t.Errorf("with Backlog %v, urgent is %v", backlog, urgent)
+		}
+	}
+}

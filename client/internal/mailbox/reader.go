@@ -14,6 +14,7 @@ import (
 	"noterelay.example/noterelay/internal/clientcore/retry"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/pause"
 )
 
 // A Reader pages through one key's waiting notes. It stays with one operator
@@ -33,6 +34,8 @@ type Reader struct {
 
 	restarted time.Time // when it first started again from the front, since it last found a new note
 	setback   error     // why it last left an operator, since then
+
+	Leisurely bool // nobody waits for a backlog, so its pages are small, and give way to a queue
 
 	Fetched *wire.Page       // serves as the first page, unless the chain has moved on since
 	Seen    *wire.Seen       // what pages may skip
@@ -61,7 +64,14 @@ func (r *Reader) fetch(ctx context.Context, wait bool, floor uint64) (*wire.Page
 	if r.drain != nil && r.Behind { // those are slow to give up on a frozen operator
 		through = r.drain
 	}
-	fetch := &wire.Fetch{Cursor: r.cursor, Wait: wait, MaxBytes: uint32(r.size.Bytes()), Seen: r.Seen}
+	most := r.size.Bytes()
+	if r.Leisurely && r.InBacklog() {
+		var waits time.Duration
+		through.With(func(p *pool.Pool) { waits = p.Waits(r.Operator) })
+		pause.For(ctx, retry.RestBeforePage(waits))
+		most = r.size.Leisurely()
+	}
+	fetch := &wire.Fetch{Cursor: r.cursor, Wait: wait, MaxBytes: uint32(most), Seen: r.Seen}
 	began := time.Now()
 	call := link.Call{Body: fetch, Key: &r.key, Prefer: &r.Operator, Setback: &r.setback}
 	page, operator, err := link.Do(ctx, through, call, func(page *wire.Page) error { return r.check(page, floor) })
@@ -73,21 +83,21 @@ func (r *Reader) fetch(ctx context.Context, wait bool, floor uint64) (*wire.Page
 	}
 	size := SizeOf(page)
 	r.Operator = operator
-	r.movePast(page, size, wait)
+	r.movePast(page, size, most, wait)
 	r.size.Observe(size, time.Since(began))
-	if r.Behind && size >= wire.MaxPageBytes/4 && r.drain == nil {
+	if r.Behind && size >= wire.MaxPageBytes/8 && r.drain == nil {
 		r.drain = r.pool.Aside(r.pool.Operators...)
 	}
 	return page, nil
 }
 
 // movePast takes a page's cursor, and what that says of the notes behind it.
-func (r *Reader) movePast(page *wire.Page, size int, follows bool) {
+func (r *Reader) movePast(page *wire.Page, size, most int, follows bool) {
 	r.Whole = !page.More || page.Cursor.Session == r.cursor.Session
 	r.From, r.cursor = r.cursor, page.Cursor
 	// A busy mailbox's pass nearly always ends at a note that is still on its way, however large its page.
 	caughtUp := follows && size > 0 && r.Whole && !r.InBacklog()
-	r.Behind = page.More && !caughtUp && (size == 0 || size >= r.size.Bytes()/4)
+	r.Behind = page.More && !caughtUp && (size == 0 || size >= most/4)
 }
 
 // reread is a pass that is being read a second time.

@@ -19,7 +19,7 @@ func TestAFollowerIsBehindOnlyIfItsPassGoesOn(t *testing.T) {
 		"it reads only what waits now":       {wire.Cursor{Session: 1, Next: 9, End: 9}, false, true},
 	} {
 		r := Reader{cursor: wire.Cursor{Session: 1}}
-		r.movePast(&wire.Page{Cursor: c.cursor, More: true}, large, c.follows)
+		r.movePast(&wire.Page{Cursor: c.cursor, More: true}, large, large, c.follows)
 		if r.Behind != c.behind {
 			t.Errorf("%s: Behind is %v", name, r.Behind)
 		}

@@ -230,6 +230,7 @@ func (w *Writer) fetch(
 		a.Last, a.Whole = !box.Behind, box.Whole
 		// New orders wait for a teller's backlog, and new purchases for a shop's until they can pass it.
 		a.Awaited = a.Last || w.IsTeller() || follow && w.isShop() && !lane.runs()
+		a.Backlog, box.Leisurely = lane.runs() && !a.Last, lane.runs()
 		if w.options.Draining != nil {
 			w.options.Draining(box.Progress(page))
 		}

@@ -48,3 +48,24 @@ func TestPagesFitTheLine(t *testing.T) {
 		}
 	}
 }
+
+func TestALeisurelyPageGrowsWithTheDistanceAndNotWithAQueue(t *testing.T) {
+	for quickest, want := range map[time.Duration]int{ms: 512 << 10, 45 * ms: 2 << 20, 200 * ms: wire.MaxPageBytes} {
+		var size PageSize
+		size.Observe(size.Bytes(), quickest)
+		for range 4 {
+			size.Observe(size.Bytes(), 200*ms)
+		}
+		if size.Leisurely() != want {
+			t.Errorf("%v away it asks for %d bytes, not %d", quickest, size.Leisurely(), want)
+		}
+	}
+}
+
+func TestABacklogRestsOnlyForAQueue(t *testing.T) {
+	for waits, want := range map[time.Duration]time.Duration{10 * ms: 0, 100 * ms: 200 * ms, time.Minute: 500 * ms} {
+		if got := RestBeforePage(waits); got != want {
+			t.Errorf("where work waits %v it rests %v, not %v", waits, got, want)
+		}
+	}
+}
