@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"noterelay.example/noterelay/internal/clientcore/pool"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -27,18 +28,29 @@ const (
 
 // A pace is the bytes that have committed, fading over its span.
 type pace struct {
-	bytes float64
-	at    time.Time
-	held  time.Duration // how long the operators worked on the last transition
+	bytes  float64
+	at     time.Time
+	worked time.Duration // how long the operators worked on the last transition
 }
 
-func (p *pace) span() time.Duration { return min(max(paceSpan, 2*p.held), longestSpan) }
+func (p *pace) span() time.Duration { return min(max(paceSpan, 2*p.worked), longestSpan) }
 
 func (p *pace) recent(now time.Time) float64 {
 	return p.bytes * math.Exp(-float64(max(now.Sub(p.at), 0))/float64(p.span()))
 }
 
 func (p *pace) add(now time.Time, bytes int) { p.bytes, p.at = p.recent(now)+float64(bytes), now }
+
+// timeWork follows a commit. A transition that was sent behind others may have waited only for those,
+// so it lengthens the span only if its operator says that all work is slow.
+func (m *Machine) timeWork(t *Transition) {
+	m.host.Operators(func(*pool.Pool) {
+		p := &m.route.pace
+		if worked, delayed := t.attempt.Worked(m.Now); t.first || delayed || worked < p.worked {
+			p.worked = worked
+		}
+	})
+}
 
 func (m *Machine) window() int { return min(leastWindow+int(m.route.pace.recent(m.Now)), mostWindow) }
 
