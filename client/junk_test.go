@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -162,5 +163,17 @@ func TestListsOfPricesAreNeverKept(t *testing.T) {
 		if kept := writer.Unhandled(); kept.Bytes > 0 {
 			t.Errorf("operators keep %+v", kept)
 		}
+	}
+}
+
+func TestKnownAStrangersMessagesStopADeskWhoseSoftwareIsAway(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	desk := tr.open(tr.client, tr.desks[0], client.WriterOptions{KeepUnhandled: true, MaxUnhandled: 32 << 10})
+	tr.send(client.Payment{To: tr.desks[0].Address(), Memo: make([]byte, 64<<10)})
+	try.OK(t, desk.Receive(t.Context()))
+	tr.pay(tr.desks[1], usd(tr.desks[0], 5))
+	tr.inbox(tr.desks[0], 1)
+	if err := desk.Receive(t.Context()); !errors.Is(err, client.ErrUnhandled) {
+		t.Errorf("the colleague's payment no longer waits: %v", err)
 	}
 }
