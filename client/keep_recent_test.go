@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/testnet"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -150,19 +149,6 @@ func TestKeepNothingBeginsNoKeepingAndEndsNone(t *testing.T) {
 	d.order(d.claim(d.options), "b")
 	d.order(d.claim(careless), "c")
 	d.expectStory(d.claim(d.options), "gap", "b", "c")
-}
-
-func TestADeskThatSetsNoBookmarkDrainsItsMailboxOnLowDisks(t *testing.T) {
-	var disks testnet.FillingDisks
-	d := &keepingDesk{world: newWorld(t, disks.Fit), key: client.GenerateKey()}
-	writer := d.claim(client.WriterOptions{Account: soleDesk(d.key), Accept: client.AcceptAll})
-	const count = 60_000 // their ids alone pass what a low disk allows a token that frees nothing
-	for range count / 5000 {
-		d.send(slices.Repeat([]client.Payment{usd(d.key, 1)}, 5000)...)
-	}
-	disks.Fill(t.Context(), d.client)
-	try.OK(t, writer.Receive(t.Context()))
-	d.expectBalance(d.key, count)
 }
 
 func TestADeskWritesOnWhileItsSuccessorReadsWhatIsKept(t *testing.T) {

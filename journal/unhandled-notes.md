@@ -68,6 +68,8 @@ So evidence that a program reads events only ever keeps more, and only a bookmar
 Tag 11 tells later writers that they may slide too. Without it a standby would take the window for `KeepUnhandled`, and stop.
 Low disks take only transitions that free room, so there the window shrinks to what is held. The commands set `KeepNothing`: they print what they consume, and would print it again from each new folder.
 
+A takeover reads all that is kept, which cost the independent check's desks seconds. So only 16 MiB stay behind a `Watch`, as a margin for a loop that queues its events.
+
 **What is left.** A program that neither watches nor bookmarks while it follows, or that calls `Receive`, has only the newest 128 MiB. So has one between its `Follow` and its `Watch`.
 At first `OnCommit` was given all that a takeover found. That broke the demo and five tests, which count there and set no bookmark. So until the chain has a bookmark, it is told of a gap as before.
 A program that reads a new folder's `Events` from 0 still sees old notes again, and so does `Accept`, which may set a direct note's amount. A repeat is within the promises and a loss is not, so the changelog has that step.

@@ -74,10 +74,30 @@ func (k *Keeper) Shed() {
 	}
 }
 
+// passedShare is the part of the limit, one in so many, that stays kept behind the readers. A loop has mostly
+// handled what it has passed, and a takeover reads all that is kept.
+const passedShare = 8
+
 func (k *Keeper) slide() {
-	for k.overflows(Load{}) && k.maySlide() {
+	for k.maySlide() && (k.overflows(Load{}) || k.hasPassedEnough()) {
 		k.letGo(k.kept[0].number)
 	}
+}
+
+// hasPassedEnough reports whether readers have passed more than their share of the kept notes.
+func (k *Keeper) hasPassedEnough() bool {
+	if len(k.holds.readers) == 0 || k.holds.bookmarks {
+		return false
+	}
+	passed := k.head
+	for r := range k.holds.readers {
+		passed = min(passed, r.passed)
+	}
+	var weight uint64
+	for i := 0; i < len(k.kept) && k.kept[i].number <= passed && weight <= k.limit/passedShare; i++ {
+		weight += k.kept[i].Weight
+	}
+	return weight > k.limit/passedShare
 }
 
 // maySlide reports whether the oldest transition's notes could go to make room.

@@ -86,7 +86,8 @@ type WriterOptions struct {
 	Opaque bool
 	// Operators keep a desk's consumed notes until SetBookmark passes them, so that a writer which takes over has
 	// their events. Once those fill MaxUnhandled, Follow waits for each running Watch, and for the bookmark if this
-	// writer has set one. With neither, and in Receive, the oldest are let go. Low disks let go of all but those.
+	// writer has set one. With neither, and in Receive, the oldest are let go. Behind a Watch an eighth of that stays,
+	// and on low disks nothing.
 	//
 	// KeepUnhandled lets nothing go that is past the bookmark, and Receive then returns ErrUnhandled. It holds for all
 	// later writers of the chain. A bank has it without the option, from the transition that credits its first payout.
