@@ -94,7 +94,12 @@ func TestAVisitComesByPostThroughAProxy(t *testing.T) {
 		c.Web = netip.AddrPortFrom(listen.Addr(), listen.Port()+1).String()
 	})
 	for _, address := range []string{r.first(1).Web, r.first(1).startGateway(1).Web} {
-		proxy := httptest.NewServer(httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address}))
+		toNode := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			// Or an early answer closes the body before the proxy has looked for its end, and it hangs up on the node.
+			r.ok(http.NewResponseController(w).EnableFullDuplex())
+			toNode.ServeHTTP(w, request)
+		}))
 		t.Cleanup(proxy.Close)
 		(&poster{rig: r, url: proxy.URL + transport.RelayPath, key: format.GenerateKey()}).makeVisits()
 	}
