@@ -182,6 +182,7 @@ The rest are for looking up, by subject.
 - [returns](returns.md): What operators that return cost the others
 - [staying-apart](staying-apart.md): Why a return cost more than the loss, and when shards may move
 - [busiest-shop](busiest-shop.md): Why the busiest shop was the tail
+- [pace-of-desks](pace-of-desks.md): Large pages, slow commits, and drains that leave room
 - [slow-tellers](slow-tellers.md): Why one slow teller made the tail
 - [spread-pass](spread-pass.md): Spreading the archive's pass
 - [stale-queues](stale-queues.md): Why writes stop when the majority comes to need a slow operator
@@ -393,6 +394,9 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [labels-and-inodes-silence-alerts](bugs/labels-and-inodes-silence-alerts.md): A label, or a disk without inodes, silenced alerts
 - [large-note-stops-a-slow-wallet-page](bugs/large-note-stops-a-slow-wallet-page.md): One large waiting note still failed a wallet page's payments on a slow line
 - [large-transitions-are-copied-again](bugs/large-transitions-are-copied-again.md): Large transitions timed out, and were copied again
+- [slow-commits-shrink-the-window](bugs/slow-commits-shrink-the-window.md): Slow commits shrank a writer's window
+- [busiest-shop-stays-behind](bugs/busiest-shop-stays-behind.md): The busiest shop stayed a second behind
+- [returning-desks-hold-up-tellers](bugs/returning-desks-hold-up-tellers.md): Desks that returned to backlogs held up tellers
 - [late-boot-and-one-restore-lose-notes](bugs/late-boot-and-one-restore-lose-notes.md): Late boots and restored disks lost saved notes
 - [late-commit-falls-between-two-statements](bugs/late-commit-falls-between-two-statements.md): A payment that was saved late was in neither day's statement
 - [later-auditor-calls-sound-books-wrong](bugs/later-auditor-calls-sound-books-wrong.md): An auditor that joined after a desk left called sound books wrong

@@ -38,7 +38,7 @@ The last was "never" in release 0.7. Nodes had since learnt to wait for a frame 
 ## Cost
 
 - A writer that has been idle begins with 16 KiB, and doubles that with each round trip. In the simulator a backlog of 32 MB took 25 transitions in place of 8, and reached the largest size.
-- If commits take over 0.7 s for other reasons, such as very slow disks, a teller's transitions stay small. By the formula, one finishes about 200 orders a second at 1 s. That was not measured.
+- If commits take over 0.7 s for other reasons, such as very slow disks, a teller's transitions stay small. By the formula, one finishes about 200 orders a second at 1 s. That was not measured. [It has been since](pace-of-desks.md).
 - An operator that freezes just after it has told of an upload is left after 1 s, and not 0.1 s. That takes a frame that needs over 20 ms.
 - A frame of 4 MiB needs 52 kbit/s, where any trickle of 2 KiB in 10 s did before.
 
