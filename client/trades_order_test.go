@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -115,35 +114,6 @@ func TestAnOfferOutlastsItsOldExpiryOnceItsRepricingIsSaved(t *testing.T) {
 	open := try.Value(tr.device(taker).Offers(ctx, client.Hash{}, desk.Address()))
 	if len(open) != 1 || open[0].Ref != link.Ref || open[0].Want != 2000 {
 		t.Errorf("the teller has %+v", open)
-	}
-}
-
-// The desk's clock passes the old expiry while the list waits for room, and the teller's has done so before.
-func TestARepricingThatCameTooLateSaysThatItsOfferHasEnded(t *testing.T) {
-	tr, ctx := found(newWorld(t, func(c *node.Config) { c.MailboxQuota = 64 << 10 }), 1, 1), t.Context()
-	desk, teller, brief := tr.desks[0], tr.tellers[0], euros
-	brief.Life = 30 * time.Minute
-	tr.sendFrom(tr.bank, usd(desk, 1_000_000))
-	tr.receive(desk, 1)
-	try.Value(tr.dealer(desk).Offer(ctx, "q1", brief))
-	try.OK(t, tr.tellerWriters[0].Close())
-	host := tr.runTellerAnHourOn(teller)
-	tr.awaitExpiry(desk)
-	try.OK(t, host.Close())
-	tr.jam(desk)
-
-	var ahead atomic.Int64
-	options := patient
-	options.Now = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
-	maker, ended := tr.open(tr.connect(options), desk, client.WriterOptions{}), make(chan string, 1)
-	try.OK(t, maker.Claim(ctx))
-	before := maker.State().Number
-	go func() { ended <- fmt.Sprint(maker.Reprice(ctx, client.Quote{Offer: "q1", Life: 24 * time.Hour})) }()
-	tr.eventually("the desk's own new expiry", func() bool { return maker.State().Number > before })
-	ahead.Store(int64(time.Hour))
-	tr.runTellerAnHourOn(teller)
-	if got := <-ended; !strings.HasPrefix(got, "[q1] ") || !strings.Contains(got, client.ErrNoOffer.Error()) {
-		t.Errorf("the repricing ends with %s", got)
 	}
 }
 

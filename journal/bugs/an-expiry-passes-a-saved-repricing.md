@@ -5,7 +5,7 @@
 **Cause.** Expiries went by the teller's clock alone, and so passed the lists in its mailbox. So did an earlier list, and the offer's own note, if they were booked after the old expiry.
 
 **Fix.** A desk's offer that has expired can be taken no more, and is released only once the host has booked the lists that its mailbox had 500 ms later (`Facts.ListsRead`).
-The host finds that out by one read of its mailbox, and only when such an offer has expired. If a desk sees its list arrive after the old expiry, it asks the tellers, and reports the offer as ended if none has it.
+The host finds that out by one read of its mailbox, and only when such an offer has expired. If a desk sees its list arrive after the old expiry, it asks the tellers. That part was [wrong at first](a-late-repricing-is-misjudged.md).
 
 **Rejected.** Going by the follower's passes: a fetch may be parked for seconds, or have been sent before the pause. Reading at each look at the expiries: most of those find that the offer was prolonged.
 

@@ -112,6 +112,7 @@ func Reprice(ctx context.Context, w *partition.Writer, quotes ...api.Quote) (end
 		return nil, notBegun(err).Err // an offer that is still being made has not ended
 	}
 	var open []slip.Offer
+	var prolonged []prolongation
 	err = saveLists(ctx, w, func(d *booking.Draft) money.Verdict {
 		for i, q := range quotes {
 			if q.Life > 0 {
@@ -119,17 +120,19 @@ func Reprice(ctx context.Context, w *partition.Writer, quotes ...api.Quote) (end
 			}
 		}
 		open = d.OpenOffers()
+		prolonged = prolongations(d.Draft, w.Key.Address(), open, changes)
 		return d.Requote(changes...)
 	})
 	if err != nil && !errors.Is(err, ErrNoOffer) {
 		return nil, err
 	}
 	if err == nil {
-		open, err = unlessReleased(ctx, w, open, changes)
-		if err != nil {
-			return nil, fmt.Errorf("%w: the new prices are sent, but an offer's old expiry has passed meanwhile: %w",
-				api.ErrInDoubt, err)
+		lapsed, err := endLapsed(ctx, w, prolonged)
+		if err != nil { // whatever it is, it does not refuse the new prices
+			return nil, fmt.Errorf("%w: the new prices are sent, but an offer's old expiry has passed meanwhile: %s",
+				api.ErrInDoubt, err.Error())
 		}
+		open = slices.DeleteFunc(open, func(o slip.Offer) bool { return slices.Contains(lapsed, o.Ref) })
 	}
 	for i, q := range quotes {
 		if !slices.ContainsFunc(open, func(o slip.Offer) bool { return o.Ref == changes[i].Offer }) {
@@ -140,34 +143,6 @@ func Reprice(ctx context.Context, w *partition.Writer, quotes ...api.Quote) (end
 		err = fmt.Errorf("%w: %w", api.ErrRefused, ErrNoOffer)
 	}
 	return ended, err
-}
-
-// unlessReleased leaves out the offers that were to be prolonged, and whose lists came too late. A teller releases none
-// past a list that its mailbox had by the old expiry. So the tellers are asked only once that has passed.
-func unlessReleased(
-	ctx context.Context, w *partition.Writer, open []slip.Offer, changes []money.Requote,
-) ([]slip.Offer, error) {
-	now, late := slip.At(w.Client.Now()), map[slip.Ref]bool{}
-	for _, o := range open {
-		prolongs := func(c money.Requote) bool { return c.Offer == o.Ref && c.Until > o.Until }
-		if o.Until < now && slices.ContainsFunc(changes, prolongs) {
-			late[o.Ref] = true
-		}
-	}
-	account := w.Account()
-	for _, teller := range account.Tellers.Addresses {
-		if len(late) == 0 {
-			break
-		}
-		there, err := lookAt(ctx, w, api.AccountID(w.Client.Net, account), teller, w.Key.Wallet())
-		if err != nil {
-			return nil, err
-		}
-		for _, o := range there {
-			delete(late, o.Ref)
-		}
-	}
-	return slices.DeleteFunc(open, func(o slip.Offer) bool { return late[o.Ref] }), nil
 }
 
 func requotes(ctx context.Context, w *partition.Writer, quotes []api.Quote) (changes []money.Requote, _ error) {
