@@ -80,6 +80,46 @@ func TestAnOrderIsNotRefusedForWantOfWagesThatAreOnTheirWay(t *testing.T) {
 	tr.awaitUSD(earner, 20)
 }
 
+// The orders wait for the desk's notes, and those wait for the room that the orders take.
+func TestOrdersThatWaitForMoneyLeaveRoomForIt(t *testing.T) {
+	const bulk = 100 << 10
+	for name, test := range map[string]struct {
+		wallets, each int
+		host          client.Options
+	}{
+		"more than the intake holds": {booking.IntakeWeight/bulk + 8, 1, patient},
+		"more than a wallet's share": {1, 8, patient},
+		"few enough to wait":         {4, 1, impatient},
+	} {
+		t.Run(name, func(t *testing.T) {
+			orders, memo, ctx := test.wallets*test.each, strings.Repeat("x", bulk), t.Context()
+			quota := (orders + 1) * (bulk + 1<<10)
+			tr := found(newWorld(t, func(c *node.Config) { c.MailboxQuota = uint64(quota) }), 1, 1)
+			desk, teller, earner := tr.desks[0], tr.tellers[0], client.GenerateKey()
+			try.OK(t, tr.tellerWriters[0].Close())
+			for range test.wallets {
+				pauper := client.GenerateKey()
+				for range test.each { // one token could fill only half of the mailbox
+					c := try.Value(client.New(tr.Network, format.IssueToken(tr.Network, tr.Keys[0], 1e6), patient))
+					order, _ := orderNote(tr.Network, pauper, teller, withMemo(usd(desk, 30), memo))
+					expect(t, c.SendNotes(ctx, order)[0], client.Saved)
+					c.Close()
+				}
+			}
+			payer := tr.open(tr.client, desk, client.WriterOptions{})
+			try.Value(payer.Pay(ctx, "wages", withMemo(usd(earner, 50), memo+memo)))
+			isWages := func(n client.Incoming) bool { return n.Payee == earner.Address() }
+			if slices.ContainsFunc(try.All(tr.client.Inbox(ctx, teller)), isWages) {
+				t.Fatal("the mailbox had room for the wages")
+			}
+
+			tr.follow(tr.open(tr.connect(test.host), teller, client.WriterOptions{}))
+			tr.awaitUSD(earner, 50)
+			tr.awaitEmptied(teller)
+		})
+	}
+}
+
 func (w *world) runTellerAnHourOn(teller client.Key) *client.Writer {
 	later := patient
 	later.Now = func() time.Time { return time.Now().Add(time.Hour) }

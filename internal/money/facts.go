@@ -97,7 +97,7 @@ const (
 	// It holds as Heirs does.
 	SignTurnedDown
 	// MoneyIn has no content. Give it once all that the treasury's members and banks had paid when it was asked is
-	// booked, as far as it Credits the note's Orderer. It holds for that note.
+	// booked, as far as it Credits the note's Orderer, or once the note may wait no longer. It holds for that note.
 	MoneyIn
 	// ListsIn has no answer. Try the step again with a later Facts.ListsRead.
 	ListsIn

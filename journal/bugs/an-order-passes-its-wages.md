@@ -4,7 +4,7 @@
 A wallet that spent the money meanwhile was refused for a low balance, and its id was used up.
 
 **Fix.** That one refusal needs a fact, `money.MoneyIn`, so the order waits aside. The host asks each member and bank of the roster for its last transition with a note on its way, and waits until that has arrived.
-It then reads its own mailbox afresh, which also searches the archive for old notes, and waits until the credits to those wallets are consumed. If it cannot, the order stays in the mailbox, with no verdict.
+It then reads its own mailbox afresh, which also searches the archive for old notes, and waits until the credits to those wallets are consumed. That wait [is bounded](uncovered-orders-jam-a-teller.md).
 
 | option | why not |
 | --- | --- |

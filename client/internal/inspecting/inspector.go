@@ -1,6 +1,6 @@
 // Package inspecting finds out for a teller whether notes that were saved have yet to be booked.
 //
-// A teller refuses an order for a low balance only once it has booked all that was paid to that wallet before.
+// Before a teller refuses an order for a low balance, it waits to book all that was paid to that wallet before.
 // It asks each member and bank of its treasury what is on its way, and then looks in its own mailbox.
 // It looks there too before it fills a take that a replica under repair has served, or releases a desk's expired offer.
 // Anyone can send such orders. So one inspection serves all that wait, and the inspections are paced.
@@ -53,6 +53,7 @@ type Inspector struct {
 	Refresh func(ctx context.Context, known *format.Account) (*format.Account, error)
 
 	money, prices queue
+	room          waitingRoom
 }
 
 // A queue has the inspections for one question.

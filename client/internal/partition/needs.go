@@ -184,7 +184,19 @@ func (w *Writer) askForNotes(pass context.Context, asides map[money.Need]*bookin
 }
 
 func (w *Writer) askForAside(pass context.Context, need money.Need, waiting *booking.Aside) {
+	if need.Question == money.MoneyIn {
+		w.inspector().AwaitMoney(pass, waiting, func(some *booking.Aside) {
+			w.offerAgain(pass, need, some, money.Answer{}, pass.Err())
+		})
+		return
+	}
 	answer, err := w.answerAside(pass, need, waiting)
+	w.offerAgain(pass, need, waiting, answer, err)
+}
+
+func (w *Writer) offerAgain(
+	pass context.Context, need money.Need, waiting *booking.Aside, answer money.Answer, err error,
+) {
 	for i := range waiting.Opened {
 		note := &waiting.Opened[i]
 		if api.BookingOf(note).Answers == nil {
@@ -202,7 +214,7 @@ func (w *Writer) askForAside(pass context.Context, need money.Need, waiting *boo
 }
 
 func (w *Writer) answerAside(ctx context.Context, need money.Need, waiting *booking.Aside) (money.Answer, error) {
-	if need.Question == money.MoneyIn || need.Question == money.PricesIn {
+	if need.Question == money.PricesIn {
 		return money.Answer{}, w.inspector().Await(ctx, need.Question, waiting.Opened)
 	}
 	if need.Question != money.Archived {
