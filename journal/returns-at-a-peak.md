@@ -23,6 +23,18 @@ None of these was timed by itself.
 **A return gives no relief within the peak, and we see no cheap way to one.** After 50 s away an operator owes about 2.5 GB, and the peak has 30 s left. A purchase reads its wallet's mailbox and its teller's chain, so a node that lacks those can serve no part of it.
 Only time that the survivors have to spare pays that debt, and overloaded ones have none.
 
+A later whole day, with four loops a node and wallets that are turned away at a returner's door, carried the rate throughout. A receipt took 74; 188 ms before the first return, and 78 to 85; 195 to 290 from then to the peak's end.
+
+## On two cores
+
+`wallets-two-lost` still missed its window at the return alone, with 191 ms for 150. The survivors went from about 1.6 cores to 1.9 or 2.0, and every hop took twice as long for 10 s.
+Their pages rested 5 ms at most for the cores' sake, which leaves pages a third of a loop. That rest now doubles for each twentieth of the cores past 70%, and falls only slowly.
+So survivors that are over three quarters busy leave a laggard apart until the load falls. **No gain was shown.** In a scaled pair of runs the load shared the survivors' cores, so they never saw themselves over about 75% busy. Their median ack was about 30 ms during the return with either rule, against 12 to 20 before it.
+
+The longer rests showed a flaw. After 600 ms with no write, only the laggards passed for alive, and so for needed. A node now probes its level peers while pages rest.
+
+A returner is still sent writes, and pages with no rest, for the few tenths of a second until it knows its debt.
+
 ## After a power cut of all
 
 [That run](real-day-whole.md#power-cuts) was not repeated, and a scaled one was spoilt by other work. Three causes are known, each with a test.
