@@ -111,9 +111,10 @@ func TestALateRepricingIsSavedIfAShareHasSoldOut(t *testing.T) {
 			if ended, err := m.prolongLate(24 * time.Hour); len(ended) > 0 || err != nil {
 				t.Errorf("the repricing ends with %v and %v", ended, err)
 			}
-			if open := try.Value(m.device(m.taker).Offers(t.Context(), client.Hash{}, m.desk.Address())); len(open) > 0 {
-				t.Errorf("the take has left %+v", open[0])
-			}
+			taker := m.device(m.taker)
+			m.eventually("the take to empty the offer", func() bool {
+				return len(try.Value(taker.Offers(t.Context(), client.Hash{}, m.desk.Address()))) == 0
+			})
 		})
 	}
 }

@@ -183,8 +183,8 @@ func TestWordsThatAreInDoubtReplaceNoOthersInTheKeysFile(t *testing.T) {
 	before, other := readText(t, n.wallet), n.newWords()
 	n.killTellers()
 	eventually(t, "the other words wait at the teller", func() bool {
-		got := n.typing(other, "protect", "--key", n.wallet, "--timeout", "1s").exits(4)
-		return strings.Contains(got.stderr, client.ErrTellerSilent.Error())
+		got := n.typing(other, "protect", "--key", n.wallet, "--timeout", "1s") // which a slow first read can use up
+		return got.status == 4 && strings.Contains(got.stderr, client.ErrTellerSilent.Error())
 	})
 	equal(t, "the key's file", readText(t, n.wallet), before)
 }

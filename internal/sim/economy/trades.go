@@ -263,7 +263,7 @@ func (e *economy) expire(teller *party) {
 	}
 	for _, w := range e.oracle.shares {
 		if why := e.oracle.whyEnded(w, teller.roster, e.timeAt(teller)); w.teller == teller && why != "" &&
-			(why != "its expiry" || !e.hasListsToRead(teller)) {
+			(why != "its expiry" || w.stamp == nil || !e.hasListsToRead(teller)) {
 			fail("stuck", "%v keeps %+v after %s", teller, w, why)
 		}
 	}
