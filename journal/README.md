@@ -13,7 +13,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 6. [trades](trades.md): how both legs are paid while the maker is offline
 7. [overload](overload.md): how the network collapsed, and what stopped that
 8. [many-loops](many-loops.md): how one node came to use many cores
-9. [where-the-time-goes-3](where-the-time-goes-3.md): what binds at 40,000 payments a second
+9. [real-day-faster](real-day-faster.md): what binds at 40,000 payments a second
 10. [independent-check](independent-check.md): how the promises are checked from outside
 
 The rest are for looking up, by subject.
@@ -219,6 +219,7 @@ The rest are for looking up, by subject.
 - [returns-at-a-peak](returns-at-a-peak.md): What a return costs at the full peak, and a crowd's first seconds
 - [churn-at-size](churn-at-size.md): A thousand nodes at the peak
 - [real-day-whole](real-day-whole.md): The whole day, an overload, power cuts and churn on separate machines
+- [real-day-faster](real-day-faster.md): The whole day at 40,000 payments a second, and what binds then
 - [final-figures](final-figures.md): The last runs on one machine, in turn with the sixth release
 - [promises-checked](promises-checked.md): The promises, checked with trades, recovered wallets and sealed visits
 - [scripts-rerun](scripts-rerun.md): The testers' 293 scripts after many loops, sealed visits and trades

@@ -40,3 +40,7 @@ In the same pins, `one-slow-node/7 goal` and seed 4080 are no longer excused. An
 
 Of this round's known issues, only the stranger's messages and the repeat of a late repricing have one.
 One run of the promise checker on starved cores timed out while it lost the archives in turn. Its cause was not found.
+
+## Afterwards
+
+The lead took the two cures for chance failures, and had "stuck" ask for a stamp. Nobody else has read those three changes. The other easings stand.
